@@ -106,3 +106,19 @@ fn period_takes_its_unit_from_the_header_and_commas_separate_matching_lists() {
         (30_000, "Flow, daily mean [cfs]".to_owned())
     );
 }
+
+#[test]
+fn modulus_that_totals_would_ignore_is_refused() {
+    let read = |cell: &str| {
+        let text = format!("id,Counter_Rollover\npump,{cell}\n");
+        read_sensors(&text, &Surroundings::default())
+    };
+    assert!(read("1000000").is_ok() && read("").is_ok());
+    for cell in ["\"1,000,000\"", "1E+06", "-5", "0"] {
+        let message = read(cell).unwrap_err();
+        assert!(
+            message.contains("line 2: \"Counter_Rollover\""),
+            "{message}"
+        );
+    }
+}

@@ -1,6 +1,7 @@
 //! Readings as rows, one per reading and variable: their series, their periods, their plots, and
 //! their CSV, JSON Lines and Parquet forms.
 
+mod attributes;
 mod buckets;
 mod evaluator;
 mod interval;
@@ -20,6 +21,7 @@ use pastnet_evidence::{Hash, Reading, Registry};
 use pastnet_protocol::{Decimal, Payload, SensorId};
 
 use self::text::{Layout, TextEncoder};
+pub use attributes::{ROLLOVER_ATTRIBUTE, is_attribute, parse_modulus};
 pub use buckets::{Buckets, Extent};
 pub use evaluator::{Adjustments, ChannelEvaluator, Evaluation, Outcome};
 pub use interval::Interval;

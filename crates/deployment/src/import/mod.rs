@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use pastnet_rows::{ROLLOVER_ATTRIBUTE, is_attribute, parse_modulus};
 use pastnet_table::{Row, Table, abbreviate, fold_identifier, normalize_name};
 
 pub use columns::{ColumnNames, Field, TableColumns, TableKind, find_recognized_column};
@@ -408,6 +409,15 @@ impl<'a> RowReader<'a> {
             let value = self.row.get_cell(*column);
             if value.is_empty() {
                 continue;
+            }
+            if is_attribute(name, ROLLOVER_ATTRIBUTE)
+                && parse_modulus(value).is_none_or(|modulus| modulus.mantissa == 0)
+            {
+                self.problems.push(format!(
+                    "line {}: {name:?} is {:?}; expected a positive number in plain digits, such as 1000000",
+                    self.row.line,
+                    abbreviate(value)
+                ));
             }
             size_bytes += name.len() + value.len();
             if size_bytes > MAX_ATTRIBUTE_BYTES {

@@ -86,13 +86,6 @@ pub(super) fn convert_to_fixed(value: Decimal) -> i128 {
     }
 }
 
-/// Returns the value of the attribute `counter rollover`, if `text` is a valid one.
-pub(super) fn parse_modulus(text: &str) -> Option<Decimal> {
-    let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
-    let digit_count = text.bytes().filter(u8::is_ascii_digit).count();
-    (text.splitn(2, '.').all(is_digits) && digit_count <= 18).then(|| text.parse().ok())?
-}
-
 /// The time scales of one device's register.
 #[derive(Clone, Copy)]
 pub(super) struct Window {
@@ -348,6 +341,8 @@ impl Register {
 
 #[cfg(test)]
 mod tests {
+    use pastnet_rows::parse_modulus;
+
     use super::StepKind::*;
     use super::*;
 

@@ -6,11 +6,12 @@ use anyhow::{Result, bail, ensure};
 use pastnet_evidence::{Registry, Sensor, SeriesEffect, Variable};
 use pastnet_protocol::SensorId;
 use pastnet_rows::{
-    ChannelEvaluator, ChannelSpan, SensorSeries, SeriesFilter, intersect_ranges, list_descriptions,
+    ChannelEvaluator, ChannelSpan, ROLLOVER_ATTRIBUTE, SensorSeries, SeriesFilter,
+    intersect_ranges, is_attribute, list_descriptions, parse_modulus,
 };
 use rangemap::{RangeMap, RangeSet};
 
-use super::counter::{MeterChange, RegisterRules, Window, parse_modulus};
+use super::counter::{MeterChange, RegisterRules, Window};
 use super::units::parse_rate;
 use super::{TotalKind, TotalsRequest, TotalsRules, VolumeUnit, get_max_hold_ms};
 use crate::list_devices;
@@ -19,15 +20,8 @@ use crate::list_devices;
 /// other devices.
 pub const PARALLEL_ATTRIBUTE: &str = "parallel meter";
 
-/// The attribute whose value is the modulus of a counter's register.
-pub const ROLLOVER_ATTRIBUTE: &str = "counter rollover";
-
 /// How far beyond a hold a counter's readings are used, to bridge an end of the range and to judge its steps.
 const COUNTER_MARGIN_MS: u64 = 86_400_000;
-
-fn is_attribute(name: &str, attribute: &str) -> bool {
-    (name.replace('_', " ")).eq_ignore_ascii_case(attribute)
-}
 
 /// Returns whether totals depend on the attribute `name`.
 pub(crate) fn is_totals_attribute(name: &str) -> bool {

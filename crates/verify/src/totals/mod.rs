@@ -26,9 +26,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 pub use counter::{Sample, StepKind};
-pub use device::ROLLOVER_ATTRIBUTE;
 pub(crate) use device::{collect_ranges, is_totals_attribute};
 pub use explanation::{CounterStep, Explanation};
+pub use pastnet_rows::ROLLOVER_ATTRIBUTE;
 pub use site::SiteIntegrator;
 pub use units::VolumeUnit;
 
