@@ -8,6 +8,7 @@ use pastnet_deployment::{
     list_series_conflicts, list_series_sites, require_no_conflicts,
 };
 use pastnet_evidence::{FieldValue, Record, RecordBody, Registry, SeriesEffect, SeriesEntry};
+use pastnet_protocol::SensorId;
 
 use crate::Session;
 
@@ -50,10 +51,14 @@ impl Session {
     }
 
     /// Signs `entries`, and returns their new records once their cells have attested them. The caller
-    /// refreshes their sites first. Needs the operator key.
-    pub fn add_series_entries(&self, entries: &[SeriesEntry]) -> Result<Vec<Record>> {
+    /// refreshes their sites first. `device` limits a meter change to one device. Needs the operator key.
+    pub fn add_series_entries(
+        &self,
+        entries: &[SeriesEntry],
+        device: Option<SensorId>,
+    ) -> Result<Vec<Record>> {
         let mut records =
-            self.publish_operator_change(|builder| builder.add_series_entries(entries))?;
+            self.publish_operator_change(|builder| builder.add_device_entries(entries, device))?;
         records.retain(|record| (record.get_series_entry()).is_some_and(|it| entries.contains(it)));
         Ok(records)
     }

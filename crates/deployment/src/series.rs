@@ -125,9 +125,19 @@ impl ChangeBuilder {
     /// nothing for a device on which an equal entry is in force, so that a repeated offset does not
     /// add up. Fails if that makes an entry ambiguous.
     pub fn add_series_entries(&mut self, entries: &[SeriesEntry]) -> Result<()> {
+        self.add_device_entries(entries, None)
+    }
+
+    /// Like [`Self::add_series_entries`], for only `device` if that is given. The site's other devices
+    /// still get a copy of every entry that is no meter change.
+    pub fn add_device_entries(
+        &mut self,
+        entries: &[SeriesEntry],
+        device: Option<SensorId>,
+    ) -> Result<()> {
         let sites = BTreeSet::from_iter(entries.iter().map(|entry| entry.site.clone()));
         self.change_series(&sites, |builder| {
-            (entries.iter()).try_for_each(|entry| builder.sign_missing_entry(entry))
+            (entries.iter()).try_for_each(|entry| builder.sign_missing_entry(entry, device))
         })
     }
 
@@ -277,7 +287,7 @@ impl ChangeBuilder {
         }
     }
 
-    fn sign_missing_entry(&mut self, entry: &SeriesEntry) -> Result<()> {
+    fn sign_missing_entry(&mut self, entry: &SeriesEntry, device: Option<SensorId>) -> Result<()> {
         let registry = &self.change.registry;
         let mut sensors = registry.list_site_sensors(&entry.site);
         ensure!(
@@ -287,6 +297,7 @@ impl ChangeBuilder {
         );
         // The devices that lack the entry get the same digits as the others.
         let mut existing = None;
+        sensors.retain(|sensor| device.is_none_or(|device| device == *sensor));
         sensors.retain(|sensor| {
             let records = list_active_records(registry, *sensor);
             let latest = (records.iter().map(|item| item.entry))

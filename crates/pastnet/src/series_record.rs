@@ -10,6 +10,7 @@ use pastnet_deployment::Deployment;
 use pastnet_evidence::{
     Curve, Record, RecordBody, Registry, SeriesEffect, SeriesEntry, validate_flag,
 };
+use pastnet_protocol::SensorId;
 
 use crate::arguments::{TypedTime, parse_reason};
 use crate::confirmation::require_confirmation;
@@ -173,6 +174,7 @@ pub fn submit_entries(
     deployment: &Deployment,
     session: &Session,
     entries: &[SeriesEntry],
+    device: Option<SensorId>,
     is_confirmed: bool,
 ) -> Result<()> {
     entries
@@ -180,7 +182,7 @@ pub fn submit_entries(
         .for_each(|entry| eprintln!("Requested: {}.", describe_entry(entry)));
     let sites = Vec::from_iter(entries.iter().map(|entry| entry.site.as_str()));
     confirm_entries(session, &sites, is_confirmed)?;
-    let records = session.add_series_entries(entries)?;
+    let records = session.add_series_entries(entries, device)?;
     // An entry has one record for each cell of its site that lacked it.
     let added = records.chunk_by(|left, right| left.get_series_entry() == right.get_series_entry());
     let skipped_count = entries.len().saturating_sub(added.count());

@@ -367,3 +367,31 @@ fn queued_offset_reaches_a_device_that_was_added_meanwhile() {
     let values = query_values(&cluster, "stage");
     assert_eq!([&values[0], &values[3]], ["1.0,offset,2.0"; 2]);
 }
+
+#[test]
+fn meter_change_of_parallel_meters_names_one_device() {
+    let cluster = Cluster::create_empty();
+    let table = "id,site,variables,units,parallel meter\nnorth,pump,volume,m3,yes\nsouth,pump,volume,m3,yes";
+    fs::write(cluster.get_path("sensors.csv"), table).unwrap();
+    cluster.run_ok(&split_words("init --stations 7 --sensors-file sensors.csv"));
+    cluster.start_stations();
+    let change =
+        "annotate --site pump --variable volume --from now --meter-change --last 9 --first 0";
+    for (option, expected) in [
+        ("", "with --sensor"),
+        (" --sensor west", "does not have the variable"),
+    ] {
+        let error = cluster.run_failing(&split_words(&format!(
+            "{change}{option} --reason survey --yes"
+        )));
+        assert!(error.contains(expected), "{error}");
+    }
+    sign_record(&cluster, &format!("{change} --sensor north"));
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let count_records = |name| {
+        registry
+            .list_all_series_records(registry.find_sensor(name).unwrap())
+            .len()
+    };
+    assert_eq!(["north", "south"].map(count_records), [1, 0]);
+}

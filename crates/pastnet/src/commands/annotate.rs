@@ -3,11 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::ArgGroup;
+use pastnet_client::rows::SeriesFilter;
 use pastnet_deployment::Deployment;
-use pastnet_evidence::SeriesEffect;
-use pastnet_protocol::Decimal;
+use pastnet_evidence::{Registry, Sensor, SeriesEffect, SeriesEntry};
+use pastnet_protocol::{Decimal, SensorId};
 use pastnet_table::{Annotation, read_annotations};
 
 use crate::arguments::{DecimalArgument, DeploymentArgument, TypedTime};
@@ -55,6 +56,9 @@ pub struct Arguments {
     /// State that a counter's register was exchanged or reset at --from
     #[arg(long, group = "effect", conflicts_with = "to")]
     meter_change: bool,
+    /// The device whose register was exchanged, if the site had several in service
+    #[arg(long, value_name = "ID", conflicts_with_all = ["flag", "exclude", "offset", "file"])]
+    sensor: Option<String>,
     /// The old register's last value
     #[arg(long, value_name = "NUMBER", requires = "first", conflicts_with_all = ["flag", "exclude", "offset", "file"])]
     last: Option<Decimal>,
@@ -101,6 +105,49 @@ fn read_requests(
     rows.into_iter().map(create_request).collect()
 }
 
+/// Returns the device called `name`, which the meter change `entry` concerns. Without a name, it
+/// returns `None` for all devices of the site, and fails if several were in service with the variable.
+fn select_meter(
+    registry: &Registry,
+    entry: &SeriesEntry,
+    name: Option<&str>,
+) -> Result<Option<SensorId>> {
+    let (site, filter) = (&entry.site, SeriesFilter::new(&entry.site, &entry.variable));
+    let time_ms = entry.from_ms..entry.from_ms.saturating_add(1);
+    let mut devices = (registry.list_site_sensors(site).into_iter())
+        .filter(|id| !filter.list_ranges(registry, *id, &time_ms).is_empty())
+        .filter_map(|id| Some((id, registry.get_sensor(id)?)));
+    if let Some(name) = name {
+        let (id, _) = devices
+            .find(|(_, sensor)| sensor.name == name)
+            .with_context(|| {
+                format!(
+                    "sensor {name:?} does not have the variable {:?} at site {site:?} at that time",
+                    entry.variable
+                )
+            })?;
+        return Ok(Some(id));
+    }
+    let is_in_service = |(id, sensor): &(SensorId, &Sensor)| {
+        let successor = registry
+            .get_successor(*id)
+            .and_then(|id| registry.get_sensor(id));
+        let end_ms =
+            (registry.get_end_of_service_ms(*id)).or(successor.map(|next| next.installed_at_ms));
+        (sensor.installed_at_ms..end_ms.unwrap_or(u64::MAX)).contains(&entry.from_ms)
+    };
+    let names = Vec::from_iter(
+        devices
+            .filter(is_in_service)
+            .map(|(_, sensor)| &sensor.name),
+    );
+    ensure!(
+        names.len() < 2,
+        "site {site:?} has the meters {names:?} at that time; name the exchanged one with --sensor"
+    );
+    Ok(None)
+}
+
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let effect = match (arguments.flag, arguments.offset, arguments.exclude) {
         (Some(text), ..) => SeriesEffect::Flag(text),
@@ -126,6 +173,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .into_iter()
         .map(create_entry)
         .collect::<Result<Vec<_>>>()?;
-    submit_entries(&deployment, &session, &entries, arguments.yes)?;
+    let device = match &entries[..] {
+        [entry] if arguments.meter_change => {
+            select_meter(&registry, entry, arguments.sensor.as_deref())?
+        }
+        _ => None,
+    };
+    submit_entries(&deployment, &session, &entries, device, arguments.yes)?;
     Ok(ExitCode::SUCCESS)
 }

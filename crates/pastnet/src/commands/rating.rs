@@ -190,6 +190,6 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             entry.variable
         );
     }
-    submit_entries(&deployment, &session, &[entry], arguments.yes)?;
+    submit_entries(&deployment, &session, &[entry], None, arguments.yes)?;
     Ok(ExitCode::SUCCESS)
 }
