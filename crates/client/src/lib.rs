@@ -4,6 +4,7 @@
 //! machines, which the simulator runs directly. [`Client`] drives them over the transport, and
 //! [`rows`] writes readings as CSV, JSON Lines or Parquet.
 
+mod chunk_stream;
 mod client;
 mod clock;
 mod driver;
@@ -22,6 +23,7 @@ mod segments;
 mod sensor_map;
 mod stream;
 
+pub use chunk_stream::{Chunk, ChunkStream};
 pub use client::Client;
 pub use error::{ClientError, StationFailure};
 pub use follower::{CellFollower, CellUpdate, FollowerDriver, FollowerOptions, Proof, RangeUpdate};

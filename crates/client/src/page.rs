@@ -134,6 +134,13 @@ pub struct Vouch {
 }
 
 impl Page {
+    /// Returns whether `registry` has the same records as this page's, of those that affect its rows.
+    pub fn has_same_records(&self, registry: &Arc<Registry>) -> bool {
+        let sensors = Vec::from_iter(self.series.iter().map(|series| series.sensor));
+        let list_ids = |registry: &Registry| registry.list_relevant_record_ids(self.cell, &sensors);
+        Arc::ptr_eq(&self.registry, registry) || list_ids(&self.registry) == list_ids(registry)
+    }
+
     /// Writes the rows of all series, and passes them on to the writer's output.
     pub fn write_rows<W: Write + Send>(&self, writer: &mut RowWriter<W>) -> io::Result<()> {
         for series in &self.series {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pastnet_archive::{Archive, SensorReader};
 use pastnet_client::{Client, Query};
 use pastnet_evidence::read::SensorRange;
@@ -19,6 +19,8 @@ use tokio::task::{JoinSet, spawn_blocking};
 use crate::archive_extent::convert_evidence;
 use crate::export::read_quorum_page;
 
+/// A total rests on one set of records, so a site is read again when they change, up to this many times in all.
+pub const MAX_TOTAL_ATTEMPTS: usize = 5;
 /// The number of sites, or of cells of an archive, that are read at a time.
 const CONCURRENT_TASK_COUNT: usize = 8;
 /// Archived pages are evaluated in parallel, in batches of this many.
@@ -30,24 +32,40 @@ pub async fn compute_totals(
     sites: &[String],
     request: &TotalsRequest,
 ) -> Result<Vec<SiteTotals>> {
-    let registry = client.get_registry();
     run_tasks(sites.to_vec(), |site| {
-        let (client, registry, request) = (client.clone(), Arc::clone(&registry), request.clone());
+        let (client, request) = (client.clone(), request.clone());
         async move {
-            let mut integrator = SiteIntegrator::new(&registry, &site, &request)?;
-            for range in integrator.list_ranges() {
-                let mut pages =
-                    client.read(Query::new(vec![range.sensor], range.from_ms, range.to_ms));
-                while let Some(page) = read_quorum_page(&client, &mut pages).await? {
-                    for series in &page.series {
-                        integrator.add_page(series.get_range(), page.as_of_ms, &series.readings)?;
-                    }
+            for _ in 0..MAX_TOTAL_ATTEMPTS {
+                if let Some(totals) = integrate_site(&client, &site, &request).await? {
+                    return Ok(totals);
                 }
             }
-            integrator.finish()
+            bail!("the records of site {site:?} changed during each of {MAX_TOTAL_ATTEMPTS} reads; try again")
         }
     })
     .await
+}
+
+/// Returns the totals of `site` under the client's present registry, or `None` if a page has other records.
+async fn integrate_site(
+    client: &Client,
+    site: &str,
+    request: &TotalsRequest,
+) -> Result<Option<SiteTotals>> {
+    let registry = client.get_registry();
+    let mut integrator = SiteIntegrator::new(&registry, site, request)?;
+    for range in integrator.list_ranges() {
+        let mut pages = client.read(Query::new(vec![range.sensor], range.from_ms, range.to_ms));
+        while let Some(page) = read_quorum_page(client, &mut pages).await? {
+            if !page.has_same_records(&registry) {
+                return Ok(None);
+            }
+            for series in &page.series {
+                integrator.add_page(series.get_range(), page.as_of_ms, &series.readings)?;
+            }
+        }
+    }
+    integrator.finish().map(Some)
 }
 
 /// Runs `process` for each of `inputs` in a task of its own. Dropping the future ends them.

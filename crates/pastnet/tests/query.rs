@@ -2,7 +2,11 @@
 
 mod common;
 
-use common::{Cluster, parse_json_lines, wait_for};
+use std::io::Read;
+use std::process::Stdio;
+use std::time::Duration;
+
+use common::{BackgroundProcess, Cluster, parse_json_lines, wait_for};
 use pastnet::demo::restart_sensor;
 use pastnet::demo::theft::StolenSensor;
 use pastnet_client::rows::format_timestamp;
@@ -370,4 +374,50 @@ fn script_cannot_replay_the_same_values_twice() {
     }
     assert_eq!(list_verdicts(&cluster, "sensor-0").len(), 6);
     assert!(replay("4\n5\n6\n", &["--yes"]));
+}
+
+#[test]
+fn a_running_query_applies_a_declaration_within_a_page() {
+    let cluster = Cluster::start(7, 1, FAST_TESTIMONY);
+    let start_time = format_timestamp(get_wall_time_ms() - 60_000);
+    let row_count = wait_for("3000 verified rows", || {
+        cluster.run_ok(&["fleet", "--duration", "1s", "--saturate", "200"]);
+        let count = list_verdicts(&cluster, "sensor-0").len();
+        (count >= 3000)
+            .then_some(count)
+            .ok_or(format!("{count} rows"))
+    });
+    let mut command =
+        cluster.build_command(&["query", "--sensor", "sensor-0", "--format", "jsonl"]);
+    let mut query = BackgroundProcess(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut output = vec![0];
+    let mut stdout = query.0.stdout.take().unwrap();
+    // The query now has its first page, and blocks on the full pipe.
+    stdout.read_exact(&mut output).unwrap();
+    cluster.run_ok(&[
+        "declare",
+        "--sensor",
+        "sensor-0",
+        "--at",
+        &start_time,
+        "--reason",
+        "test",
+        "--yes",
+    ]);
+    // The promise allows 5 s.
+    std::thread::sleep(Duration::from_secs(5));
+    stdout.read_to_end(&mut output).unwrap();
+    query.wait_for_success();
+    let rows = parse_json_lines(&output);
+    let indices = Vec::from_iter(rows.iter().map(|row| row["index"].as_u64().unwrap()));
+    assert!(indices.is_sorted_by(|first, second| first < second) && rows.len() >= row_count);
+    // The pipe holds about 200 rows, and a chunk has 128.
+    let untainted_count = rows
+        .iter()
+        .filter(|row| row["verdict"] != "tainted")
+        .count();
+    assert!(
+        (1..500).contains(&untainted_count),
+        "{untainted_count} rows are not tainted"
+    );
 }

@@ -3,10 +3,14 @@
 use std::sync::Arc;
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use pastnet_client::Series;
 use pastnet_client::rows::Format;
+use pastnet_exhibit::MAX_TOTAL_ATTEMPTS;
 use pastnet_verify::UtcOffsets;
-use pastnet_verify::totals::{SiteIntegrator, format_csv, format_json_lines};
+use pastnet_verify::totals::{
+    SiteIntegrator, SiteTotals, TotalsRequest, format_csv, format_json_lines,
+};
 use tokio::task::block_in_place;
 
 use super::documentation::RowFiles;
@@ -15,6 +19,7 @@ use super::exhibit::{
 };
 use super::readings::{FormatParameter, get_content_type};
 use super::selection::{RowSelection, SensorFilter};
+use crate::attestation::Attestation;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, RangeParameters};
 use crate::replica::Detail;
@@ -69,12 +74,30 @@ pub async fn get_totals(
     let _permit = selection.acquire_permit(&gateway).await?;
     let (mut totals, mut attestation) = (Vec::new(), selection.attestation);
     for site in &sites {
+        totals.push(compute_site_totals(&gateway, site, &request, &mut attestation).await?);
+    }
+    let text = format_totals(&totals, &UtcOffsets::new(&zone, request.get_range_ms()));
+    Ok(attestation.create_response((get_content_type(format), text)))
+}
+
+/// Returns the totals of `site` under one set of records.
+async fn compute_site_totals(
+    gateway: &Gateway,
+    site: &str,
+    request: &TotalsRequest,
+    attestation: &mut Attestation,
+) -> ApiResult<SiteTotals> {
+    'attempts: for _ in 0..MAX_TOTAL_ATTEMPTS {
+        let registry = gateway.client.get_registry();
         let mut integrator =
-            SiteIntegrator::new(registry, site, &request).map_err(ApiError::internal)?;
+            SiteIntegrator::new(&registry, site, request).map_err(ApiError::internal)?;
         let mut pages = gateway
             .replica
             .read_ranges(integrator.list_ranges(), Detail::Values);
-        while let Some(page) = pages.read_page(&mut attestation).await? {
+        while let Some(page) = pages.read_page(attestation).await? {
+            if !page.has_same_records(&registry) {
+                continue 'attempts;
+            }
             let add_series = |series: &Series| {
                 integrator.add_page(series.get_range(), page.as_of_ms, &series.readings)
             };
@@ -86,8 +109,14 @@ pub async fn get_totals(
                 "a cell of site {site:?} has no quorum"
             )));
         }
-        totals.push(integrator.finish().map_err(reject_request)?);
+        return integrator.finish().map_err(reject_request);
     }
-    let text = format_totals(&totals, &UtcOffsets::new(&zone, request.get_range_ms()));
-    Ok(attestation.create_response((get_content_type(format), text)))
+    let message = format!(
+        "the records of site {site:?} changed during each of {MAX_TOTAL_ATTEMPTS} reads; try again"
+    );
+    Err(ApiError::new(
+        StatusCode::SERVICE_UNAVAILABLE,
+        "records_changed",
+        message,
+    ))
 }

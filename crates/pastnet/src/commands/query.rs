@@ -184,13 +184,14 @@ fn write_rows(
     }
     let (mut read_error, mut as_of_ms) = (None, None);
     let (progress, to_ms) = (create_progress_bar(&query), query.to_ms);
-    for result in connection.read_pages(query) {
+    let mut chunks = connection.client.read_chunks(query);
+    while let Some(result) = connection.runtime.block_on(chunks.next()) {
         match result {
-            Ok(page) => {
-                as_of_ms = Some(page.as_of_ms.min(as_of_ms.unwrap_or(u64::MAX)));
-                page.write_rows(&mut writer)?;
-                let finished = page.series.iter().filter(|series| series.to_ms == to_ms);
-                progress.inc(finished.count() as u64);
+            Ok(chunk) => {
+                as_of_ms = Some(chunk.as_of_ms.min(as_of_ms.unwrap_or(u64::MAX)));
+                writer.write_readings(&chunk.registry, chunk.sensor, &chunk.readings)?;
+                writer.flush()?;
+                progress.inc(u64::from(chunk.to_ms == Some(to_ms)));
             }
             Err(error) => read_error = Some(error),
         }

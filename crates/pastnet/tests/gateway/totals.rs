@@ -2,6 +2,11 @@
 
 use std::fs;
 
+use pastnet::connection::Connection;
+use pastnet_exhibit::{TotalsOptions, compute_totals};
+use pastnet_verify::UtcOffsets;
+use pastnet_verify::totals::{TotalKind, format_json_lines};
+
 use super::*;
 
 const FLOW_SENSORS: &str = "id,site,variables,units
@@ -366,4 +371,35 @@ fn summaries_and_totals_share_the_days_of_the_deployment() {
         [&summary["start"], &summary["end"]].map(parse_time_ms),
         [&total["from"], &total["to"]].map(parse_time_ms)
     );
+}
+
+#[test]
+fn a_total_starts_again_when_a_page_brings_a_record() {
+    let cluster = start_cluster_with(FLOW_SENSORS);
+    let Connection {
+        client, runtime, ..
+    } = Connection::open(&cluster.get_path("deployment")).unwrap();
+    let options = TotalsOptions {
+        variable: "flow".into(),
+        kind: TotalKind::Rate,
+        unit: "l".parse().unwrap(),
+        interval: None,
+    };
+    let (sites, zone) = (["007".to_owned()], jiff::tz::TimeZone::UTC);
+    let request = options
+        .resolve(&client.get_registry(), &sites, 0..u64::MAX, &zone)
+        .unwrap();
+    let compute_total = || {
+        let totals = runtime
+            .block_on(compute_totals(&client, &sites, &request))
+            .unwrap();
+        format_json_lines(&totals, &UtcOffsets::new(&zone, request.get_range_ms()))
+    };
+    let original = compute_total();
+    let annotate = "annotate --site 007 --variable flow --from 2020-01-01T00:00:00Z --to now --offset 1 --reason drift --yes";
+    cluster.run_ok(&Vec::from_iter(annotate.split(' ')));
+    // The client learns of the annotation from the first page of the first of these.
+    let (first, second) = (compute_total(), compute_total());
+    assert_ne!(second, original);
+    assert_eq!(first, second);
 }
