@@ -368,3 +368,32 @@ fn evidence_of_one_timestamp_is_followed_in_parts() {
         (replica.readings.values()).filter(|reading| reading.verdict == Verdict::Verified);
     assert_eq!(verified.count(), 15_010);
 }
+
+#[test]
+fn a_record_of_a_minority_is_written_back_before_it_counts() {
+    for is_known_elsewhere in [false, true] {
+        let mut cell = MockCell::new(0);
+        let mut replica = Replica::new(&mut cell);
+        replica.close_history(&mut cell);
+        let declaration = cell.keys.declare_sensor(TestReading::new(1).timestamp_ms);
+        match is_known_elsewhere {
+            true => replica
+                .follower
+                .merge_registry(&cell.keys.registry.clone().into()),
+            false => cell.store_record(0..2, &declaration),
+        }
+        replica.wait_for_verdict(&mut cell, Verdict::is_tainted);
+        let get_sensors = |replica: &Replica| {
+            replica
+                .latest
+                .clone()
+                .unwrap()
+                .unwrap()
+                .unacknowledged_sensors
+        };
+        assert_eq!(get_sensors(&replica), [SENSOR]);
+        replica.close_history(&mut cell);
+        assert_eq!(get_sensors(&replica), []);
+        assert!(cell.count_holders(&declaration) >= 5);
+    }
+}

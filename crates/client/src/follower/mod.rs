@@ -86,8 +86,8 @@ pub struct CellUpdate {
     pub suspended: Vec<SensorRange>,
     /// All open ranges that are complete only as of an earlier proof, or not yet at all.
     pub lagging: Vec<(SensorRange, Option<Proof>)>,
-    /// The sensors with a declaration by the cell that fewer than `q` summaries name. Their ranges
-    /// get no update meanwhile, and a verdict that rests on the declaration must be shown as pending.
+    /// The sensors with a deciding record that fewer than `q` summaries name, ascending. No answer may rest
+    /// on it until it has been written back. Those that the cell has declared get no update meanwhile.
     pub unacknowledged_sensors: Vec<SensorId>,
 }
 
@@ -118,7 +118,7 @@ pub struct CellFollower {
     /// The round in which idle ranges were last suspended.
     suspension_round: u64,
     pool: Pool,
-    /// The sensors whose declaration by the cell fewer than `q` summaries have named, ascending.
+    /// The sensors with a deciding record that fewer than `q` summaries have named, ascending.
     unacknowledged_sensors: Vec<SensorId>,
     /// The announced testimony that is on its way, with the slot index and when it is overdue.
     requested_ids: BTreeMap<TestimonyId, (usize, u64)>,
@@ -287,9 +287,7 @@ impl CellFollower {
         self.unacknowledged_sensors.clear();
         for (sensor, _) in registry.list_cell_sensors(self.cell) {
             self.ranges.open_tail(sensor);
-            if registry.find_cell_declaration(sensor).is_some() {
-                self.unacknowledged_sensors.push(sensor);
-            }
+            self.unacknowledged_sensors.push(sensor);
         }
         for open in self.ranges.iter_mut() {
             (open.is_changed, open.counted_slots) = (true, 0);
@@ -419,7 +417,8 @@ impl CellFollower {
                     || is_new && (open.counted_slots == 0 || open.is_lagging(&latest));
             }
             if ranges.iter().any(|open| open.is_changed && is_due(open))
-                && self.unacknowledged_sensors.binary_search(&sensor).is_err()
+                && (self.unacknowledged_sensors.binary_search(&sensor).is_err()
+                    || registry.find_cell_declaration(sensor).is_none())
             {
                 due_sensors.push(sensor);
             }

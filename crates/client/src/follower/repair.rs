@@ -7,6 +7,7 @@ use pastnet_evidence::read::{
     Cursor, EvidenceBundle, Listing, Request, Selection, SensorRange, TARGET_RESPONSE_BYTES,
 };
 use pastnet_evidence::{Excerpt, Record};
+use pastnet_protocol::SensorId;
 
 use super::ranges::OpenRange;
 use super::{CellFollower, Pending, Proof};
@@ -237,19 +238,33 @@ impl CellFollower {
         }
     }
 
-    /// Hands the cell's own declarations to the slots that do not name them, until `q` do. Returns
-    /// whether that has just happened for one.
+    /// Hands the records that decide rows to the slots that do not name them, until `q` do. Returns
+    /// whether that has just happened for a sensor.
     pub(super) fn write_back_declarations(&mut self) -> bool {
+        if self.unacknowledged_sensors.is_empty() {
+            return false;
+        }
         let slots = self.slots.iter().filter(|slot| slot.get_proof().is_some());
-        let named_ids: Vec<_> = slots
-            .map(|slot| slot.session.mirror.get_record_ids())
-            .collect();
-        let (mut records, previous_count) = (Vec::new(), self.unacknowledged_sensors.len());
-        self.unacknowledged_sensors.retain(|sensor| {
-            let declarations = (self.view.0).list_unacknowledged_declarations(*sensor, &named_ids);
-            records.extend(declarations.iter().copied().cloned());
-            !declarations.is_empty()
-        });
+        // A session has its ids in the order of their arrival.
+        let mut sorted_ids =
+            Vec::from_iter(slots.map(|slot| slot.session.mirror.get_record_ids().to_vec()));
+        sorted_ids.iter_mut().for_each(|ids| ids.sort_unstable());
+        let named_ids = Vec::from_iter(sorted_ids.iter().map(Vec::as_slice));
+        let previous_count = self.unacknowledged_sensors.len();
+        let list_records = |sensors: &[SensorId]| {
+            (self.view.0).list_unacknowledged_records(
+                self.cell,
+                sensors.iter().copied(),
+                &named_ids,
+            )
+        };
+        let records = Vec::from_iter(
+            list_records(&self.unacknowledged_sensors)
+                .into_iter()
+                .cloned(),
+        );
+        (self.unacknowledged_sensors)
+            .retain(|sensor| !records.is_empty() && !list_records(&[*sensor]).is_empty());
         for slot_index in 0..self.slots.len() {
             let slot = &mut self.slots[slot_index];
             let is_missing =

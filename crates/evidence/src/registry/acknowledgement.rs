@@ -9,7 +9,7 @@ use super::index::Topic;
 use crate::{Device, Hash, Record, RecordBody};
 
 impl Registry {
-    /// Returns the effective records that decide the verdicts or totals of `sensors`, which belong to
+    /// Returns the effective records that decide the rows or totals of `sensors`, which belong to
     /// `cell`, as far as fewer than `q` of `summary_record_ids` name them. A later reader could miss
     /// those, so this one writes them back. The ids of an honest summary ascend.
     ///
@@ -34,7 +34,8 @@ impl Registry {
         }
         for sensor in sensors {
             let ends = self.list_service_end_records(Device::Sensor(sensor));
-            for record in self.list_sensor_declarations(sensor).iter().chain(ends) {
+            let declarations = self.list_sensor_declarations(sensor).iter();
+            for record in declarations.chain(ends).chain(self.list_amendments(sensor)) {
                 self.add_deciding_records(record, cell, &mut records);
             }
             records.extend(self.list_unacknowledged_declarations(sensor, summary_record_ids));
@@ -50,7 +51,7 @@ impl Registry {
         records
     }
 
-    /// Adds to `records` what decides the effect of `record`, a declaration or an end of service.
+    /// Adds to `records` what decides the effect of `record`, a declaration, an end of service or an amendment.
     /// Stations refuse void records, so those are left out.
     fn add_deciding_records<'a>(
         &'a self,
