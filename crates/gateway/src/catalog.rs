@@ -8,7 +8,9 @@ use pastnet_client::rows::{
     ChannelSpan, SensorSeries, SeriesFilter, intersect_ranges, list_channel_spans,
     list_descriptions,
 };
-use pastnet_evidence::{Attributes, Coordinates, Hash, Registry, Sensor, SeriesEffect, Variable};
+use pastnet_evidence::{
+    Attributes, Coordinates, Hash, RecordBody, Registry, Sensor, SeriesEffect, Variable,
+};
 use pastnet_protocol::SensorId;
 
 pub struct Catalog {
@@ -19,6 +21,8 @@ pub struct Catalog {
     pub sensors_by_id: Vec<SensorId>,
     /// The sensors with a declaration, in force or not, ascending by id.
     pub declared_sensors: Vec<SensorId>,
+    /// The names in the definitions that do not apply, because they are void, contradicted or replaced.
+    pub former_names: BTreeMap<SensorId, BTreeSet<String>>,
     /// Ascending by name.
     pub sites: Vec<Site>,
     /// The measured and the derived ones, ascending.
@@ -83,6 +87,23 @@ pub struct Site {
     pub coordinates: Option<Coordinates>,
 }
 
+fn list_former_names(registry: &Registry) -> BTreeMap<SensorId, BTreeSet<String>> {
+    let mut names = BTreeMap::<_, BTreeSet<_>>::new();
+    for record in registry.list_records() {
+        let RecordBody::Sensors(batch) = record.get_body() else {
+            continue;
+        };
+        for (id, definition) in batch.list_ids().zip(&batch.sensors) {
+            if let Some(definition) = definition
+                && registry.get_original_sensor(id) != Some(definition)
+            {
+                names.entry(id).or_default().insert(definition.name.clone());
+            }
+        }
+    }
+    names
+}
+
 impl Catalog {
     pub fn build(registry: Arc<Registry>) -> Self {
         let mut sensors: Vec<(SensorId, &Sensor)> = registry.list_sensors().collect();
@@ -120,6 +141,7 @@ impl Catalog {
         Self {
             declared_sensors: sensors_by_id.iter().copied().filter(is_declared).collect(),
             sensors_by_id,
+            former_names: list_former_names(&registry),
             sensors: sensors.into_iter().map(|(id, _)| id).collect(),
             sites: sites.into_values().collect(),
             variables: variables.into_iter().cloned().collect(),

@@ -42,8 +42,8 @@ const TARGET_READING_COUNT: usize = 100_000;
 const MIN_CELL_READING_COUNT: usize = 2000;
 /// Paces a client whose response has `has_more` and no row, because the replica is still reading.
 const EMPTY_RESPONSE_DELAY: Duration = Duration::from_millis(250);
-/// Cursors of earlier releases start with `.` or with a letter. Only their `from` is used.
-const CURSOR_PREFIX: char = '~';
+/// Cursors of earlier releases start with one `~`, with `.` or with a letter.
+const CURSOR_PREFIX: &str = "~~";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -69,6 +69,8 @@ struct Changes {
     cells_without_quorum: Vec<String>,
     /// All declarations that concern the selection, in the first response and whenever they change.
     declarations: Vec<Declaration>,
+    /// Whether `declarations` replaces the earlier list, even if it is empty.
+    has_new_declarations: bool,
     /// The rows that `all_rows` would add.
     omitted_row_count: u64,
     /// Delete the rows in these ranges before you apply `rows`. Those that still exist are sent again,
@@ -96,7 +98,11 @@ struct Cursor {
     from_ms: u64,
     /// Of the declarations that the client has.
     declarations_digest: Option<[u8; 8]>,
+    /// Of the former names whose rows the client has removed, if there are any.
+    former_names_digest: Option<[u8; 8]>,
     cells: BTreeMap<CellId, CellCursor>,
+    /// The ranges that the client lacks because it has applied the removal of another sensor with the same name.
+    lost_ranges_ms: BTreeMap<SensorId, Range<u64>>,
 }
 
 /// The client has the rows of `copied`, and of `batch` those before its sensor and time.
@@ -112,11 +118,12 @@ struct Version {
     mark: Mark,
     /// The sensors from this number on did not exist.
     next_sensor_number: u32,
-    /// Of the selected sensors, or `None` if they changed during the batch.
+    /// Of the selected sensors, or `None` if those that may have entered or left the selection must be sent again.
     selection_digest: Option<[u8; 6]>,
 }
 
 impl Cursor {
+    /// The copy behind a cursor of an earlier release may be wrong, so all its rows are replaced.
     fn parse(text: &str) -> Result<Self, &'static str> {
         if let Some(text) = text.strip_prefix(CURSOR_PREFIX) {
             return decode_cursor(text);
@@ -129,12 +136,28 @@ impl Cursor {
             Option<[u8; 8]>,
             Vec<(u64, u64, Option<[u8; 8]>)>,
         );
-        let from_ms = match text.strip_prefix('.') {
-            Some(text) => decode_cursor::<Release2>(text)?.0,
-            None => decode_cursor::<Release1>(text)?.1,
+        type Release3 = (u64, Option<[u8; 8]>, BTreeMap<CellId, CellCursor>);
+        let (from_ms, cells) = if let Some(text) = text.strip_prefix('~') {
+            let (from_ms, _, cells): Release3 = decode_cursor(text)?;
+            (from_ms, Vec::from_iter(cells.into_keys()))
+        } else if let Some(text) = text.strip_prefix('.') {
+            let (from_ms, _, cells): Release2 = decode_cursor(text)?;
+            (from_ms, Vec::from_iter(cells.into_keys()))
+        } else {
+            (decode_cursor::<Release1>(text)?.1, Vec::new())
+        };
+        let copied = Some(Version {
+            mark: Mark::UNKNOWN,
+            next_sensor_number: u32::MAX,
+            selection_digest: None,
+        });
+        let unknown = CellCursor {
+            copied,
+            batch: None,
         };
         Ok(Self {
             from_ms,
+            cells: cells.into_iter().map(|cell| (cell, unknown)).collect(),
             ..Self::default()
         })
     }
@@ -175,9 +198,82 @@ struct Feed<'a> {
     verdicts: VerdictSet,
     writer: RowWriter<ElementChunks>,
     changes: Changes,
+    /// See [`Cursor::lost_ranges_ms`].
+    lost_ranges_ms: BTreeMap<SensorId, Range<u64>>,
 }
 
 impl Feed<'_> {
+    /// Returns the sensors of `cell` from `first_number` on that a record may have moved into the selection or
+    /// out of it, or whose rows [`Self::remove_former_names`] removes.
+    fn list_moved_sensors(&self, cell: CellId, first_number: u32) -> BTreeSet<SensorId> {
+        let Catalog {
+            registry,
+            former_names,
+            ..
+        } = &*self.selection.catalog;
+        let numbers = first_number..registry.get_sensor_count(cell);
+        if numbers.is_empty() {
+            return BTreeSet::new();
+        }
+        let has_variable = !self.selection.series.variables.is_empty();
+        let removed_names = BTreeSet::from_iter(former_names.values().flatten());
+        let is_moved = |sensor: &SensorId| {
+            registry.get_sensor(*sensor).is_some_and(|definition| {
+                removed_names.contains(&definition.name)
+                    || former_names.contains_key(sensor)
+                    || !registry.list_amendments(*sensor).is_empty()
+                    || has_variable
+                        && (registry.list_all_series_records(*sensor).iter()).any(is_rating)
+            })
+        };
+        numbers
+            .map(|number| SensorId::new(cell, number))
+            .filter(is_moved)
+            .collect()
+    }
+
+    /// Removes the rows of the sensors whose definitions no longer apply, unless `cursor` has done so.
+    fn remove_former_names(&mut self, cells: &[Arc<Cell>], cursor: &mut Cursor) -> ApiResult<()> {
+        let former_names = &self.selection.catalog.former_names;
+        let digest = match former_names.is_empty() {
+            true => None,
+            false => {
+                let bytes = postcard::to_stdvec(former_names).map_err(ApiError::internal)?;
+                blake3::hash(&bytes).as_bytes().first_chunk().copied()
+            }
+        };
+        if cursor.former_names_digest == digest {
+            return Ok(());
+        }
+        // Another gateway could miss a revocation that `q` slots have yet to name.
+        let is_unsettled =
+            |cell: &Arc<Cell>| cell.get_fresh_proof().is_some() && cell.is_writing_back();
+        if cells.iter().any(is_unsettled) {
+            self.changes.has_more = true;
+            return Ok(());
+        }
+        cursor.former_names_digest = digest;
+        let copied_names =
+            (former_names.iter()).filter(|(sensor, _)| cursor.cells.contains_key(&sensor.cell()));
+        for name in BTreeSet::from_iter(copied_names.flat_map(|(_, names)| names)) {
+            self.changes.removed.push(RemovedRange {
+                sensor: name.clone(),
+                from: format_timestamp(cursor.from_ms),
+                to: None,
+            });
+        }
+        // A sensor of any cell can have one of the names now.
+        for CellCursor { copied, batch } in cursor.cells.values_mut() {
+            for version in copied
+                .iter_mut()
+                .chain(batch.iter_mut().map(|(version, _)| version))
+            {
+                version.selection_digest = None;
+            }
+        }
+        Ok(())
+    }
+
     /// Adds about `max_count` of the rows that `cursor` lacks of `sensors`, which are the selected ones
     /// of a cell. Returns the time as of which the copy is then complete, or `None` if more follow.
     fn add_cell_rows(
@@ -195,37 +291,32 @@ impl Feed<'_> {
         let has_same_sensors = |version: &Version| {
             version.selection_digest == digest_selection(sensors, version.next_sensor_number)
         };
+        let moved_sensors = match &cursor.copied {
+            // The batch behind `copied` can have sent rows of sensors that were added while it lasted.
+            Some(copied) if has_same_sensors(copied) => {
+                self.list_moved_sensors(cell, copied.next_sensor_number)
+            }
+            Some(_) => self.list_moved_sensors(cell, 0),
+            None => BTreeSet::new(),
+        };
+        // Another gateway could miss a record that `q` slots have yet to name, and would never undo its effect.
+        if !snapshot.are_records_acknowledged(|sensor| {
+            sensors.binary_search(sensor).is_ok() || moved_sensors.contains(sensor)
+        }) {
+            return Ok(None);
+        }
+        let current = Version {
+            mark: snapshot.create_mark(sensors, from_ms),
+            next_sensor_number,
+            selection_digest: digest_selection(sensors, next_sensor_number),
+        };
         let is_resumed = cursor.batch.is_some();
-        let (mut version, resume) = cursor.batch.take().unwrap_or_else(|| {
-            let (mark, selection_digest) = (
-                snapshot.create_mark(sensors, from_ms),
-                digest_selection(sensors, next_sensor_number),
-            );
-            (
-                Version {
-                    mark,
-                    next_sensor_number,
-                    selection_digest,
-                },
-                (SensorId(0), 0),
-            )
-        });
-        if is_resumed && !has_same_sensors(&version) {
+        let (mut version, resume) = cursor.batch.take().unwrap_or((current, (SensorId(0), 0)));
+        if !has_same_sensors(&version) {
             version.selection_digest = None;
         }
-        // Only an amendment or a rating moves a sensor into a selection or out of it.
-        let mut moved_sensors = BTreeSet::new();
-        if cursor
-            .copied
-            .is_some_and(|copied| !has_same_sensors(&copied))
-        {
-            let all_sensors = registry.list_cell_sensors(cell).map(|(sensor, _)| sensor);
-            let has_variable = !self.selection.series.variables.is_empty();
-            moved_sensors.extend(all_sensors.filter(|sensor| {
-                !registry.list_amendments(*sensor).is_empty()
-                    || has_variable
-                        && (registry.list_all_series_records(*sensor).iter()).any(is_rating)
-            }));
+        if version.mark.is_foreign() {
+            version.mark = version.mark.merge(&current.mark);
         }
         let mut candidates = match &cursor.copied {
             Some(copied) => {
@@ -296,6 +387,8 @@ impl Feed<'_> {
                     (self.writer).write_readings(&snapshot.registry, sensor, &loaded.readings)?;
                     if loaded.has_reopened_part || loaded.unknown_ms.overlaps(&loaded_ms) {
                         version.mark.as_of_ms = 0;
+                        // Another gateway has logged no change of the rows that are missing.
+                        version.selection_digest.take_if(|_| is_moved);
                     }
                     range_ms.start = loaded.until_ms;
                 }
@@ -305,8 +398,10 @@ impl Feed<'_> {
             *batch = version;
             return Ok(None);
         }
-        // The earlier responses of a resumed batch lack what has changed since.
-        let as_of_ms = Some(version.mark.as_of_ms).filter(|as_of_ms| *as_of_ms > 0 && !is_resumed);
+        // The earlier responses of a resumed batch lack what has changed since. After a batch of several
+        // processes, that takes another batch, so `has_more` would never be false behind a load balancer.
+        let is_final = !is_resumed || version.mark.is_foreign() && has_same_sensors(&version);
+        let as_of_ms = Some(version.mark.as_of_ms).filter(|as_of_ms| *as_of_ms > 0 && is_final);
         if version.mark.as_of_ms == 0 {
             version.mark.as_of_ms = cursor.copied.map_or(0, |copied| copied.mark.as_of_ms);
         }
@@ -314,9 +409,49 @@ impl Feed<'_> {
         Ok(as_of_ms)
     }
 
+    /// Adds about `max_count` of the rows in the lost ranges of `sensors`, which are the selected ones of a cell.
+    fn add_lost_rows(
+        &mut self,
+        snapshot: &Snapshot<'_>,
+        sensors: &[SensorId],
+        max_count: usize,
+    ) -> ApiResult<()> {
+        let is_due = |(sensor, range_ms): &(&SensorId, &mut Range<u64>)| {
+            !range_ms.is_empty()
+                && sensors.binary_search(sensor).is_ok()
+                && snapshot.are_records_acknowledged(|other| other == *sensor)
+        };
+        let mut count = 0;
+        for (&sensor, range_ms) in self.lost_ranges_ms.iter_mut().filter(is_due) {
+            let mut loaded = snapshot.load_range(create_range(sensor, range_ms), max_count - count);
+            count += loaded.readings.len();
+            (loaded.readings).retain(|reading| self.verdicts.contains(reading.verdict));
+            (self.writer).write_readings(&snapshot.registry, sensor, &loaded.readings)?;
+            let unknown_from_ms = loaded
+                .unknown_ms
+                .first()
+                .map_or(u64::MAX, |unknown_ms| unknown_ms.start);
+            range_ms.start = loaded.until_ms.min(unknown_from_ms);
+            if count >= max_count {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     fn add_removal(&mut self, sensor: SensorId, range_ms: &Range<u64>) {
+        let RowSelection {
+            catalog, sensors, ..
+        } = self.selection;
+        let name = &catalog.get_sensor(sensor).name;
+        for other in catalog.registry.list_named_sensors(name) {
+            if other != sensor && sensors.binary_search(&other).is_ok() {
+                let lost_ms = self.lost_ranges_ms.entry(other).or_insert(range_ms.clone());
+                *lost_ms = lost_ms.start.min(range_ms.start)..lost_ms.end.max(range_ms.end);
+            }
+        }
         self.changes.removed.push(RemovedRange {
-            sensor: self.selection.catalog.get_sensor(sensor).name.clone(),
+            sensor: name.clone(),
             from: format_timestamp(range_ms.start),
             to: (range_ms.end < u64::MAX).then(|| format_timestamp(range_ms.end)),
         });
@@ -347,6 +482,7 @@ impl Feed<'_> {
         let digest = blake3::hash(&json).as_bytes().first_chunk().copied();
         if std::mem::replace(&mut cursor.declarations_digest, digest) != digest {
             self.changes.declarations = declarations;
+            self.changes.has_new_declarations = true;
         }
         Ok(())
     }
@@ -375,15 +511,16 @@ async fn select_sensors(
     filter: &SensorFilter,
     cursor: &Cursor,
 ) -> ApiResult<(RowSelection, Vec<Arc<Cell>>)> {
-    // A copy must lose its rows when the last sensor with the variable leaves the selection.
+    // A copy must lose its rows when a record ends the last use of a name in the selection.
     let find_sensors = |catalog: &Catalog| filter.select_sensors(catalog, cursor.cells.is_empty());
     let (catalog, mut sensors) = gateway.find_in_catalog(find_sensors).await?;
     if !filter.has_names() && filter.cell.is_none() {
         sensors.retain(|sensor| gateway.replica.is_served(sensor.cell()));
     }
     // Only its own cell knows a sensor's present variables, attributes and location.
-    let series = filter.create_series_filter(&catalog)?;
-    let mut cells = match filter.has_names() {
+    let series = filter.create_series_filter(&catalog);
+    // A name that no sensor has any more can return in any cell.
+    let mut cells = match filter.has_names() && filter.find_sensors(&catalog).is_ok() {
         true => Vec::from_iter(series.sensors.iter().map(|sensor| sensor.cell())),
         false => gateway.replica.list_cell_ids(),
     };
@@ -462,12 +599,14 @@ pub async fn get_changes(
         verdicts: options.verdicts,
         writer: options.create_writer(&selection, ElementChunks::default())?,
         changes: Changes::default(),
+        lost_ranges_ms: std::mem::take(&mut cursor.lost_ranges_ms),
     };
     let (mut attestation, max_count) = (
         Attestation::default(),
         (TARGET_READING_COUNT / cells.len().max(1)).max(MIN_CELL_READING_COUNT),
     );
     let (chunks, needs_delay) = block_in_place(|| {
+        feed.remove_former_names(&cells, &mut cursor)?;
         let (mut has_batch, mut remaining) = (false, &selection.sensors[..]);
         for cell in &cells {
             let count = remaining.partition_point(|sensor| sensor.cell() == cell.id);
@@ -485,10 +624,12 @@ pub async fn get_changes(
                 cell.create_snapshot(Some(proof)),
                 cursor.cells.entry(cell.id).or_default(),
             );
-            has_batch |= cell_cursor.batch.is_some();
+            let get_resume = |cursor: &CellCursor| cursor.batch.map(|(_, resume)| resume);
+            let previous_resume = get_resume(cell_cursor);
             let as_of_ms =
                 feed.add_cell_rows((&snapshot, cell.id), sensors, cell_cursor, max_count)?;
-            has_batch |= cell_cursor.batch.is_some();
+            feed.add_lost_rows(&snapshot, sensors, max_count)?;
+            has_batch |= get_resume(cell_cursor) != previous_resume;
             // A record that arrived meanwhile may have changed the selection.
             feed.changes.has_more |=
                 as_of_ms.is_none() || selection.catalog.registry.len() < snapshot.registry.len();
@@ -497,6 +638,15 @@ pub async fn get_changes(
             attestation.add_time(cell.id, Some(as_of_ms));
         }
         feed.changes.as_of = attestation.format_as_of();
+        cursor.lost_ranges_ms = std::mem::take(&mut feed.lost_ranges_ms);
+        (cursor.lost_ranges_ms).retain(|sensor, range_ms| {
+            !range_ms.is_empty() && selection.sensors.binary_search(sensor).is_ok()
+        });
+        feed.changes.has_more |= (cursor.lost_ranges_ms.keys()).any(|sensor| {
+            feed.changes
+                .cells
+                .contains_key(&sensor.cell().0.to_string())
+        });
         feed.add_declarations(&gateway, &cells, &mut cursor)?;
         let needs_delay = feed.changes.has_more && !has_batch && feed.writer.row_count() == 0;
         ApiResult::Ok((feed.finish(&cursor)?, needs_delay))

@@ -131,17 +131,16 @@ impl SensorFilter {
     }
 
     /// Returns the filter of the selected sensors' rows.
-    pub fn create_series_filter(&self, catalog: &Catalog) -> ApiResult<SeriesFilter> {
-        let mut sensors = Vec::new();
-        for name in &self.sensor {
-            find_sensor(catalog, name)?;
-            sensors.extend(catalog.registry.list_named_sensors(name));
-        }
-        Ok(SeriesFilter {
+    pub fn create_series_filter(&self, catalog: &Catalog) -> SeriesFilter {
+        let sensors = self
+            .sensor
+            .iter()
+            .flat_map(|name| catalog.registry.list_named_sensors(name));
+        SeriesFilter {
             sites: self.site.iter().cloned().collect(),
-            sensors: sensors.into_iter().collect(),
+            sensors: sensors.collect(),
             variables: self.variable.iter().cloned().collect(),
-        })
+        }
     }
 
     /// Returns the selected sensors, ascending. A name that nothing has is an error, as a typo would be.
@@ -149,19 +148,27 @@ impl SensorFilter {
         self.select_sensors(catalog, true)
     }
 
-    /// As [`Self::find_sensors`], but a variable that no sensor has is an error only if `requires_variable`.
+    /// As [`Self::find_sensors`], but an unknown sensor, site, variable or attribute selects nothing unless `requires_names`.
     pub fn select_sensors(
         &self,
         catalog: &Catalog,
-        requires_variable: bool,
+        requires_names: bool,
     ) -> ApiResult<Vec<SensorId>> {
-        let series = self.create_series_filter(catalog)?;
+        for name in self.sensor.iter().filter(|_| requires_names) {
+            find_sensor(catalog, name)?;
+        }
+        let series = self.create_series_filter(catalog);
         let mut sensors = series.sensors.clone();
         for name in &self.site {
-            let index = (catalog.find_site(name)).ok_or_else(|| {
-                ApiError::not_found(format!("site {name:?} is not in the registry"))
-            })?;
-            sensors.extend(&catalog.sites[index].sensors);
+            match catalog.find_site(name) {
+                Some(index) => sensors.extend(&catalog.sites[index].sensors),
+                None if requires_names => {
+                    return Err(ApiError::not_found(format!(
+                        "site {name:?} is not in the registry"
+                    )));
+                }
+                None => {}
+            }
         }
         let mut sensors: Vec<SensorId> = match self.has_names() {
             true => sensors.into_iter().collect(),
@@ -169,9 +176,7 @@ impl SensorFilter {
         };
         if let Some(variable) = &self.variable {
             sensors.retain(|id| !catalog.select_spans(&series, *id).is_empty());
-            if sensors.is_empty() && !requires_variable {
-                return Ok(sensors);
-            } else if sensors.is_empty() {
+            if sensors.is_empty() && requires_names {
                 return Err(ApiError::not_found(format!(
                     "no selected sensor measures the variable {variable:?}"
                 )));
@@ -181,9 +186,9 @@ impl SensorFilter {
             sensors.iter().any(|id| is_match(catalog.get_sensor(*id)))
         };
         let mut names = self.attribute.iter().map(|attribute| &attribute.0.name);
-        if let Some(name) =
-            names.find(|name| !has_any(&|sensor| sensor.attributes.contains_key(*name)))
-        {
+        if let Some(name) = names.find(|name| {
+            requires_names && !has_any(&|sensor| sensor.attributes.contains_key(*name))
+        }) {
             return Err(ApiError::not_found(format!(
                 "no selected sensor has the attribute {name:?}"
             )));
@@ -235,7 +240,7 @@ impl SensorFilter {
         let (mut attestation, mut attested_cells) = (Attestation::default(), BTreeSet::new());
         let find_named_sensors = |catalog: &Catalog| {
             self.find_sensors(catalog)?;
-            Ok(self.create_series_filter(catalog)?.sensors)
+            Ok(self.create_series_filter(catalog).sensors)
         };
         loop {
             let (_, sensors) = gateway.find_in_catalog(find_named_sensors).await?;
@@ -287,7 +292,7 @@ impl RowSelection {
     ) -> ApiResult<Self> {
         let (catalog, sensors, attestation) = filter.resolve(gateway).await?;
         Ok(Self {
-            series: filter.create_series_filter(&catalog)?,
+            series: filter.create_series_filter(&catalog),
             catalog,
             sensors,
             range_ms,

@@ -160,7 +160,7 @@ pub async fn list_sites(
     let SiteParameters { format } = parameters.take_fields()?;
     parameters.reject_unknown()?;
     let (catalog, selected, _) = filter.resolve(&gateway).await?;
-    let series = filter.create_series_filter(&catalog)?;
+    let series = filter.create_series_filter(&catalog);
     let is_selected = |site: &&catalog::Site| {
         let mut sensors = (site.sensors.iter()).filter(|id| selected.binary_search(id).is_ok());
         request.matches(&site.name, [])

@@ -76,12 +76,7 @@ impl Basis {
     }
 
     /// Returns the basis of `sensor`, if `self` is that of its cell.
-    pub fn extend_to_sensor(
-        &self,
-        registry: &Registry,
-        sensor: SensorId,
-        is_acknowledged: bool,
-    ) -> Self {
+    pub fn extend_to_sensor(&self, registry: &Registry, sensor: SensorId) -> Self {
         let mut basis = self.clone();
         for record in registry.list_sensor_declarations(sensor) {
             if let RecordBody::Declaration(declaration) = record.get_body() {
@@ -89,7 +84,7 @@ impl Basis {
             }
         }
         if let Some(time_ms) = registry.get_compromise_time_ms(sensor) {
-            basis.add_term(time_ms, ("compromised", is_acknowledged));
+            basis.add_term(time_ms, "compromised");
         }
         for record in registry.list_service_end_records(Device::Sensor(sensor)) {
             if let RecordBody::EndOfService(end) = record.get_body() {
@@ -103,12 +98,12 @@ impl Basis {
             );
         }
         for change in registry.list_sensor_changes(sensor) {
-            if !matches!(
-                change.new_value,
-                FieldValue::Coordinates(_) | FieldValue::Attribute(..)
-            ) {
-                basis.add_term(change.from_ms, change.record.id());
-            }
+            let time_ms = match change.new_value {
+                // These change no row, only the selections that have the sensor.
+                FieldValue::Coordinates(_) | FieldValue::Attribute(..) => UNCERTIFIED_MS,
+                _ => change.from_ms,
+            };
+            basis.add_term(time_ms, change.record.id());
         }
         for stored in registry.list_series_records(sensor) {
             // `stored_ms` orders the records, and a later attestation can change it.

@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use pastnet_client::prefetch::{prefetch_facts, prefetch_slice};
-use pastnet_client::{Client, RangeUpdate, SensorMap};
+use pastnet_client::{CellUpdate, Client, RangeUpdate, SensorMap};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Registry;
 use pastnet_evidence::read::SensorRange;
@@ -58,8 +58,10 @@ pub(super) struct CellState {
     pub logged_until_ms: u64,
     /// The open ranges that are complete only as of an earlier proof than the cell's, or as of none.
     pub lagging: BTreeMap<SensorId, Vec<LaggingRange>>,
-    /// The sensors with a declaration by the cell that fewer than `q` slots have named.
+    /// The sensors whose basis has a record that `q` slots have yet to name. No answer rests on their series.
     pub unacknowledged_sensors: BTreeSet<SensorId>,
+    /// Whether the follower is writing back a record, which may be in no basis.
+    pub is_writing_back: bool,
     /// The readings that stations have sent since the start, as often as they have.
     pub received_count: u64,
     /// The ranges that the follower must be told to read.
@@ -103,6 +105,30 @@ impl CellState {
             self.store_queue.push_back((Instant::now(), sensor));
         }
         Some(series)
+    }
+
+    /// Acknowledges each new basis that the registry of `update` has too, unless the follower is still
+    /// writing back one of its records.
+    pub fn acknowledge_records(&mut self, cell: CellId, update: &CellUpdate, now_ms: u64) {
+        self.is_writing_back = !update.unacknowledged_sensors.is_empty();
+        if self.unacknowledged_sensors.is_empty() {
+            return;
+        }
+        let cell_basis = Basis::from_cell(&update.registry, cell);
+        for sensor in std::mem::take(&mut self.unacknowledged_sensors) {
+            let basis = cell_basis.extend_to_sensor(&update.registry, sensor);
+            let is_named = update
+                .unacknowledged_sensors
+                .binary_search(&sensor)
+                .is_err();
+            match self.edit_series(sensor) {
+                Some(series) if is_named && series.basis == basis => {
+                    let declarations = update.registry.list_sensor_declarations(sensor);
+                    series.acknowledge_basis(now_ms, !declarations.is_empty())
+                }
+                _ => drop(self.unacknowledged_sensors.insert(sensor)),
+            }
+        }
     }
 
     /// Prefetches the series after the first of `updates`. Each stage reads the addresses that the
@@ -186,6 +212,10 @@ impl Cell {
         .count()
     }
 
+    pub fn is_writing_back(&self) -> bool {
+        self.lock_state().is_writing_back
+    }
+
     pub fn count_received_readings(&self) -> u64 {
         self.lock_state().received_count
     }
@@ -267,22 +297,24 @@ impl Cell {
             .map(|series| series.changes.get_last_logged_ms())
             .max();
         let now_ms = state.advance_log_time(logged_ms.unwrap_or(0));
+        // This drops the sensors that a revocation has voided.
+        state.unacknowledged_sensors.clear();
         let (cell_basis, recovery_count) = (
             Basis::from_cell(&registry, self.id),
             registry.list_recoveries(self.id).count(),
         );
         for sensor in sensors {
-            let is_acknowledged = !state.unacknowledged_sensors.contains(&sensor);
-            let basis = cell_basis.extend_to_sensor(&registry, sensor, is_acknowledged);
+            let basis = cell_basis.extend_to_sensor(&registry, sensor);
             let series = state.series.get_or_insert_with(sensor, || {
                 (loaded.remove(&sensor))
                     .unwrap_or_else(|| Series::new(basis.clone(), recovery_count))
             });
-            if let Some(from_ms) = series.set_basis(
-                now_ms,
-                basis,
-                !registry.list_sensor_declarations(sensor).is_empty(),
-            ) {
+            let has_declarations = !registry.list_sensor_declarations(sensor).is_empty();
+            let changed_from_ms = series.set_basis(now_ms, basis, has_declarations);
+            if !series.is_basis_acknowledged() {
+                state.unacknowledged_sensors.insert(sensor);
+            }
+            if let Some(from_ms) = changed_from_ms {
                 // A recovery can lose readings that the replica has.
                 if std::mem::replace(&mut series.recovery_count, recovery_count) != recovery_count {
                     state.reopen_range(sensor, 0..u64::MAX, &Content::Unknown);

@@ -22,7 +22,7 @@ const SCHEMA: &str = "
         PRIMARY KEY (kind, sensor, time)
     );";
 /// A change of any stored type needs a new version, under which an older file is rebuilt.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const KEY_CONTEXT: &str = "pastnet replica entries";
 
 /// A type of value, which is stored under a sensor and a time.

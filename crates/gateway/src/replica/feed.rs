@@ -2,7 +2,7 @@
 //!
 //! A [`Mark`] of this process is an exact time in the series' change histories. One of an earlier process
 //! or of another gateway is compared by its as-of time: what this replica logged well before that time,
-//! a quorum had listed, so the client has it.
+//! a quorum had listed, so the client has it. A record's effects are therefore logged once `q` slots name it.
 
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -17,6 +17,9 @@ use super::snapshot::Snapshot;
 /// lists what one does.
 const FOREIGN_MARK_MARGIN_MS: u64 = 60_000;
 
+/// The `process_id` of a mark that is exact for no process.
+const NO_PROCESS_ID: [u8; 6] = [0; 6];
+
 static PROCESS_ID: LazyLock<[u8; 6]> = LazyLock::new(rand::random);
 
 /// A state of the replica of one cell.
@@ -28,7 +31,33 @@ pub struct Mark {
     pub as_of_ms: u64,
 }
 
+impl Mark {
+    /// The mark of a copy in which any row may be wrong.
+    pub const UNKNOWN: Self = Self {
+        process_id: NO_PROCESS_ID,
+        logged_until_ms: 0,
+        as_of_ms: 0,
+    };
+
+    pub fn is_foreign(&self) -> bool {
+        self.process_id != *PROCESS_ID
+    }
+
+    /// Returns the mark of a copy with some rows of each of two processes' states.
+    pub fn merge(&self, other: &Self) -> Self {
+        Self {
+            as_of_ms: self.as_of_ms.min(other.as_of_ms),
+            ..Self::UNKNOWN
+        }
+    }
+}
+
 impl Snapshot<'_> {
+    /// Returns whether `q` slots have named all records that affect the sensors that `is_needed` accepts.
+    pub fn are_records_acknowledged(&self, is_needed: impl Fn(&SensorId) -> bool) -> bool {
+        !(self.cell.lock_state().unacknowledged_sensors.iter()).any(is_needed)
+    }
+
     /// Returns the snapshot's state. Its `as_of_ms` is 0 while the follower has yet to deliver some rows of
     /// `sensors`, which ascend, from `from_ms` on.
     pub fn create_mark(&self, sensors: &[SensorId], from_ms: u64) -> Mark {
@@ -60,7 +89,7 @@ impl Snapshot<'_> {
     /// Returns those of `sensors` for which [`Self::list_changes`] may return a range. One pass under one
     /// lock lets the processor overlap the cache misses.
     pub fn list_changed_sensors(&self, sensors: &[SensorId], mark: &Mark) -> Vec<SensorId> {
-        if mark.process_id != *PROCESS_ID {
+        if mark.is_foreign() {
             return sensors.to_vec();
         }
         let state = self.cell.lock_state();
@@ -86,7 +115,7 @@ impl Snapshot<'_> {
             range_ms,
             has_removal: true,
         };
-        let mut changes: Vec<ChangedRange> = if mark.process_id != *PROCESS_ID {
+        let mut changes: Vec<ChangedRange> = if mark.is_foreign() {
             // The other gateway may have shown a row without a certificate that this one never had.
             let changes = series
                 .changes

@@ -118,11 +118,13 @@ impl StoredValue for DayTotal {
 }
 
 /// Passes the stored readings that `coverage` lacks to `visit`, hour by hour. After about `max_count`
-/// it ends `coverage` with the present hour.
+/// it ends `coverage` with the present hour. Provisional runs count only within `open_ms`: elsewhere the
+/// entry is older than the closing of the range, and may lack readings.
 pub fn load_hours(
     database: &mut Database,
     sensor: SensorId,
     coverage: &mut Coverage,
+    open_ms: &RangeSet<u64>,
     max_count: usize,
     mut visit: impl FnMut(ReadingFacts),
 ) {
@@ -133,7 +135,16 @@ pub fn load_hours(
     let (hours, mut count) = (first_ms.start / HOUR_MS..last_ms.end.div_ceil(HOUR_MS), 0);
     database.visit_entries(sensor.0, hours, |hour, entry: Hour| {
         for run in entry.into_runs().iter().rev() {
-            count += coverage.add_run(run).map(&mut visit).count();
+            if !run.is_provisional {
+                count += coverage.add_run(run).map(&mut visit).count();
+                continue;
+            }
+            for range_ms in open_ms.overlapping(&run.range_ms) {
+                count += coverage
+                    .add_run(&run.narrow(range_ms))
+                    .map(&mut visit)
+                    .count();
+            }
         }
         if count >= max_count {
             coverage.range_ms.end = (coverage.range_ms.end).min((hour + 1).saturating_mul(HOUR_MS));
@@ -167,7 +178,7 @@ impl<'a> History<'a> {
             sample_period_ms: registry
                 .get_sensor(sensor)
                 .map_or(0, |definition| definition.sample_period_ms),
-            basis: cell_basis.extend_to_sensor(registry, sensor, true),
+            basis: cell_basis.extend_to_sensor(registry, sensor),
             // What a closed range has without a certificate is refuted, and does not expire.
             context: VerdictContext::new(registry, sensor, 0),
         }
@@ -184,7 +195,10 @@ impl<'a> History<'a> {
             let stored = hours.entry(hour).or_insert_with(load_runs);
             stored.retain(|old| intersect_ranges(&old.range_ms, &run.range_ms) != old.range_ms);
             match stored.last_mut() {
-                Some(last) if last.range_ms.end == run.range_ms.start => {
+                Some(last)
+                    if last.range_ms.end == run.range_ms.start
+                        && last.is_provisional == run.is_provisional =>
+                {
                     last.extend_to(
                         run.range_ms.end,
                         &Vec::from_iter(run.list_facts(0..u64::MAX)),
@@ -215,10 +229,11 @@ impl<'a> History<'a> {
         }
     }
 
-    /// Returns `None` unless `runs` cover `hour` and only a new record can change a verdict in it.
+    /// Returns `None` unless the closed ones of `runs` cover `hour` and only a new record can change a verdict in it.
     fn compute_rollup(&self, hour: u64, runs: &[Run]) -> Option<Rollup> {
         let mut coverage = Coverage::new(hour * HOUR_MS..(hour + 1).saturating_mul(HOUR_MS));
-        let parts = Vec::from_iter(runs.iter().rev().map(|run| coverage.add_run(run)));
+        let closed_runs = runs.iter().rev().filter(|run| !run.is_provisional);
+        let parts = Vec::from_iter(closed_runs.map(|run| coverage.add_run(run)));
         if !coverage.list_gaps().is_empty() {
             return None;
         }
@@ -324,6 +339,7 @@ impl<'a> History<'a> {
 mod tests {
     use pastnet_evidence::test_support::{CELL, SENSOR, START_MS, TestCell};
 
+    use super::super::series::Series;
     use super::super::series::tests::create_facts;
     use super::*;
 
@@ -370,5 +386,70 @@ mod tests {
             [2, 1, 0]
         );
         assert_eq!(count_values(database, &cell.registry, DAY_MS), [3]);
+    }
+
+    /// Stores an hour that was suspended with one reading, and returns the hour.
+    fn store_suspended_hour(history: &mut History<'_>) -> Range<u64> {
+        let start_ms = START_MS.next_multiple_of(HOUR_MS);
+        let (hour_ms, context) = (start_ms..start_ms + HOUR_MS, history.context.clone());
+        let (mut series, facts) = (
+            Series::new(Basis::default(), 0),
+            create_facts(0, start_ms, 2),
+        );
+        let hole_ms = start_ms..start_ms + HOUR_MS / 2;
+        let open_ranges_ms = std::slice::from_ref(&hole_ms);
+        series.apply_update((START_MS, &context), &hour_ms, &[&facts], open_ranges_ms);
+        series.suspend_range(&context, hole_ms);
+        history.store_runs(series.unstored);
+        hour_ms
+    }
+
+    #[test]
+    fn a_suspended_hour_has_no_rollup() {
+        let (directory, cell) = (tempfile::tempdir().unwrap(), TestCell::new(1));
+        let database = &mut Database::open(directory.path().join("cell.sqlite"), b"key").unwrap();
+        let mut history = History::open(database, &cell.registry, &Basis::default(), SENSOR);
+        let hour_ms = store_suspended_hour(&mut history);
+        let count_rollups = |history: &mut History<'_>| {
+            let mut count = 0;
+            history.visit_rollups(&hour_ms, HOUR_MS, |_, _| count += 1);
+            count
+        };
+        assert_eq!(count_rollups(&mut history), 0);
+        history.store_runs(vec![Run::new(
+            hour_ms.start..hour_ms.start + HOUR_MS / 2,
+            [],
+        )]);
+        assert_eq!(count_rollups(&mut history), 1);
+    }
+
+    #[test]
+    fn the_entry_of_a_suspended_range_is_a_gap_once_the_range_has_closed() {
+        let (directory, cell) = (tempfile::tempdir().unwrap(), TestCell::new(1));
+        let database = &mut Database::open(directory.path().join("cell.sqlite"), b"key").unwrap();
+        let hour_ms = store_suspended_hour(&mut History::open(
+            database,
+            &cell.registry,
+            &Basis::default(),
+            SENSOR,
+        ));
+        let hole_ms = hour_ms.start..hour_ms.start + HOUR_MS / 2;
+        let mut load_hour = |open_ms: RangeSet<u64>| {
+            let (mut coverage, mut count) = (Coverage::new(hour_ms.clone()), 0);
+            load_hours(
+                database,
+                SENSOR,
+                &mut coverage,
+                &open_ms,
+                usize::MAX,
+                |_| count += 1,
+            );
+            (count, coverage.list_gaps())
+        };
+        assert_eq!(
+            load_hour(RangeSet::from_iter([hole_ms.clone()])),
+            (1, vec![])
+        );
+        assert_eq!(load_hour(RangeSet::new()), (0, vec![hole_ms]));
     }
 }

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Run {
     pub range_ms: Range<u64>,
+    /// Whether these are only the readings so far of a suspended range. They apply while it is open.
+    pub is_provisional: bool,
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
 }
@@ -97,7 +99,7 @@ impl Run {
     ) -> Self {
         let mut run = Self {
             range_ms: range_ms.start..range_ms.start,
-            bytes: Vec::new(),
+            ..Self::default()
         };
         run.extend_to(range_ms.end, readings);
         run

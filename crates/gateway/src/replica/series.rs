@@ -31,7 +31,7 @@ pub enum Content {
     /// The range was closed, and new records let further evidence change a verdict in it. The closed
     /// readings still apply. It has the time of that.
     Reopened(Instant),
-    /// The follower has suspended the range, and will read it again. The closed readings are its last state.
+    /// The follower has suspended the range, and will read it again. Provisional runs are its last state.
     Suspended,
     Followed(Run),
 }
@@ -48,6 +48,8 @@ pub struct OpenRange {
 pub struct Series {
     /// The records whose effects are in `changes`.
     pub basis: Basis,
+    /// Until `q` slots have named the records of `basis`, the earliest time of their terms.
+    unacknowledged_from_ms: Option<u64>,
     /// The recoveries of the cell, before which nothing that is closed was read.
     pub recovery_count: usize,
     /// Ascending and disjoint.
@@ -119,6 +121,7 @@ impl Series {
     pub fn new(basis: Basis, recovery_count: usize) -> Self {
         Self {
             basis,
+            unacknowledged_from_ms: Some(0),
             recovery_count,
             open_ranges: vec![OpenRange {
                 range_ms: 0..u64::MAX,
@@ -163,6 +166,30 @@ impl Series {
     pub fn set_basis(&mut self, now_ms: u64, basis: Basis, has_declarations: bool) -> Option<u64> {
         let difference_ms = self.basis.find_first_difference_ms(&basis)?;
         self.basis = basis;
+        let earlier_ms = self.unacknowledged_from_ms.unwrap_or(u64::MAX);
+        self.unacknowledged_from_ms = Some(difference_ms.min(earlier_ms));
+        Some(self.log_record_effects(now_ms, difference_ms, has_declarations))
+    }
+
+    pub fn is_basis_acknowledged(&self) -> bool {
+        self.unacknowledged_from_ms.is_none()
+    }
+
+    /// Logs the effects of the new records again, now that `q` slots name them. Until now, another
+    /// gateway could have had a proof without them.
+    pub fn acknowledge_basis(&mut self, now_ms: u64, has_declarations: bool) {
+        if let Some(difference_ms) = self.unacknowledged_from_ms.take() {
+            self.log_record_effects(now_ms, difference_ms, has_declarations);
+        }
+    }
+
+    /// Logs the rows that terms from `difference_ms` on affect. Returns the timestamp from which closed readings are.
+    fn log_record_effects(
+        &mut self,
+        now_ms: u64,
+        difference_ms: u64,
+        has_declarations: bool,
+    ) -> u64 {
         let from_ms = match difference_ms {
             UNCERTIFIED_MS => u64::MAX,
             _ if !has_declarations => difference_ms.saturating_sub(self.max_delay_ms),
@@ -178,7 +205,7 @@ impl Series {
             self.log_change(now_ms, range_ms, true);
         }
         self.log_change(now_ms, from_ms..u64::MAX, true);
-        Some(from_ms)
+        from_ms
     }
 
     /// Replaces the open ranges in `range_ms` by `inserted`, which ascend and lie in it.
@@ -229,7 +256,7 @@ impl Series {
         let runs = runs.filter(|run| is_overlapping(&run.range_ms, &range_ms));
         for run in Vec::from_iter(runs.map(|run| run.narrow(&range_ms))) {
             let readings = Vec::from_iter(run.list_facts(0..u64::MAX));
-            self.close_range(context, run.range_ms, &Vec::from_iter(&readings));
+            self.add_unstored_range(context, run.range_ms, &Vec::from_iter(&readings), true);
         }
         let suspended = OpenRange {
             range_ms: range_ms.clone(),
@@ -277,7 +304,7 @@ impl Series {
         }
         let mut closed_from_ms = range_ms.start;
         for open_ms in open_ranges_ms.iter().chain([&(range_ms.end..range_ms.end)]) {
-            self.close_range(context, closed_from_ms..open_ms.start, readings);
+            self.add_unstored_range(context, closed_from_ms..open_ms.start, readings, false);
             closed_from_ms = open_ms.end;
         }
         let open_ranges = open_ranges_ms.iter().map(|range_ms| OpenRange {
@@ -287,11 +314,13 @@ impl Series {
         self.replace_open_ranges(range_ms, open_ranges);
     }
 
-    fn close_range(
+    /// Queues the readings of a closed range, or the provisional ones of a suspended range, for the history.
+    fn add_unstored_range(
         &mut self,
         context: &VerdictContext,
         range_ms: Range<u64>,
         readings: &[&ReadingFacts],
+        is_provisional: bool,
     ) {
         if range_ms.is_empty() {
             return;
@@ -357,12 +386,18 @@ impl Series {
                 .iter()
                 .copied();
             match self.unstored.last_mut() {
-                Some(run) if run.range_ms.end == from_ms && !from_ms.is_multiple_of(HOUR_MS) => {
+                Some(run)
+                    if run.range_ms.end == from_ms
+                        && run.is_provisional == is_provisional
+                        && !from_ms.is_multiple_of(HOUR_MS) =>
+                {
                     run.extend_to(to_ms, readings)
                 }
                 _ => {
                     self.unstored.reserve_exact(self.unstored.len().max(1));
-                    self.unstored.push(Run::new(from_ms..to_ms, readings));
+                    let mut run = Run::new(from_ms..to_ms, readings);
+                    run.is_provisional = is_provisional;
+                    self.unstored.push(run);
                 }
             }
             from_ms = to_ms;
@@ -541,6 +576,28 @@ pub mod tests {
         assert_eq!(
             series.reopen_range(hull_ms.clone(), &Content::Unknown),
             [hull_ms]
+        );
+    }
+
+    #[test]
+    fn the_effect_of_a_record_is_logged_again_when_it_is_acknowledged() {
+        let (mut cell, mut series) = (TestCell::new(1), Series::new(Basis::default(), 0));
+        series.acknowledge_basis(START_MS, false);
+        cell.declare_sensor(START_MS);
+        let basis = Basis::default().extend_to_sensor(&cell.registry, SENSOR);
+        series.set_basis(START_MS + 1, basis, true);
+        // The state survives a restart.
+        let mut series: Series =
+            postcard::from_bytes(&postcard::to_stdvec(&series).unwrap()).unwrap();
+        assert!(!series.is_basis_acknowledged());
+        series.acknowledge_basis(START_MS + 2 * HOUR_MS, true);
+        let expected = ChangedRange {
+            range_ms: START_MS..u64::MAX,
+            has_removal: true,
+        };
+        assert_eq!(
+            Vec::from_iter(series.changes.list_changes(START_MS + HOUR_MS)),
+            [expected]
         );
     }
 

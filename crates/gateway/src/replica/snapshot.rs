@@ -100,7 +100,10 @@ impl Snapshot<'_> {
             };
         };
         let (mut overdue_ms, mut suspended_ms) = (Vec::new(), RangeSet::new());
-        let is_acknowledged = !state.unacknowledged_sensors.contains(&sensor);
+        // A read from the stations writes the records back before it relies on them.
+        if !series.is_basis_acknowledged() {
+            overdue_ms.push(coverage.range_ms.clone());
+        }
         for open in (series.open_ranges.iter())
             .filter(|open| is_overlapping(&open.range_ms, &(range.from_ms..range.to_ms)))
         {
@@ -136,6 +139,10 @@ impl Snapshot<'_> {
             coverage.add_run(run).for_each(&mut add_closed);
         }
         (series.empty_ranges_ms.iter()).for_each(|range_ms| drop(coverage.add_range(range_ms)));
+        let open_ms = series.open_ranges.iter().map(|open| open.range_ms.clone());
+        let open_ms = RangeSet::from_iter(
+            open_ms.filter(|open_ms| is_overlapping(open_ms, &coverage.range_ms)),
+        );
         drop(state);
         // What was closed and not in memory has been stored, or is being stored under this lock.
         let mut gaps_ms = coverage.list_gaps();
@@ -144,6 +151,7 @@ impl Snapshot<'_> {
                 &mut self.cell.lock_database(),
                 sensor,
                 &mut coverage,
+                &open_ms,
                 max_count,
                 add_closed,
             );
@@ -179,13 +187,13 @@ impl Snapshot<'_> {
                 self.cell.poll_request.notify_one();
             }
         }
-        loaded.expired_ms.extend(overdue_ms);
-        for reading in &mut loaded.readings {
-            if self.proof.is_none() {
-                reading.verdict = Verdict::NoQuorum;
-            } else if !is_acknowledged && reading.verdict.is_tainted() {
-                reading.verdict = Verdict::AwaitingWitnesses;
-            }
+        (loaded.expired_ms).extend(
+            overdue_ms
+                .into_iter()
+                .filter(|range_ms| !range_ms.is_empty()),
+        );
+        if self.proof.is_none() {
+            (loaded.readings.iter_mut()).for_each(|reading| reading.verdict = Verdict::NoQuorum);
         }
         loaded
     }
@@ -198,7 +206,7 @@ impl Snapshot<'_> {
         attestation: &mut Attestation,
     ) -> Option<Option<Reading>> {
         let (context, state) = (self.create_context(sensor), self.cell.lock_state());
-        let series = state.series.get(sensor)?;
+        let series = (state.series.get(sensor)).filter(|series| series.is_basis_acknowledged())?;
         let tail = series.open_ranges.last()?.get_run()?;
         let readings = tail
             .list_facts(0..u64::MAX)
@@ -238,13 +246,15 @@ impl Snapshot<'_> {
     ) {
         let state = self.cell.lock_state();
         let Some(series) = (state.series.get(sensor))
-            .filter(|_| self.proof.is_some() && !state.unacknowledged_sensors.contains(&sensor))
+            .filter(|series| self.proof.is_some() && series.is_basis_acknowledged())
         else {
             return;
         };
         // After a recovery, these ranges can have entries of readings that the cell has lost.
         let open_ms = series.open_ranges.iter().map(|open| &open.range_ms);
-        let excluded_ms = RangeSet::from_iter(open_ms.chain(&series.empty_ranges_ms).cloned());
+        let mut excluded_ms = RangeSet::from_iter(open_ms.chain(&series.empty_ranges_ms).cloned());
+        // The rollup of a range that was reopened precedes the readings with which it has closed again.
+        excluded_ms.extend(series.unstored.iter().map(|run| run.range_ms.clone()));
         drop(state);
         let (cell_basis, mut database) = (
             Basis::from_cell(&self.registry, self.cell.id),

@@ -1,6 +1,6 @@
 //! The background tasks of one cell, which apply the follower's updates and store the series.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -117,18 +117,10 @@ impl Cell {
         convert_proof: impl Fn(pastnet_client::Proof) -> Proof,
     ) -> Vec<SensorId> {
         let (proof, received_at) = (convert_proof(update.proof), Instant::now());
-        {
-            let (sensors, mut state) = (
-                BTreeSet::from_iter(update.unacknowledged_sensors),
-                self.lock_state(),
-            );
-            if state.unacknowledged_sensors != sensors {
-                (state.unacknowledged_sensors, state.registry_length) = (sensors, 0);
-            }
-        }
         let registry: &Registry = &self.apply_records();
         let (mut state, mut large_sensors) = (self.lock_state(), Vec::new());
         let now_ms = state.advance_log_time(proof.as_of_ms);
+        state.acknowledge_records(self.id, &update, now_ms);
         let mut updates = update.ranges.into_iter();
         loop {
             state.prefetch_updates(updates.as_slice());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::common::{Signal, wait_for};
+use super::common::{BackgroundProcess, Signal, wait_for};
 use super::replica::{compare_rows, declare_subject, query_all_rows, start_basin};
 use super::*;
 
@@ -15,6 +15,7 @@ pub struct FeedCopy {
     parameters: &'static str,
     cursor: String,
     rows: BTreeMap<RowKey, Value>,
+    declarations: Vec<Value>,
     pub received_row_count: usize,
 }
 
@@ -40,6 +41,10 @@ impl FeedCopy {
             .then(|| response.parse_json())
             .ok_or(response.body.clone())?;
         self.cursor = changes["cursor"].as_str().unwrap().into();
+        let declarations = changes["declarations"].as_array().unwrap();
+        if changes["has_new_declarations"] == true {
+            self.declarations.clone_from(declarations);
+        }
         for range in changes["removed"].as_array().unwrap() {
             let (from, to) = (range["from"].as_str().unwrap(), range["to"].as_str());
             self.rows.retain(|(sensor, _, timestamp, ..), _| {
@@ -89,6 +94,15 @@ fn start_verified_basin() -> Cluster {
     cluster.run_fleet("6s");
     wait_until_verified(&cluster);
     cluster
+}
+
+fn start_second_gateway(cluster: &Cluster) -> (SocketAddr, BackgroundProcess) {
+    let address = allocate_gateway_address(&cluster.get_path("deployment")).unwrap();
+    let gateway = cluster.spawn_command(&["gateway", "--listen", &address.to_string()]);
+    wait_until("the second gateway listens", || {
+        TcpStream::connect(address).is_ok()
+    });
+    (address, gateway)
 }
 
 fn query_selected_rows(cluster: &Cluster, member: &str, value: &str) -> Vec<Value> {
@@ -196,12 +210,7 @@ fn a_correction_relabels_rows_and_moves_them_into_and_out_of_a_selection() {
 #[test]
 fn a_client_that_alternates_between_two_gateways_loses_nothing() {
     let (cluster, mut copy) = (start_basin(), FeedCopy::default());
-    let second_address = allocate_gateway_address(&cluster.get_path("deployment")).unwrap();
-    let _second_gateway =
-        cluster.spawn_command(&["gateway", "--listen", &second_address.to_string()]);
-    wait_until("the second gateway listens", || {
-        TcpStream::connect(second_address).is_ok()
-    });
+    let (second_address, _second_gateway) = start_second_gateway(&cluster);
     let mut addresses = [
         cluster.open_deployment().get_gateway_address(),
         second_address,
@@ -321,4 +330,164 @@ fn a_copy_keeps_the_readings_that_lose_a_fork_when_the_replica_is_rebuilt() {
     std::fs::remove_dir_all(cluster.get_path("deployment/gateway/replica")).unwrap();
     cluster.run_ok(&["up", "--timeout", "120s"]);
     wait_for_copy();
+}
+
+#[test]
+fn a_batch_that_another_gateway_has_resumed_is_checked_again() {
+    let cluster = Cluster::initialize(7, 40, &["--testimony-interval", "500ms"]);
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    // One response has about 100,000 readings.
+    while count_received_readings(&cluster) < 120_000
+        || query_all_rows(&cluster, &[]).unwrap_or_default().len() < 110_000
+    {
+        cluster.run_ok(&["fleet", "--duration", "3s", "--saturate", "2000"]);
+    }
+    wait_until_verified(&cluster);
+    let first_address = cluster.open_deployment().get_gateway_address();
+    let mut copy = FeedCopy::default();
+    wait_for("the first gateway to be complete", || {
+        FeedCopy::default().update(&cluster)
+    });
+    let first = wait_for("a quorum", || copy.apply_response(first_address));
+    assert_eq!(first["has_more"], true);
+    let first_count = copy.rows.len();
+    // A gateway without a replica ends the batch before it has read the remaining rows.
+    let (second_address, _second_gateway) = start_second_gateway(&cluster);
+    wait_for("the second gateway", || copy.apply_response(second_address));
+    let mut actual = wait_for("a complete copy", || copy.update_from(first_address));
+    let mut expected = query_all_rows(&cluster, &[]).unwrap();
+    assert!(first_count < expected.len());
+    for rows in [&mut actual, &mut expected] {
+        rows.sort_by_cached_key(|row| (row["sensor"].to_string(), row["index"].as_u64()));
+    }
+    compare_rows("changes", &actual, &expected).unwrap();
+    // Even if the second gateway was quick, the first cannot know which state of the rows it has sent.
+    assert!(copy.received_row_count > expected.len());
+}
+
+#[test]
+fn a_revocation_removes_the_rows_and_declarations_that_it_voids() {
+    let cluster = start_basin();
+    let table = "id,site,variables,units,sample period\nz,weir,value,m,200ms\n";
+    std::fs::write(cluster.get_path("added.csv"), table).unwrap();
+    let run_with_key = |key: &str, line: &str| {
+        let mut command = cluster.build_command(&Vec::from_iter(line.split(' ')));
+        let output = command.env("PASTNET_OPERATOR_KEY", key).output().unwrap();
+        assert!(output.status.success(), "{line}: {output:?}");
+    };
+    let add_sensor = |key: &str| {
+        cluster.run_ok(&[
+            "key", "issue", "--role", "operator", "--name", key, "--output", key,
+        ]);
+        run_with_key(key, "add --sensors-file added.csv --yes");
+        cluster.run_fleet("3s");
+        wait_until_verified(&cluster);
+    };
+    let theft_time =
+        pastnet_client::rows::format_timestamp(pastnet_deployment::time::get_wall_time_ms());
+    add_sensor("stolen");
+    run_with_key(
+        "stolen",
+        "declare --sensor sensor-0 --at now --reason test --yes",
+    );
+    let mut copies = ["", "site=weir", "sensor=z", "sensor=sensor-0"].map(FeedCopy::new);
+    let assert_copies = |copies: &mut [FeedCopy; 4]| {
+        std::thread::sleep(PROOF_EXPIRY);
+        copies[0].assert_rows(&cluster, &query_all_rows(&cluster, &[]).unwrap());
+        copies[1].assert_rows(&cluster, &query_selected_rows(&cluster, "site", "weir"));
+        copies[2].assert_rows(&cluster, &query_selected_rows(&cluster, "sensor", "z"));
+        copies[3].assert_rows(
+            &cluster,
+            &query_selected_rows(&cluster, "sensor", "sensor-0"),
+        );
+        (copies[1].rows.is_empty(), copies[3].declarations.len())
+    };
+    assert_eq!(assert_copies(&mut copies), (false, 1));
+    let mut idle_copy = FeedCopy::default();
+    idle_copy.assert_rows(&cluster, &query_all_rows(&cluster, &[]).unwrap());
+    let revocation = "key revoke --name stolen --reason stolen --yes --void-from";
+    cluster.run_ok(&Vec::from_iter(
+        revocation.split(' ').chain([&theft_time[..]]),
+    ));
+    assert_eq!(assert_copies(&mut copies), (true, 0));
+
+    // An honest sensor takes the name.
+    add_sensor("honest");
+    assert_eq!(assert_copies(&mut copies), (false, 0));
+    idle_copy.assert_rows(&cluster, &query_all_rows(&cluster, &[]).unwrap());
+}
+
+#[test]
+fn a_copy_loses_its_rows_when_a_correction_ends_its_site_or_attribute() {
+    let cluster = start_verified_basin();
+    let mut copies = ["site=weir", "attribute=owner:north"].map(FeedCopy::new);
+    for (row, is_selected) in [("weir,value,m,north", true), ("ditch,value,m,", false)] {
+        let table = format!("id,site,variables,units,owner\nsensor-0,{row}\n");
+        std::fs::write(cluster.get_path("corrected.csv"), table).unwrap();
+        let arguments =
+            "add --sensors-file corrected.csv --update --correct-past --reason test --yes";
+        cluster.run_ok(&Vec::from_iter(arguments.split(' ')));
+        std::thread::sleep(PROOF_EXPIRY);
+        let expected = query_selected_rows(&cluster, "site", "weir");
+        assert_eq!(expected.is_empty(), !is_selected);
+        copies
+            .iter_mut()
+            .for_each(|copy| copy.assert_rows(&cluster, &expected));
+    }
+}
+
+#[test]
+fn a_cursor_of_release_0_4_0_repairs_its_copy() {
+    let (cluster, mut copy) = (start_verified_basin(), FeedCopy::default());
+    let expected = query_all_rows(&cluster, &[]).unwrap();
+    copy.assert_rows(&cluster, &expected);
+    // One row is missing, one has a wrong verdict, and one does not exist.
+    let (mut key, row) = copy.rows.pop_first().unwrap();
+    copy.rows.values_mut().nth(1).unwrap()["verdict"] = "tainted".into();
+    key.1 = 1000;
+    copy.rows.insert(key, row);
+    // It claims the rows of cell 0 as of the year 2100.
+    copy.cursor = "~AQAAAQABYWJjZGVmgLCP5rJ3gLCP5rJ3BgAA".into();
+    copy.assert_rows(&cluster, &expected);
+}
+
+#[test]
+fn a_removal_spares_the_rows_of_another_sensor_with_the_same_name() {
+    let cluster = Cluster::initialize(
+        14,
+        2,
+        &["--sample-period", "200ms", "--testimony-interval", "500ms"],
+    );
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    let laptop = cluster.create_second_machine();
+    std::fs::write(
+        laptop.get_path("added.csv"),
+        "id,site,variables,units\nz,weir,value,m\n",
+    )
+    .unwrap();
+    laptop.run_ok(&["add", "--sensors-file", "added.csv", "--offline"]);
+    let registry = laptop.open_deployment().load_registry().unwrap();
+    let cell = registry.find_sensor("z").unwrap().cell();
+    let (_, old) = (registry.list_sensors().find(|(id, _)| id.cell() != cell)).unwrap();
+    cluster.run_ok(&["replace-sensor", "--id", &old.name, "--new-id", "z"]);
+    cluster.run_fleet("3s");
+    wait_until_verified(&cluster);
+    let (mut copy, expected) = (
+        FeedCopy::new("sensor=z"),
+        query_selected_rows(&cluster, "sensor", "z"),
+    );
+    assert!(!expected.is_empty());
+    copy.assert_rows(&cluster, &expected);
+
+    let changes = laptop.open_deployment().list_unpublished_changes().unwrap();
+    let records = Vec::from_iter(changes.into_iter().flat_map(|change| change.records));
+    let connection = pastnet::connection::Connection::open(&laptop.get_path("deployment")).unwrap();
+    connection.write_records(&records).unwrap();
+    std::thread::sleep(PROOF_EXPIRY);
+    copy.assert_rows(&cluster, &expected);
+    // This replaces the rows of the sensor that has none.
+    let annotate = "annotate --site weir --variable value --from 2020-01-01T00:00:00Z --to now --exclude --reason test --yes";
+    cluster.run_ok(&Vec::from_iter(annotate.split(' ')));
+    std::thread::sleep(PROOF_EXPIRY);
+    copy.assert_rows(&cluster, &expected);
 }
