@@ -10,6 +10,7 @@ import io
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -40,6 +41,7 @@ COLUMNS = ["site", "sensor", "index", "timestamp", "variable", "value", "unit", 
 SERIES_COLUMNS = ["qualifier", "corrected_value", "rating"]
 COLUMNS += SERIES_COLUMNS
 FLAG = 'ice, "thin"'
+MIXED_UNITS_PATTERN = re.compile(r"the (?:shift|offset) (\w+) .* has one number for values in the")
 
 
 def format_time(time_s: float) -> str:
@@ -263,6 +265,34 @@ class SeriesHistory(History):
         super().__init__(cluster, table, seed)
         self.record_ids: list[str] = []
 
+    def is_record_in_force(self, id_prefix: str) -> bool:
+        records = map(json.loads, self.cluster.run_command("log", "--json").splitlines())
+        return any(
+            record["id"].startswith(id_prefix) and record["state"] == "effective"
+            for record in records
+        )
+
+    def run_signed(self, *arguments: str) -> str:
+        """First withdraws each record in force that the command would apply to two units.
+
+        Returns nothing if the command's own record is refused for that cause.
+        """
+        while True:
+            print(format_time(time.time()), *arguments)
+            result = self.cluster.try_command(*arguments, "--reason", "test", "--yes")
+            if result.returncode == 0:
+                return result.stdout
+            print(result.stderr)
+            refusal = MIXED_UNITS_PATTERN.search(result.stderr)
+            assert refusal, result.stderr
+            if not self.is_record_in_force(refusal[1]):
+                assert arguments[0] == "annotate" or arguments[:2] == ("rating", "shift")
+                return ""
+            self.run_signed("withdraw", refusal[1])
+
+    def amend_sensors(self, *options: str) -> None:
+        super().amend_sensors("--keep-records", *options)
+
     def draw_row(self, *variables: str) -> Row | None:
         rows = [row for row in self.cluster.query_rows("--all") if row["variable"] in variables]
         # The number of rows depends on timing, and must not change the later random numbers.
@@ -270,11 +300,19 @@ class SeriesHistory(History):
         return rows[int(fraction * len(rows))] if rows else None
 
     def sign_record(self, row: Row, *arguments: str, has_end: bool = True) -> None:
-        """Signs a record that applies from `row` on."""
-        options = [f"--{name}={row[name]}" for name in ("site", "variable")]
-        end_s = parse_time_ms(row["timestamp"]) / 1000 + self.random.uniform(1, 8)
-        options += [f"--from={row['timestamp']}", *[f"--to={format_time(end_s)}"] * has_end]
-        self.record_ids += self.run_signed(*arguments, *options).split()[-1:]
+        """Signs a record that applies from `row` on, or from another row if that has two units."""
+        duration_s = self.random.uniform(1, 8)
+        is_shift = arguments[:2] == ("rating", "shift")
+        others = self.cluster.query_rows("--all", *["--variable=discharge"] * is_shift)
+        others.sort(key=lambda other: other["timestamp"])
+        for start in [row, *others[::10]]:
+            options = [f"--site={start['site']}", f"--from={start['timestamp']}"]
+            options += [f"--variable={'stage' if is_shift else start['variable']}"]
+            end_s = parse_time_ms(start["timestamp"]) / 1000 + duration_s
+            options += [f"--to={format_time(end_s)}"] * has_end
+            if output := self.run_signed(*arguments, *options):
+                self.record_ids += output.split()[-1:]
+                return
 
     def add_rating(self) -> None:
         row = self.draw_row("stage")
@@ -289,7 +327,7 @@ class SeriesHistory(History):
     def add_shift(self) -> None:
         shift = f"--shift={self.random.uniform(-1, 0.2):.2f}"
         if row := self.draw_row("discharge"):
-            self.sign_record(row | {"variable": "stage"}, "rating", "shift", shift)
+            self.sign_record(row, "rating", "shift", shift)
 
     def add_annotations(self) -> None:
         for effect in ["--exclude", f"--offset={self.random.uniform(-1, 1):.3f}", f"--flag={FLAG}"]:
@@ -300,7 +338,8 @@ class SeriesHistory(History):
     def withdraw_record(self) -> None:
         if self.record_ids:
             self.random.shuffle(self.record_ids)
-            self.run_signed("withdraw", self.record_ids.pop())
+            if self.is_record_in_force(record_id := self.record_ids.pop()):
+                self.run_signed("withdraw", record_id)
 
     def start_derived_copy(self) -> None:
         selection = {"variable": "discharge"}
