@@ -171,6 +171,16 @@ def get_scope(record: Record) -> Json | str:
     return {"Cell": sensors[0] >> 20} if sensors else "Global"
 
 
+def list_slot_holders(record: Record) -> list[int]:
+    """Returns the stations that record names for a slot, in the entries that it discloses."""
+    if record.kind == "cells":
+        return [item for members in record.entries if members is not WITHHELD for item in members]
+    if record.kind in ("replacement", "recovery"):
+        changes = record.value.get("changes", [record.value.get("change")])
+        return [change["station"] for change in changes]
+    return []
+
+
 @dataclass
 class Sensor:
     name: str
@@ -249,9 +259,7 @@ class Registry:
         f, self.k = parameters["quorum"]["f"], parameters["quorum"]["k"]
         self.n, self.q = 2 * f + self.k - 1, f + self.k
         self.retention_ms: int = parameters["witness_retention_ms"]
-        self.stations = {
-            item["id"]: item for batch in self.list_values("stations") for item in batch
-        }
+        self.list_signing_roots = cache(self.compute_signing_roots)
         self.cells = {
             item["id"]: members
             for record in self.list_records("cells")
@@ -456,13 +464,19 @@ class Registry:
 
     def compute_versions(self, sensor: int) -> list[tuple[int, Sensor]]:
         """Returns the descriptions of sensor, each with its first timestamp; none if undefined."""
-        entries: dict[bool, list[list[Any]]] = {True: [], False: []}
-        for record in self.list_records("sensor_range"):
-            offset = sensor - record.value["first_sensor"]
-            if 0 <= offset < len(record.entries) and record.entries[offset] not in (None, WITHHELD):
-                entries[record.is_root].append(record.entries[offset])
-        candidates = entries[True][-1:] or entries[False]
-        if not candidates or any(entry != candidates[0] for entry in candidates):
+        covering = [
+            (record, record.entries[offset])
+            for record in self.list_records("sensor_range")
+            if 0 <= (offset := sensor - record.value["first_sensor"]) < len(record.entries)
+        ]
+        entries = [(record, None if entry is WITHHELD else entry) for record, entry in covering]
+        attested_ids = {record.id for _, record in self.list_stored("sensor_range", sensor >> 20)}
+        candidates: list[Any] = (
+            [entry for record, entry in entries if record.is_root][-1:]
+            or [entry for record, entry in entries if record.id in attested_ids]
+            or [entry for _, entry in entries]
+        )
+        if not candidates or any(entry is None or entry != candidates[0] for entry in candidates):
             return []
         name, site, variables, sample_period_ms, _, installed_at_ms, _, *others = candidates[0]
         original = Sensor(name, site, variables, sample_period_ms, installed_at_ms, *others)
@@ -595,6 +609,20 @@ class Registry:
                 present[slot] = tenures[change["station"]] = Tenure(slot, generation, since_ms)
         return tenures
 
+    def compute_signing_roots(self, station: int) -> list[str]:
+        """Returns the roots of station that were issued with a slot, or else its latest root."""
+        slot_times_ms = {
+            record.issued_at_ms for record in self.effective if station in list_slot_holders(record)
+        }
+        definitions = [
+            (record.issued_at_ms, item["signing_root"])
+            for record in self.list_records("stations")
+            for item in record.value
+            if item["id"] == station
+        ]
+        holders = [item for item in definitions if item[0] in slot_times_ms]
+        return [root for _, root in holders or definitions[-1:]]
+
     def verify_signature(self, signature: Json, digest: bytes) -> None:
         proof, period = decode_base64(signature["key_proof"]), signature["period"]
         require(len(proof) == 704, f"key_proof has {len(proof)} bytes")
@@ -602,8 +630,8 @@ class Registry:
         period_leaf, epoch_leaf = period.to_bytes(4) + period_key, epoch.to_bytes(4) + epoch_key
         period_root = compute_proof_root(period_leaf, period % 512, 512, proof[32:320])
         signing_root = compute_proof_root(epoch_leaf, epoch % 512, 512, proof[352:640])
-        station = self.stations[signature["station"]]
-        require(signing_root.hex() == station["signing_root"], "a key is not its station's")
+        roots = self.list_signing_roots(signature["station"])
+        require(signing_root.hex() in roots, "a key is not its station's")
         verify_ed25519(epoch_key, hash_parts(b"pastnet/epoch/v1", period_root), proof[640:])
         verify_ed25519(period_key, digest, decode_base64(signature["bytes"]))
 

@@ -178,7 +178,7 @@ fn add_attestation_cases(cases: &mut CaseWriter<'_>) {
     }
 }
 
-fn read_header(directory: &Path) -> pastnet_verify::Header {
+pub(super) fn read_header(directory: &Path) -> pastnet_verify::Header {
     serde_json::from_slice(&std::fs::read(directory.join("exhibit.json")).unwrap()).unwrap()
 }
 

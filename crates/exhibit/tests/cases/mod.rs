@@ -4,6 +4,7 @@
 mod aliases;
 pub mod builder;
 mod cell_records;
+mod colliding_ids;
 mod corrected_rules;
 mod dispute;
 mod forged_series;
@@ -135,6 +136,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     corrected_rules::add_cases(&mut writer);
     unpublished::add_cases(&mut writer);
     cell_records::add_cases(&mut writer);
+    colliding_ids::add_cases(&mut writer);
     sites::add_cases(&mut writer);
     writer.add_case(
         "dispute",
