@@ -15,9 +15,18 @@ fn named_sensor_that_a_filter_excludes_needs_the_quorum_of_its_cell() {
     let registry = cluster.open_deployment().load_registry().unwrap();
     let [first_cell, cell] = ["a", "b"].map(|name| registry.find_sensor(name).unwrap().cell());
     assert_ne!(first_cell, cell);
+    // A first proof that completes after the kill would give a 200 after a 503.
+    let wait_for_cells_without_quorum = |expected| {
+        wait_until("the gateway has the expected proofs", || {
+            let response = send_request(&cluster, "/api/v1/changes");
+            response.status == 200 && response.parse_json()["cells_without_quorum"] == expected
+        });
+    };
+    wait_for_cells_without_quorum(json!([]));
     for member in &registry.get_members(cell).unwrap()[..3] {
         cluster.kill_station(&registry.get_station(member.station).unwrap().name);
     }
+    wait_for_cells_without_quorum(json!([cell.0.to_string()]));
     let get_status = |query| send_request(&cluster, &format!("/api/v1/readings?{query}")).status;
     wait_until("only the first cell has a quorum", || {
         [get_status("sensor=a"), get_status("sensor=b")] == [200, 503]
