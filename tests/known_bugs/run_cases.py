@@ -4,6 +4,9 @@
 Each script asserts the right behaviour. It exits with 1 if it observes its bug, with 0 if it does
 not, and with 2 if its setup fails. This program fails if a `steady` case shows its bug in none of
 its attempts, so that the list of known issues cannot go out of date.
+
+With --fixed it runs the cases of fixed bugs instead, which must pass. Some need release 0.4.0 as
+$PASTNET_PREVIOUS_BINARY.
 """
 
 import argparse
@@ -20,7 +23,8 @@ DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parents[1]
 TIMEOUT_S = 1800
 STEADY_ATTEMPT_COUNT = 3
-EXPECTED_RESULT = "expected failure"
+FAULT_RESULT = "shows its bug"
+PASS_RESULT = "passes"
 
 
 @dataclass
@@ -55,8 +59,8 @@ def run_script(command: list[str], log_path: Path) -> str:
         ).returncode
     # Python also exits with 1 for an uncaught exception.
     if exit_code == 1 and b"Traceback (most recent call last)" not in log_path.read_bytes():
-        return EXPECTED_RESULT
-    return "SETUP FAILED" if exit_code else "UNEXPECTED PASS"
+        return FAULT_RESULT
+    return "SETUP FAILED" if exit_code else PASS_RESULT
 
 
 def run_case(case: Case, log_directory: Path) -> bool:
@@ -66,21 +70,23 @@ def run_case(case: Case, log_directory: Path) -> bool:
         start_time = time.monotonic()
         result = run_script(case.command, log_directory / f"{case.id}.log")
         print(f"{case.id:14} {result:17} {time.monotonic() - start_time:4.0f} s", flush=True)
-        if result == EXPECTED_RESULT:
+        if result == (PASS_RESULT if case.kind == "fixed" else FAULT_RESULT):
             return True
-    return not is_steady
+    return case.kind in ("intermittent", "slow")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", default=["*"], help="ids, such as 'storage-*'")
     parser.add_argument("--jobs", type=int, default=1, help="cases that run at once")
+    parser.add_argument("--fixed", action="store_true", help="run the cases of fixed bugs")
     parser.add_argument("--log-directory", type=Path, default=REPOSITORY / "target/known-bugs")
     options = parser.parse_args()
     cases = [
         case
         for case in read_cases()
-        if any(fnmatch.fnmatch(case.id, pattern) for pattern in options.patterns)
+        if (case.kind == "fixed") == options.fixed
+        and any(fnmatch.fnmatch(case.id, pattern) for pattern in options.patterns)
     ]
     if not cases:
         sys.exit(f"no case matches {options.patterns}")
@@ -90,7 +96,7 @@ def main() -> None:
         results = list(executor.map(lambda case: run_case(case, options.log_directory), cases))
     failed_ids = [case.id for case, is_ok in zip(cases, results, strict=True) if not is_ok]
     if failed_ids:
-        sys.exit(f"{failed_ids} did not show their bugs; see {options.log_directory}")
+        sys.exit(f"{failed_ids} had an unexpected result; see {options.log_directory}")
 
 
 if __name__ == "__main__":

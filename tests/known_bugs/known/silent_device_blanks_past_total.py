@@ -1,6 +1,6 @@
 """A device that an operator key adds must not change its site's total for an earlier time (R6, R9; J27).
 
-The operator's clock is an hour behind while `add` runs, which gives the device an early installation time. control: the clock is right.
+The operator's clock is an hour behind while `add --offline` runs, which gives the device an early installation time. control: the clock is right.
 """
 
 import os
@@ -33,11 +33,13 @@ def main():
     write_file(cluster, "new.csv", header + "south,pump,discharge,m3/s,1s,yes\n")
     addition = cluster.start_command(
         "add",
+        "--offline",
         "--sensors-file",
         "new.csv",
         environment={} if IS_CONTROL else create_faketime_environment(-3600),
     )
     log_message("add exits", addition.wait(), open(addition.log_path).read()[-300:])
+    log_message("publish exits", cluster.run_command("publish", check=False).returncode)
     result = cluster.run_command("total", *options, check=False)
     row = (parse_csv(result.stdout) or [{}])[0]
     check_condition(

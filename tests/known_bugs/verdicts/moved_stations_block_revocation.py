@@ -1,6 +1,6 @@
 """R4, R6, B1: a stolen operator key must not be able to stop a cell for good, or to prevent its own revocation.
 
-The thief, whose clock is a year ahead, runs `move-station` for three members, to loopback ports that they cannot bind and on which
+The thief signs address changes, dated a year ahead, that move three members, to loopback ports that they cannot bind and on which
 nothing listens. Those stations then restart, as after a night without power. With `control` two members are moved.
 """
 
@@ -15,7 +15,8 @@ from verdict_support import (
     create_cluster,
     describe_result,
     issue_key,
-    run_with_clock_offset,
+    publish_records,
+    sign_record,
 )
 
 
@@ -38,21 +39,21 @@ def main():
         reserved_sockets.append(socket.socket())
         reserved_sockets[-1].bind(("127.0.0.1", 0))
         host = f"127.0.0.1:{reserved_sockets[-1].getsockname()[1]}"
-        result = run_with_clock_offset(
+        definition = definitions[station]
+        addresses = {
+            "backhaul": [host],
+            "radio": definition["radio_address"],
+            "metrics": definition["metrics_address"],
+        }
+        line = sign_record(
             cluster,
-            365 * 86400,
-            "move-station",
-            "--id",
-            station,
-            "--host",
-            host,
-            "--radio-address",
-            definitions[station]["radio_address"],
-            "--metrics-address",
-            definitions[station]["metrics_address"],
-            deployment=thief,
-            check=False,
-        )
+            stolen_key,
+            "address_change",
+            {"station": definition["id"]},
+            [addresses],
+            int(time.time() + 365 * 86400) * 1000,
+        )[1]
+        result = publish_records(cluster, thief, [line], check=False)
         log_message("thief:", describe_result(result))
     time.sleep(5)
     cluster.stop_stations(*moved_stations)

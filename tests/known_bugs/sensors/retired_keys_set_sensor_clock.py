@@ -1,0 +1,121 @@
+"""The keys of retired stations, with `k` captured ones, must not give an unopened sensor a false ack or a false time.
+
+The sensor is jammed while three stations are replaced. The attacker has their slot secrets and those of two members. It
+answers the sensor's frames itself, with a time that is CLOCK_SHIFT_S behind, and then lets the rekey messages through, but no
+ack. All stations run unchanged. With `control`, the sensor is not jammed during the replacements.
+Needs `pip install blake3`. Only this test's own deployment is addressed.
+"""
+
+import glob
+import os
+import struct
+import sys
+import time
+
+from device import Device
+from harness import STATIONS, Cluster, check_condition, parse_time_ms, run_main
+from mock_sensor import blake3, compute_hash
+
+SENSOR = bytes(4)
+CLOCK_SHIFT_S = 20
+REKEY_MESSAGE = 0x73
+
+
+class AttackedDevice(Device):
+    # By slot, while the attacker answers instead of the cell.
+    forging_keys = None
+    forged_acks = ()
+    drops_acks = False
+
+    def send_packet(self, packet):
+        if not self.forging_keys:
+            return super().send_packet(packet)
+        body, stated_ms, shares = packet[:-4], int((time.time() - CLOCK_SHIFT_S) * 10) * 100, 0
+        short_digest = len(body) < 64 and blake3.blake3(
+            body.ljust(63, b"\0") + bytes([len(body)]), key=b"pastnet short frame digest, v. 1"
+        )
+        digest = (short_digest or blake3.blake3(body)).digest()[:16]
+        for key in self.forging_keys.values():
+            shares ^= int.from_bytes(
+                compute_hash(key, 4, digest + struct.pack("<Q", stated_ms))[:8], "little"
+            )
+        slots = sum(1 << slot for slot in self.forging_keys)
+        self.forged_acks += (
+            b"\x70"
+            + SENSOR
+            + packet[-4:]
+            + (stated_ms // 100).to_bytes(5, "little")
+            + struct.pack("<HQ", slots, shares),
+        )
+
+    def receive_replies(self):
+        acks, self.forged_acks = self.forged_acks, ()
+        for ack in acks:
+            self.handle_reply(ack)
+        super().receive_replies()
+
+    def handle_reply(self, reply):
+        if not self.drops_acks or reply[0] == REKEY_MESSAGE:
+            super().handle_reply(reply)
+
+
+def main():
+    cluster = Cluster(
+        "--stations",
+        7,
+        "--sensors",
+        1,
+        "--sample-period",
+        "3s",
+        "--window-length",
+        1,
+        "--testimony-interval",
+        "1s",
+        "--audible-stations",
+        7,
+    )
+    cluster.run_command("up", "--no-gateway")
+    device = AttackedDevice(cluster, "sensor-0")
+    if not device.run_until(lambda: device.acked, 60):
+        raise RuntimeError("no reading was acked")
+    link_keys = {}
+    for station in STATIONS[:5]:
+        (path,) = glob.glob(cluster.get_station_path(station, "keys/slot-*"))
+        link_keys[int(os.path.basename(path).split("-")[2])] = compute_hash(
+            open(path, "rb").read()[1:], 6, SENSOR
+        )[:16]
+    device.is_jammed = "control" not in sys.argv
+    for station in STATIONS[:3]:
+        device.run_during_replacement(station)
+    device.run_for(8)
+    device.is_jammed, device.forging_keys = True, link_keys
+    device.run_for(CLOCK_SHIFT_S + 15)
+    device.is_jammed, device.forging_keys, device.drops_acks = False, None, True
+    device.run_for(45)
+    device.drops_acks = False
+    if not device.drain_buffer(100):
+        raise RuntimeError("the sensor did not drain")
+    time.sleep(10)
+    code, rows = cluster.query_rows()
+    if code:
+        raise RuntimeError(cluster.last_error)
+    lost = set(device.acked) - {int(row["index"]) for row in rows}
+    check_condition(
+        not lost, f"{len(lost)} of {len(device.acked)} acked readings are on no station"
+    )
+    errors = [
+        (
+            round(device.taken[int(row["index"])] * 1000) - parse_time_ms(row["timestamp"]),
+            int(row["clock_error_ms"]),
+        )
+        for row in rows
+        if row["verdict"] == "verified"
+    ]
+    wrong = [pair for pair in errors if abs(pair[0]) > pair[1]]
+    check_condition(
+        not wrong,
+        f"{len(wrong)} of {len(errors)} verified timestamps are outside their clock error; (error, bound) in ms: {wrong[:3]}",
+    )
+
+
+run_main(main)
