@@ -4,11 +4,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use pastnet_deployment::{derive_public_key, generate_seed, list_series_sites, write_key_file};
-use pastnet_evidence::{NamedKey, Record, RecordBody, Registry, Scope, Station};
+use pastnet_evidence::{NamedKey, Record, RecordBody, RecordKey, Registry, Scope, Station};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
 use crate::Session;
+use crate::series::list_changed_sites;
 
 const VOID_REMEDY: &str =
     "void only this certificate, with `key revoke --void` for the operator key that signed it";
@@ -143,20 +144,47 @@ impl Session {
                 entry.reason
             );
         }
-        // An operator can withdraw only the copies that an operator key has signed.
-        if let Ok(operator_key) = self.deployment.load_operator_key()
-            && !(builder.get_registry()).is_key_revoked(&operator_key.get_public_key())
-        {
-            builder.set_key(operator_key);
-        }
-        builder.complete_series(&list_series_sites(builder.get_registry()))?;
         let reader_key = derive_public_key(&*self.deployment.load_reader_key()?);
         ensure!(
             (builder.get_registry().find_transport_peer(&reader_key)).is_some(),
             "this revocation would end the reader key that this machine connects with; first issue \
              another one with an operator key that stays valid, and install it as reader.key"
         );
-        self.commit_change(builder.finish())?;
-        self.publish_changes().map(drop)
+        let change = builder.finish();
+        let sites = list_changed_sites(&change.records, &registry);
+        self.commit_change(change)?;
+        // The revoked key's records decide how long the copies take and whether they fail.
+        let publication = self.publish_required_changes(|_| false, &[]);
+        let has_copies = self.commit_missing_copies();
+        publication?;
+        let context =
+            "the key is revoked, but a device lacks a record of its site; run `pastnet publish`";
+        if has_copies.context(context)? {
+            self.publish_changes().context(context)?;
+        }
+        self.complete_published_series(&sites, &registry)
+    }
+
+    /// Commits the series records that the devices of any site lack. Returns whether there are any.
+    fn commit_missing_copies(&self) -> Result<bool> {
+        let registry = self.get_registry();
+        let keys = list_keys(&registry);
+        let is_certified = |key: &RecordKey| {
+            let entry = (KeyRole::Operator, key.get_public_key(), true);
+            (keys.iter()).any(|other| (other.role, other.public_key, other.is_valid) == entry)
+        };
+        // An operator can withdraw only the copies that an operator key has signed.
+        let key = match self.deployment.load_operator_key() {
+            Ok(key) if is_certified(&key) => key,
+            _ => self.deployment.load_root_key()?,
+        };
+        let mut builder = self.start_change(key)?;
+        builder.complete_series(&list_series_sites(&registry))?;
+        let change = builder.finish();
+        let has_copies = !change.records.is_empty();
+        if has_copies {
+            self.commit_change(change)?;
+        }
+        Ok(has_copies)
     }
 }

@@ -38,18 +38,21 @@ pub(crate) fn list_selected_records(
     sensors: BTreeSet<SensorId>,
     is_selected: impl Fn(&SeriesEntry) -> bool,
 ) -> Vec<(Record, Vec<SensorId>)> {
+    let items = sensors.into_iter().flat_map(|sensor| {
+        (list_active_records(registry, sensor).into_iter()).map(move |item| (item, sensor))
+    });
+    group_device_records(items.filter(|(item, _)| is_selected(item.entry)))
+}
+
+/// Returns the records of `items` in stored order, each with its sensors.
+fn group_device_records<'a>(
+    items: impl Iterator<Item = (DeviceRecord<'a>, SensorId)>,
+) -> Vec<(Record, Vec<SensorId>)> {
     let mut records = BTreeMap::new();
-    for sensor in sensors {
-        for item in list_active_records(registry, sensor) {
-            if is_selected(item.entry) {
-                let create_value = || (item.record.clone(), Vec::new());
-                (records
-                    .entry(item.get_order())
-                    .or_insert_with(create_value)
-                    .1)
-                    .push(sensor);
-            }
-        }
+    for (item, sensor) in items {
+        let create_value = || (item.record.clone(), Vec::new());
+        let (_, sensors) = records.entry(item.get_order()).or_insert_with(create_value);
+        sensors.push(sensor);
     }
     records.into_values().collect()
 }
@@ -92,32 +95,47 @@ fn find_renamed_record<'a>(
         })
 }
 
-/// Returns the entry to withdraw if the first record of `entry` is void: `entry`, under its present names.
-fn find_voided_entry(
-    previous: &Registry,
-    registry: &Registry,
-    entry: &SeriesEntry,
-) -> Option<SeriesEntry> {
-    let mut records = Vec::new();
-    for sensor in list_entry_sensors(registry, entry) {
+/// The records of each entry, with their devices, by [`encode_entry`].
+type EntryIndex<'a> = BTreeMap<Vec<u8>, Vec<(DeviceRecord<'a>, SensorId)>>;
+
+fn encode_entry(entry: &SeriesEntry) -> Result<Vec<u8>> {
+    Ok(serde_json::to_vec(entry)?)
+}
+
+/// Indexes all ratings, shifts and annotations, in force or not. It reads each device once.
+fn build_entry_index(registry: &Registry) -> Result<EntryIndex<'_>> {
+    let sensors = (registry.list_records()).flat_map(|record| match record.get_body() {
+        RecordBody::Series(series) => &series.sensors[..],
+        _ => &[],
+    });
+    let mut index = EntryIndex::new();
+    for sensor in BTreeSet::from_iter(sensors.copied()) {
         for item in list_device_records(registry, sensor) {
-            if item.entry == entry
-                && previous.is_record_effective(item.record)
-                && (!item.is_withdrawn
-                    || find_renamed_record(registry, sensor, item.record).is_some())
-            {
-                records.push((item, sensor));
-            }
+            (index.entry(encode_entry(item.entry)?).or_default()).push((item, sensor));
         }
     }
-    let (mut item, sensor) = (records.into_iter()).min_by_key(|(item, _)| item.get_order())?;
+    Ok(index)
+}
+
+/// Returns the entry to withdraw if the first of `records`, which are those of one entry, has become
+/// void: that entry, under its present names.
+fn find_voided_entry<'a>(
+    previous: &Registry,
+    registry: &'a Registry,
+    records: &[(DeviceRecord<'a>, SensorId)],
+) -> Option<&'a SeriesEntry> {
+    let candidates = records.iter().filter(|(item, sensor)| {
+        previous.is_record_effective(item.record)
+            && (!item.is_withdrawn || find_renamed_record(registry, *sensor, item.record).is_some())
+    });
+    let &(mut item, sensor) = candidates.min_by_key(|(item, _)| item.get_order())?;
     if registry.is_record_effective(item.record) {
         return None;
     }
-    while let Some(renamed) = find_renamed_record(registry, sensor, item.record) {
-        item = renamed;
+    while item.is_withdrawn {
+        item = find_renamed_record(registry, sensor, item.record)?;
     }
-    (!item.is_withdrawn).then(|| item.entry.clone())
+    Some(item.entry)
 }
 
 impl ChangeBuilder {
@@ -160,24 +178,27 @@ impl ChangeBuilder {
         previous: &Registry,
         reason: &str,
     ) -> Result<Vec<SeriesEntry>> {
-        let mut entries = Vec::new();
-        for record in previous.list_records() {
-            if let Some(entry) = record.get_series_entry()
-                && previous.is_record_effective(record)
-                && !self.change.registry.is_record_effective(record)
-                && !entries.contains(&entry)
-            {
-                entries.push(entry);
+        let registry = &self.change.registry;
+        let index = build_entry_index(registry)?;
+        let is_voided = |(item, _): &(DeviceRecord<'_>, SensorId)| {
+            previous.is_record_effective(item.record) && !registry.is_record_effective(item.record)
+        };
+        let mut entries = BTreeMap::new();
+        for records in (index.values()).filter(|records| records.iter().any(is_voided)) {
+            if let Some(entry) = find_voided_entry(previous, registry, records) {
+                entries.insert(encode_entry(entry)?, entry);
             }
         }
-        let mut withdrawn = Vec::new();
-        for entry in entries {
-            if let Some(entry) = find_voided_entry(previous, &self.change.registry, entry) {
-                let copies = list_entry_records(&self.change.registry, &entry);
-                withdrawn.extend((!copies.is_empty()).then_some(entry));
-                self.withdraw_records(copies, reason)?;
-            }
+        let (mut withdrawn, mut copies) = (Vec::new(), Vec::new());
+        for (key, entry) in entries {
+            let active = (index.get(&key).into_iter().flatten()).filter(|(item, _)| {
+                !item.is_withdrawn && registry.is_record_effective(item.record)
+            });
+            let records = group_device_records(active.copied());
+            withdrawn.extend((!records.is_empty()).then(|| entry.clone()));
+            copies.extend(records);
         }
+        self.withdraw_records(copies, reason)?;
         Ok(withdrawn)
     }
 

@@ -522,3 +522,24 @@ fn void_entry_does_not_survive_under_a_corrected_name() {
         [0, 0]
     );
 }
+
+#[test]
+fn voiding_thousands_of_entries_takes_no_quadratic_time() {
+    let mut fixture = Fixture::new();
+    let key = fixture.issue_operator_key();
+    let create_body = |index| {
+        RecordBody::Series(pastnet_evidence::SeriesRecord {
+            sensors: vec![DEVICE],
+            entry: Some(create_shift("1", START_MS + index)),
+        })
+    };
+    let bodies = (0..8_000).map(create_body).collect();
+    let registry = fixture.cell.registry.clone();
+    let records = fixture.sign_change(&registry, &key, |builder| builder.add_records(bodies));
+    fixture.cell.registry.insert_all(records.unwrap()).unwrap();
+    let start = std::time::Instant::now();
+    fixture.void_key(&key);
+    // The quadratic algorithm needs minutes, and the linear one under a second.
+    assert!(start.elapsed().as_secs() < 15, "{:?}", start.elapsed());
+    assert_eq!(fixture.list_entries(DEVICE), []);
+}

@@ -395,3 +395,29 @@ fn meter_change_of_parallel_meters_names_one_device() {
     };
     assert_eq!(["north", "south"].map(count_records), [1, 0]);
 }
+
+#[test]
+fn uncertified_local_operator_key_does_not_block_a_revocation() {
+    let cluster = start_cluster();
+    cluster.run_ok(&split_words(
+        "key issue --role operator --name stolen --output stolen.key",
+    ));
+    let run_with_key = |line: &str, key_file: &str| {
+        let line = format!("{line} --reason test --yes");
+        let mut command = cluster.build_command(&split_words(&line));
+        let output = command.env("PASTNET_OPERATOR_KEY", key_file).output();
+        let output = output.unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    let annotation = format!("annotate --site weir --variable stage {RANGE} --offset 1");
+    let id = sign_record(&cluster, &annotation);
+    run_with_key(&format!("withdraw {id}"), "stolen.key");
+    cluster.run_ok(&split_words("replace-sensor --id a --new-id b"));
+    cluster.run_ok(&split_words("replay stage.csv --sensor b --column stage"));
+    run_with_key(
+        "key revoke --name stolen --void-from 2020-01-01T00:00:00Z",
+        "deployment/reader.key",
+    );
+    let values = query_values(&cluster, "stage");
+    assert_eq!([&values[0], &values[3]], ["1.0,offset,2.0"; 2]);
+}
