@@ -309,3 +309,11 @@ fn a_radio_needs_a_region_whose_dwell_time_limits_the_packets() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn export_needs_no_reader_key() {
+    let cluster = Cluster::initialize(7, 1, &[]);
+    fs::remove_file(cluster.get_path("deployment/reader.key")).unwrap();
+    cluster.run_ok(&["sensor", "--id", "sensor-0", "--export", "state"]);
+    assert!(cluster.get_path("state").is_file());
+}

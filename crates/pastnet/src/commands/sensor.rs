@@ -63,12 +63,15 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let Some(path) = arguments.export else {
         return arguments.run.run_fleet(1, open_fleet);
     };
-    let connection = Connection::open(&arguments.deployment.directory)?;
-    connection.deployment.require_unqueued_name(name)?;
+    let deployment = Deployment::open(&arguments.deployment.directory)?;
+    deployment.require_unqueued_name(name)?;
     // A device must not get the keys of a voided definition or of a replaced station.
-    connection.try_refresh_all_cells();
+    match Connection::open(&arguments.deployment.directory) {
+        Ok(connection) => drop(connection.try_refresh_all_cells()),
+        Err(error) => tracing::warn!("using the local registry, which may be outdated: {error:#}"),
+    }
     let mut fleet = open_fleet()?;
-    if let Some(radio) = connection.deployment.load_radio_settings()? {
+    if let Some(radio) = deployment.load_radio_settings()? {
         fleet.reconfigure(|_, config| *config = radio.configure_sensor(*config))?;
     }
     fleet
