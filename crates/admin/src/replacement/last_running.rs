@@ -1,6 +1,6 @@
 //! Decides until when the lost members of a cell ran, and so which of their signatures stay valid.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use pastnet_deployment::{Succession, get_exposure_limit};
 use pastnet_evidence::{KEY_PERIOD_MS, Registry, get_key_period};
 
@@ -23,6 +23,21 @@ pub(super) fn apply_last_running_time(
         // The seals of the last period cannot be listed then, so its keys must stay valid.
         let is_outdated = known_period.is_none_or(|known| known.saturating_add(1) < period);
         if is_outdated {
+            // A recovery retires the keys of the present period, and a declaration those of its own.
+            let voids_seals = |succession: &Succession| {
+                let limit = get_exposure_limit(registry, succession.retired, now_ms);
+                limit <= period && registry.get_capture_period(succession.retired) != Some(limit)
+            };
+            ensure!(
+                !successions.iter().any(voids_seals),
+                "neither the archive nor a survivor has the lost stations' last seals, and a recovery \
+                 before the end of the hour of --last-running would make that hour's seals invalid. The \
+                 stations are revoked. Run this command again with the newest archive as --archive, or \
+                 with the same time as --last-running in {} min",
+                ((u64::from(period) + 1) * KEY_PERIOD_MS)
+                    .saturating_sub(now_ms)
+                    .div_ceil(60_000)
+            );
             tracing::warn!(
                 "neither the archive nor a survivor has the lost stations' last seals, so their last keys \
                  stay valid; declare each of them that someone else may find"
@@ -72,7 +87,9 @@ mod tests {
             (Some(0), 15, Some(0)),
             (Some(1), 15, Some(1)),
             (Some(10), 15, Some(11)),
-            (Some(20), 15, Some(15)),
+            (Some(14), 15, Some(15)),
+            (Some(15), 15, None),
+            (Some(20), 15, None),
         ] {
             let mut successions = [Succession::new(station, "successor", history.clone())];
             let (last_running_ms, now_ms) =
