@@ -43,6 +43,10 @@ for offset in +1h -1h; do
         echo "'declare --at now' with the clock offset $offset used the wrong time: $(cat output)" >&2
         exit 1
     fi
+    if [ $offset = -1h ] && ! grep -q "in the future on this machine's clock" output; then
+        echo "'declare --at now' did not report a time after this machine's: $(cat output)" >&2
+        exit 1
+    fi
 done
 
 expect_refusal withdraw "$declaration" --reason test --yes
@@ -77,3 +81,17 @@ expect_refusal recover-cell --lost "${members[@]}" --reason test --yes
 run_with_offset -1h recover-cell --lost "${members[@]}" --reason test --yes
 recovered_ms=$(sed -n 's/.*"recovery":{"cell":0,"at_ms":\([0-9]*\).*/\1/p' deployment/registry)
 [ "$recovered_ms" -gt "$(date +%s)000" ]
+
+# A single relay that contradicts this machine's clock cannot prevent a recovery.
+for options in '+30s' '+20m --trust-local-clock'; do
+    "$PASTNET" down
+    mkdir "$work_directory/${options%% *}"
+    cd "$work_directory/${options%% *}"
+    "$PASTNET" init --stations 8 --sensors 1 > /dev/null
+    "$PASTNET" up --no-gateway --timeout 120s
+    read -r -a members < <("$PASTNET" status --json |
+        python3 -c 'import json, sys; print(*json.load(sys.stdin)["cells"][0]["stations"])')
+    "$PASTNET" down "${members[@]/#/--station=}"
+    read -r offset option <<< "$options"
+    run_with_offset "$offset" recover-cell --lost "${members[@]}" --reason test --yes ${option:+"$option"}
+done

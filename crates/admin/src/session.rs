@@ -30,6 +30,8 @@ pub struct Session {
     pub(crate) committed_records: RefCell<HashSet<Hash>>,
     /// Whether no station may be contacted.
     is_offline: bool,
+    /// See [`Client::check_clock_within`].
+    max_minority_offset_ms: u64,
 }
 
 impl Session {
@@ -60,7 +62,14 @@ impl Session {
             unchecked_cause: None,
             committed_records: RefCell::default(),
             is_offline: false,
+            max_minority_offset_ms: 0,
         })
+    }
+
+    /// Treats this machine's clock as unchecked, instead of failing, if stations that are no quorum
+    /// contradict it by at most `offset_ms`.
+    pub fn set_max_minority_offset_ms(&mut self, offset_ms: u64) {
+        self.max_minority_offset_ms = offset_ms;
     }
 
     /// Returns the records known so far.
@@ -130,8 +139,8 @@ impl Session {
         registry: Registry,
         key: RecordKey,
     ) -> Result<ChangeBuilder> {
-        let is_clock_checked =
-            !self.is_offline && self.runtime.block_on(self.client.check_clock())?;
+        let clock_check = self.client.check_clock_within(self.max_minority_offset_ms);
+        let is_clock_checked = !self.is_offline && self.runtime.block_on(clock_check)?;
         let coverage = self.deployment.load_coverage()?;
         let builder = ChangeBuilder::new(registry, coverage, key, get_wall_time_ms());
         Ok(match is_clock_checked {

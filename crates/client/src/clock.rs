@@ -15,16 +15,26 @@ impl Client {
     /// Fails if the stations contradict this machine's clock: no cell's quorum agrees with it, and
     /// neither does the median of all stations that answer. Returns false if none answers.
     pub async fn check_clock(&self) -> Result<bool, ClientError> {
+        self.check_clock_within(0).await
+    }
+
+    /// Like [`Self::check_clock`], but also returns false if no cell's quorum answers and the other
+    /// stations contradict the clock by at most `max_minority_offset_ms`.
+    pub async fn check_clock_within(
+        &self,
+        max_minority_offset_ms: u64,
+    ) -> Result<bool, ClientError> {
         let registry = self.get_registry();
         let quorum_size = registry.parameters().quorum.size();
         let cells = registry.list_cells().into_iter();
         let mut measurements =
             FuturesUnordered::from_iter(cells.map(|cell| self.measure_member_offsets(cell)));
-        let mut offsets_ms = Vec::new();
+        let (mut offsets_ms, mut has_quorum) = (Vec::new(), false);
         while let Some(mut cell_offsets_ms) = measurements.next().await {
             if cell_offsets_ms.len() >= quorum_size && compute_median(&mut cell_offsets_ms) == 0 {
                 return Ok(true);
             }
+            has_quorum |= cell_offsets_ms.len() >= quorum_size;
             offsets_ms.extend(cell_offsets_ms);
         }
         let relays = (registry.list_stations().map(|station| station.id)).filter(|station| {
@@ -37,6 +47,9 @@ impl Client {
         }
         match compute_median(&mut offsets_ms) {
             0 => Ok(!offsets_ms.is_empty()),
+            offset_ms if !has_quorum && offset_ms.unsigned_abs() <= max_minority_offset_ms => {
+                Ok(false)
+            }
             offset_ms => Err(ClientError::ClockOffset { offset_ms }),
         }
     }

@@ -105,15 +105,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             declarations.len() - MAX_PRINTED_LINES
         );
     }
-    if let Some(declaration) = declarations
-        .iter()
-        .find(|declaration| declaration.at_ms > now_ms)
-    {
-        tracing::warn!(
-            "{} is in the future; readings until then are not affected",
-            format_timestamp(declaration.at_ms)
-        );
-    }
+    warn_of_future_time(&declarations, now_ms);
     let bodies = declarations
         .iter()
         .cloned()
@@ -133,6 +125,24 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         );
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Warns if a compromise time is later than `cell_now_ms` or than this machine's clock.
+fn warn_of_future_time(declarations: &[Declaration], cell_now_ms: u64) {
+    let Some(at_ms) = (declarations.iter().map(|declaration| declaration.at_ms)).max() else {
+        return;
+    };
+    let (at, local_now_ms) = (format_timestamp(at_ms), get_wall_time_ms());
+    if at_ms > cell_now_ms {
+        tracing::warn!("{at} is in the future; readings until then are not affected");
+    } else if at_ms > local_now_ms {
+        tracing::warn!(
+            "{at} is in the future on this machine's clock, which is behind the stations' clocks; \
+             readings until then are not affected. If this machine's clock is correct, declare with \
+             --at {}",
+            format_timestamp(local_now_ms)
+        );
+    }
 }
 
 fn create_declarations(

@@ -4,12 +4,16 @@ use std::process::ExitCode;
 
 use anstream::println;
 use pastnet_admin::{NewStation, Session};
+use pastnet_client::ClientError;
 use pastnet_deployment::Deployment;
 use pastnet_deployment::time::TypedTime;
 
 use crate::archive_location::find_gateway_archive;
 use crate::arguments::{DeploymentArgument, parse_reason, resolve_time};
 use crate::confirmation::require_confirmation;
+
+/// Far below the hour by which a new station's keys precede this machine's clock.
+const MAX_MINORITY_OFFSET_MS: u64 = 600_000;
 
 /// Rebuild a cell that has lost its quorum for good
 ///
@@ -37,6 +41,9 @@ pub struct Arguments {
     /// survivors is from before the previous hour
     #[arg(long, value_name = "TIME")]
     last_running: Option<TypedTime>,
+    /// Use this machine's clock even if stations that are no quorum contradict it by over 10 minutes
+    #[arg(long)]
+    trust_local_clock: bool,
     /// Skip the confirmation
     #[arg(long)]
     yes: bool,
@@ -48,7 +55,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         None => find_gateway_archive(&deployment)?,
         location => location,
     };
-    let session = Session::open(&deployment)?;
+    let mut session = Session::open(&deployment)?;
+    session.set_max_minority_offset_ms(match arguments.trust_local_clock {
+        true => u64::MAX,
+        false => MAX_MINORITY_OFFSET_MS,
+    });
     let last_running_ms = resolve_time(
         arguments.last_running,
         session.get_registry().get_time_zone(),
@@ -64,16 +75,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         addresses: None,
     };
     let new_stations: Vec<NewStation> = arguments.lost.into_iter().map(create_station).collect();
-    println!(
-        "{}",
-        session
-            .recover_cell(
-                &new_stations,
-                &arguments.reason,
-                archive.as_deref(),
-                last_running_ms
-            )?
-            .join("\n")
-    );
+    let names = session
+        .recover_cell(&new_stations, &arguments.reason, archive.as_deref(), last_running_ms)
+        .map_err(|error| match error.downcast_ref() {
+            Some(ClientError::ClockOffset { .. }) if !arguments.trust_local_clock => error.context(
+                "the clock check failed (if this machine's clock is correct, pass --trust-local-clock)",
+            ),
+            _ => error,
+        })?;
+    println!("{}", names.join("\n"));
     Ok(ExitCode::SUCCESS)
 }
