@@ -47,4 +47,7 @@ def preload_sync_recorder():
 
 def drop_unsynced_marks(cluster, station):
     path = cluster.get_station_path(station, "keys", "marks.recent")
-    shutil.copy(path + ".synced", path)
+    if os.path.exists(path + ".synced"):
+        shutil.copy(path + ".synced", path)
+    else:
+        os.truncate(path, 0)

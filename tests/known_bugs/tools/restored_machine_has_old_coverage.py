@@ -76,7 +76,8 @@ def main():
             deployment=restored,
         )
         verified_count = wait_until(
-            lambda: len(get_verified_keys(cluster.query_rows("--sensor", name + "-2")[1])), 8  # noqa: B023
+            lambda: len(get_verified_keys(cluster.query_rows("--sensor", name + "-2")[1])),  # noqa: B023
+            8,
         )
         check_condition(
             verified_count,
