@@ -12,4 +12,7 @@ then pass `--yes`, and be unprotected again. A file with one value is not checke
 
 **Test.** `script_cannot_replay_the_same_values_twice` in `crates/pastnet/tests/query.rs`.
 
-**Cost.** `replay` reads the sensor's history first. A new file that starts like an old one, such as 16 zeros of a dry channel, needs `--yes`.
+**Second pass.** Another tester applied that rule to the USGS sample: it refused 13 of 72 days of stage, whose first values equal the previous
+day's last. The rule now compares up to 1,024 values, and an overlap needs three different ones.
+
+**Cost.** `replay` reads the sensor's history first. A new file whose values all repeat earlier ones, such as a dry day's zeros, needs `--yes`.

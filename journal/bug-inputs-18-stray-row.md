@@ -6,7 +6,7 @@
 
 **Cause.** Any text with groups of digits counted as a time.
 
-**Fix.** A time must have as many parts before its first colon as the leading rows have, counted up to three. Comparing all separators was rejected:
+**Fix.** A time must have at least as many parts before its first colon as the leading rows have, counted up to three. Comparing all separators was rejected:
 spreadsheets omit the seconds, and the whole time of day at midnight.
 
 **Test.** `remains_of_an_interrupted_row_are_refused` in `crates/table/tests/logger.rs`.

@@ -10,6 +10,9 @@ became verified readings.
 **Fix.** A column with few values tells series apart if it raises the number of distinct times by half, or if it runs through the same values at two
 consecutive times, which also finds a series that starts late. A row that ends with the value and is shorter than most rows is refused.
 
+**Second pass.** Another tester showed that this refused minute times beside a noisy battery column. The column must now make nine in ten rows
+unique, or change less often than the times it splits, or cycle at most of the repeated times. Series with no column that tells them apart still pass.
+
 **Test.** `interleaved_series_are_refused_whatever_tells_them_apart` and `row_that_ends_in_its_value_before_the_usual_width_is_refused` in
 `crates/table/tests/logger.rs`.
 

@@ -15,6 +15,7 @@ from typing import Any
 
 SAMPLE_FILE = Path(__file__).resolve().parents[2] / "samples" / "usgs_03287500_iv.rdb"
 TIMEOUT_S = 180
+MAX_LEASE_S = 30
 
 
 class Cluster:
@@ -70,6 +71,7 @@ class Cluster:
             return False
 
         wait_until("the gateway has new proofs", has_new_proofs)
+        assert time.time() < start_time + delay_s + MAX_LEASE_S
 
     def write_gateway_file(self, name: str, text: str) -> Path:
         """Writes a file that only its owner can read."""

@@ -105,7 +105,11 @@ pub fn read_rating(path: &Path, options: &RatingOptions) -> Result<Rating, Serie
         .transpose()?;
     let [stage_unit, unit] = [(0, "RATING_INDEP"), (1, "RATING_DEP")].map(|(index, group)| {
         let parameter = (usgs.as_ref()).and_then(|usgs| usgs.get_value(group, "PARAMETER"));
-        let unit = parameter.and_then(|parameter| split_unit(parameter).1);
+        let unit = parameter.and_then(|parameter| {
+            split_unit(parameter)
+                .1
+                .or(split_at_in(parameter).map(|parts| parts.1))
+        });
         unit.map(normalize_unit).or(columns[index].unit.take())
     });
     let file_name = path.file_name().unwrap_or_default().to_string_lossy();
@@ -164,11 +168,11 @@ fn find_column(header: &Row, names: &[&str]) -> Result<Column, TableError> {
 /// Splits `Stage (ft)`, `Stage [ft]`, `Stage, ft`, `Stage, in feet` or `Stage in feet` into the name
 /// and the unit.
 fn split_unit(text: &str) -> (&str, Option<&str>) {
-    let split_at_word = || {
-        let index = text.to_ascii_lowercase().rfind(" in ")?;
-        Some((&text[..index], &text[index + " in ".len()..]))
+    // `Flow in channel` states no unit.
+    let is_unit = |(name, unit): &(&str, &str)| {
+        name.ends_with(',') || find_unit(&normalize_name(unit)).is_some()
     };
-    let parts = text.split_once(['(', '[']).or_else(split_at_word);
+    let parts = (text.split_once(['(', '['])).or(split_at_in(text).filter(is_unit));
     match parts.or(text.split_once(',')) {
         Some((name, unit)) => {
             let unit = unit.trim().trim_end_matches([')', ']']).trim();
@@ -176,6 +180,12 @@ fn split_unit(text: &str) -> (&str, Option<&str>) {
         }
         None => (text, None),
     }
+}
+
+/// Splits `text` at the last word `in`, in any letter case.
+fn split_at_in(text: &str) -> Option<(&str, &str)> {
+    let index = text.to_ascii_lowercase().rfind(" in ")?;
+    Some((&text[..index], &text[index + " in ".len()..]))
 }
 
 fn find_unit(normalized_spelling: &str) -> Option<&'static str> {

@@ -365,6 +365,8 @@ fn no_truncation_of_a_file_changes_a_value() {
 fn remains_of_an_interrupted_row_are_refused() {
     let rows = "time,value\n3/2/25 23:30,1.21\n3/2/25 23:45:00,1.22\n3/3/25,1.24\n";
     assert_eq!(parse_values(rows, "value").unwrap().len(), 3);
+    let elapsed = "time,value\n22:00:00,1\n23:00:00,2\n1.00:00:00,3\n";
+    assert_eq!(parse_values(elapsed, "value").unwrap().len(), 3);
     for time in ["08:45:00", "25 08:45"] {
         require_error(&format!("{rows}{time},325\n"), "line 5 is not a data row");
     }
@@ -390,4 +392,25 @@ fn channel_names_above_the_header_start_no_table() {
         .to_owned()
         + &"2025/03/02,00:00:00,4.100,6.200\n".repeat(8);
     assert_eq!(parse_values(&text, "value").unwrap(), ["6.200"; 8]);
+}
+
+#[test]
+fn noisy_column_beside_coarse_times_is_no_second_series() {
+    let text = create_hourly_csv("battery,value", |hour| match hour {
+        0 | 1 | 5 => &["12.6,1", "12.7,2", "12.6,3"],
+        2 | 6 | 9 => &["12.7,1", "12.7,2", "12.6,3"],
+        3 | 7 | 10 => &["12.6,1", "12.6,2", "12.7,3"],
+        _ => &["12.7,1", "12.6,2", "12.7,3"],
+    });
+    assert_eq!(parse_values(&text, "value").unwrap().len(), 36);
+}
+
+#[test]
+fn series_that_follow_each_other_are_refused() {
+    let series: [&[&str]; 4] = [&["A,10,1"], &["A,50,2"], &["B,10,3"], &["B,50,4"]];
+    let tables = series.map(|rows| create_hourly_csv("", |_| rows).replace("time,\n", ""));
+    require_error(
+        &format!("time,plot,depth,value\n{}", tables.concat()),
+        "'plot=A'",
+    );
 }

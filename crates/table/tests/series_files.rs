@@ -374,3 +374,13 @@ fn rating_whose_tabs_became_spaces_is_refused_with_that_cause() {
         "{error}"
     );
 }
+
+#[test]
+fn words_after_in_are_no_unit_of_a_column() {
+    let error = parse_rating(
+        "Stage (ft),Flow in channel\n1,1\n2,2\n",
+        &create_options(None),
+    )
+    .unwrap_err();
+    assert!(error.contains("expected column names"), "{error}");
+}

@@ -23,7 +23,9 @@ use crate::replay_workload::{Replay, ReplaySource};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// This many of a file's first values identify it among a sensor's readings.
-const IDENTIFYING_VALUE_COUNT: usize = 16;
+const IDENTIFYING_VALUE_COUNT: usize = 1024;
+/// A steady signal continues across files, so an overlap counts only with this many distinct values.
+const MIN_OVERLAP_VALUE_COUNT: usize = 3;
 const EXAMPLES: &str = "\
 Examples:
   pastnet replay samples/usgs_03287500_iv.rdb --sensor sensor-0 --column 02_00060
@@ -242,7 +244,7 @@ fn replay_column(arguments: &Arguments, sensor_name: &str, column: &LoggerColumn
     Ok(())
 }
 
-/// Returns whether the readings of `sensor` hold the first `values`, or end with at least two of them,
+/// Returns whether the readings of `sensor` hold the first `values`, or end with several of them,
 /// as after a finished or interrupted replay of the same file or of an overlapping download. One
 /// equal value is no sign of that.
 fn repeats_readings(
@@ -270,7 +272,15 @@ fn repeats_readings(
         }
     }
     let latest_values = latest_values.make_contiguous();
-    Ok((2..first_values.len()).any(|count| latest_values.ends_with(&first_values[..count])))
+    let mut distinct_values = Vec::new();
+    Ok((1..first_values.len()).any(|count| {
+        let value = first_values[count - 1];
+        if !distinct_values.contains(&value) {
+            distinct_values.push(value);
+        }
+        distinct_values.len() >= MIN_OVERLAP_VALUE_COUNT
+            && latest_values.ends_with(&first_values[..count])
+    }))
 }
 
 fn find_channel(variables: &[Variable], name: Option<&str>) -> Result<usize> {

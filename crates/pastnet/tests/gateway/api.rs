@@ -159,10 +159,12 @@ fn every_interface_shows_a_declaration_and_is_pending_without_a_quorum() {
     ["station-0", "station-1", "station-2"]
         .into_iter()
         .for_each(|station| cluster.kill_station(station));
+    let kill_time = std::time::Instant::now();
     std::thread::sleep(PROOF_EXPIRY);
     wait_until("a lease of the follower has ended", || {
         send_request(&cluster, "/api/v1/changes?sensor=a").status == 503
     });
+    assert!(kill_time.elapsed() < MAX_LEASED_PROOF_AGE);
     assert_verdict_counts(&cluster, 503, &[("pending", rows.len())]);
     let day = &rows[0]["timestamp"].as_str().unwrap()[..10];
     let export = format!("/api/v1/export?day={day}&cell=0");

@@ -27,6 +27,9 @@ const OBSERVATIONS: &str = "/sta/v1.1/Datastreams('a:0')/Observations";
 /// The longest time for which the gateway may answer under a quorum's proof.
 const PROOF_EXPIRY: std::time::Duration = std::time::Duration::from_secs(5);
 
+/// [`PROOF_EXPIRY`] and the longest lease.
+const MAX_LEASED_PROOF_AGE: std::time::Duration = std::time::Duration::from_secs(35);
+
 struct Response {
     status: u16,
     headers: String,
@@ -103,6 +106,12 @@ fn wait_for_new_proofs_at(address: SocketAddr) {
         (as_of.and_then(|as_of| as_of.as_str()?.parse().ok()))
             .is_some_and(|as_of: jiff::Timestamp| as_of >= start_time)
     });
+    assert!(
+        start_time
+            .duration_until(jiff::Timestamp::now())
+            .unsigned_abs()
+            < MAX_LEASED_PROOF_AGE
+    );
 }
 
 /// Sends a GET request for `target`, which is a path or one of the gateway's own URLs.

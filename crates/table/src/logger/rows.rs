@@ -75,7 +75,7 @@ impl KeyColumn {
     fn accepts(self, row: &Row) -> bool {
         let cell = row.get_cell(self.index);
         match self.date_part_count {
-            Some(count) => is_time(cell) && count_date_parts(cell) == count,
+            Some(count) => is_time(cell) && count_date_parts(cell) >= count,
             None => parse_number(cell).is_some(),
         }
     }

@@ -62,9 +62,16 @@ pub fn select_series<'a>(
     for index in other_indices {
         let name = table.header.get_cell(index);
         let splits_times = || {
+            let pair_count = count_distinct(&[&time_indices[..], &[index]].concat());
+            let run_count = (rows
+                .chunk_by(|first, second| first.get_cell(index) == second.get_cell(index)))
+            .count();
+            // A noisy column, such as a voltage, also splits coarse times, but changes within them.
+            let is_sorted_by_series =
+                run_count * 2 <= time_count && pair_count * 2 >= time_count * 3;
             repeats_times
                 && count_distinct(&[index]) * 2 <= rows.len()
-                && count_distinct(&[&time_indices[..], &[index]].concat()) * 2 >= time_count * 3
+                && (is_sorted_by_series || pair_count * 10 >= rows.len() * 9)
         };
         let is_series_column = SERIES_COLUMN_NAMES.contains(&normalize_name(name).as_str())
             || !time_indices.is_empty() && (splits_times() || has_cycle(&time_groups, index));
@@ -85,13 +92,15 @@ pub fn select_series<'a>(
     Ok(rows)
 }
 
-/// Returns whether the column at `index` runs through the same several values at two consecutive
-/// times. That also shows a second series which covers only a short part of the file.
+/// Returns whether the column at `index` runs through the same several values at most of the consecutive
+/// times that have several rows. That also shows a second series which covers only a part of the file.
 fn has_cycle(time_groups: &[&[&Row]], index: usize) -> bool {
-    time_groups.windows(2).any(|pair| {
+    let pairs = (time_groups.windows(2)).filter(|pair| pair.iter().all(|rows| rows.len() > 1));
+    let is_cycle = |pair: &&[&[&Row]]| {
         let [earlier, later] =
             [pair[0], pair[1]].map(|rows| rows.iter().map(|row| row.get_cell(index)));
         let first_cell = pair[0][0].get_cell(index);
         earlier.clone().any(|cell| cell != first_cell) && earlier.eq(later)
-    })
+    };
+    pairs.clone().filter(is_cycle).count() * 2 > pairs.count()
 }
