@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs each command that signs on a machine whose clock is an hour off. All but `declare` must refuse
-# and sign nothing, and `declare --at now` must use the time of the cell.
+# and sign nothing, and `declare --at now` must use the earlier of the cell's time and the machine's.
 set -euo pipefail
 source "$(dirname "$0")/../environment.sh"
 require_debian_packages faketime faketime
@@ -36,15 +36,16 @@ read -r -a members < <("$PASTNET" status --json |
     python3 -c 'import json, sys; print(*json.load(sys.stdin)["cells"][0]["stations"])')
 
 for offset in +1h -1h; do
-    earliest_s=$(($(date +%s) - 60))
+    lag_s=$([ $offset = -1h ] && echo 3600 || echo 0)
+    earliest_s=$(($(date +%s) - lag_s - 60))
     declaration=$(run_with_offset $offset declare --sensor weir --at now --reason test --yes 2> output)
     declared_s=$(date --date "$(sed -n 's/^Declaring .* from //p' output)" +%s)
-    if [ "$declared_s" -lt $earliest_s ] || [ "$declared_s" -gt "$(date +%s)" ]; then
+    if [ "$declared_s" -lt $earliest_s ] || [ "$declared_s" -gt $(($(date +%s) - lag_s)) ]; then
         echo "'declare --at now' with the clock offset $offset used the wrong time: $(cat output)" >&2
         exit 1
     fi
-    if [ $offset = -1h ] && ! grep -q "in the future on this machine's clock" output; then
-        echo "'declare --at now' did not report a time after this machine's: $(cat output)" >&2
+    if [ $offset = -1h ] && ! grep -q "behind the stations' clocks" output; then
+        echo "'declare --at now' did not report the clock offset: $(cat output)" >&2
         exit 1
     fi
 done

@@ -105,6 +105,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             declarations.len() - MAX_PRINTED_LINES
         );
     }
+    if let Some(offset_ms @ 1..) = offset_ms {
+        tracing::warn!(
+            "this machine's clock is {offset_ms} ms behind the stations' clocks; `now` is this machine's time"
+        );
+    }
     warn_of_future_time(&declarations, now_ms);
     let bodies = declarations
         .iter()
@@ -261,7 +266,7 @@ impl<'a> Input<'a> {
         devices.into_iter().map(create_compromise).collect()
     }
 
-    /// A compromise time applies on the clocks of the device's cell, so `now` is their time.
+    /// Either clock can be the wrong one, so `now` is the earlier of the cell's time and this machine's.
     fn resolve_time(
         &self,
         registry: &Registry,
@@ -272,7 +277,9 @@ impl<'a> Input<'a> {
         let cells = list_device_cells(registry, device);
         let offsets_ms = (cells.iter()).filter_map(|cell| self.clock_offsets_ms.get(cell));
         Ok(match (time, offsets_ms.min()) {
-            (TypedTime::Now(_), Some(offset_ms)) => time_ms.saturating_add_signed(*offset_ms),
+            (TypedTime::Now(_), Some(offset_ms)) => {
+                time_ms.saturating_add_signed((*offset_ms).min(0))
+            }
             _ => time_ms,
         })
     }
