@@ -20,7 +20,7 @@ def main():
     thief, honest = ScriptedSensor(cluster, 0), ScriptedSensor(cluster, 1)
     time_ms = round(time.time() * 1000)
     for batch_index in range(FORGED_BLOCK_COUNT // 1000):
-        blocks = [thief.create_block(time_ms, ["9"]) for _ in range(1000)]
+        blocks = [thief.create_block(time_ms + batch_index, ["9"]) for _ in range(1000)]
         forged = [(*block[:3], block[3][:24] + bytes(32)) for block in blocks]
         thief.send_blocks(forged, slot=batch_index % 7, frame_interval_s=0.001)
     backlog = [honest.create_block(time_ms + index, ["1"]) for index in range(BACKLOG_SIZE)]

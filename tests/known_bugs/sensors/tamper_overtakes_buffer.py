@@ -8,8 +8,7 @@ The device keeps running. With `control`, station-0 is off from the start of the
 import sys
 import time
 
-import radio
-from device import NEVER, Device
+from device import NEVER, Device, radio
 from harness import (
     STATIONS,
     Cluster,
