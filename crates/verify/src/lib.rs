@@ -33,7 +33,7 @@ mod zip_entries;
 
 pub use anchors::Anchors;
 pub use files::Unreadable;
-pub use findings::{ChangeCause, Findings, SensorFindings, VerdictChange};
+pub use findings::{CERTIFICATION_DELAY_MS, ChangeCause, Findings, SensorFindings, VerdictChange};
 pub use gaps::Gap;
 pub use header::{Header, UtcOffsets};
 pub use manifest::write_manifest;

@@ -47,6 +47,9 @@ impl Archiver {
         // many times larger than the segment.
         let settled_ms =
             get_wall_time_ms().saturating_sub(2 * seal_interval_ms + SETTLING_DELAY_MS);
+        let finished_seals = Vec::from_iter(
+            (seals.iter().copied()).filter(|id| id.is_signed && finished_roots.contains(&id.root)),
+        );
         seals.retain(|id| {
             !finished_roots.contains(&id.root) && id.last_ms < newest_ms.max(settled_ms)
         });
@@ -69,7 +72,8 @@ impl Archiver {
                 .cover_ranges(cell, seal.root, &leaves, covered_until_ms, overlap_ms)
                 .await?;
         }
-        self.cover_unsealable_ranges(cell, settled_ms).await
+        self.cover_unsealable_ranges(cell, settled_ms).await?;
+        (self.cover_skipped_indices(cell, finished_seals, &checkpoints)).await
     }
 
     /// Takes a checkpoint of each range before `to_ms` whose unsealable certificates have changed.
@@ -166,7 +170,7 @@ impl Archiver {
     }
 
     /// Runs `queries` and stores their evidence as one checkpoint, if there are any.
-    async fn take_checkpoint(
+    pub(super) async fn take_checkpoint(
         &self,
         cell: CellId,
         seal_root: Hash,

@@ -7,6 +7,7 @@
 mod anchoring;
 mod checkpoints;
 mod segments;
+mod skipped_indices;
 mod unsealable;
 
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ use pastnet_protocol::CellId;
 use tokio::time::sleep;
 
 use self::anchoring::Authority;
+use self::skipped_indices::SkippedIndexTracker;
 use crate::Config;
 use crate::state::Gateway;
 
@@ -45,6 +47,7 @@ pub struct Archiver {
     progress: Mutex<ArchiveProgress>,
     /// The length of the last registry that was saved.
     saved_record_count: tokio::sync::Mutex<usize>,
+    skipped_index_trackers: Mutex<BTreeMap<CellId, SkippedIndexTracker>>,
 }
 
 /// When a cell's passes last started, of those that had no failure.
@@ -74,6 +77,7 @@ impl Archiver {
             directory,
             progress,
             saved_record_count: Default::default(),
+            skipped_index_trackers: Default::default(),
         })
     }
 

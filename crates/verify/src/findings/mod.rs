@@ -16,6 +16,7 @@ use serde::Serialize;
 pub(crate) use self::reading_times::ReadingExtent;
 use self::sensor::SensorAccumulator;
 pub use self::sensor::{ChangeCause, SensorFindings, VerdictChange};
+pub use self::skipped_indices::CERTIFICATION_DELAY_MS;
 use crate::anchors::Anchors;
 use crate::page_check::CheckedPage;
 use crate::publication::list_unlisted_records;

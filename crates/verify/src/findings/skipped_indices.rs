@@ -5,7 +5,7 @@ use pastnet_evidence::{Reading, Verdict};
 use crate::page_check::CheckedPage;
 
 /// By this long after the receipt of a reading, the stations have certified those before it.
-const CERTIFICATION_DELAY_MS: u64 = 60_000;
+pub const CERTIFICATION_DELAY_MS: u64 = 60_000;
 
 /// Follows the certified readings of one sensor across its pages.
 #[derive(Default)]
