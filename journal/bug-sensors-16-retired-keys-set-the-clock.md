@@ -1,4 +1,4 @@
-# Retired stations' keys forged acks and set a sensor's clock (open)
+# Retired stations' keys forged acks and set a sensor's clock
 
 **Found by** an independent tester (a model instance).
 
@@ -8,7 +8,7 @@ with that time and a `clock_error_ms` of 4,096.
 
 **Cause.** A link key is valid at the sensor until its rekey message arrives, and the sensor kept the clock that the old keys had proved.
 
-**Tried and undone,** in the firmware. After a rekey the sensor sent a challenge, and left the slot's tags out until that ack had *replaced* its interval; an
+**Fix,** in the firmware. After a rekey the sensor sends a challenge, and leaves the slot's tags out until that ack has *replaced* its interval; an
 intersection would keep a forged bound. An attacker can forge an ack only while the sensor has the keys of fewer than `f` honest members, and a certificate
 needs the witnesses of `f`. The rekey that closes that gap therefore always precedes a genuine ack.
 
@@ -26,7 +26,7 @@ no sensor [stays on retired keys](bug-sensors-7-sensor-never-rekeyed.md) for wan
   and one that is 20 s ahead, with frames held for 20 s, looks like no fault at all. The stations could refuse those only by refusing every sensor that missed
   `f` replacements, which they cannot tell from one that was off. The first ack of a challenge that reaches the sensor ends a false time outside the ack's bounds.
 
-**Why it was undone.** It stopped the false time, but [lost every reading between a recovery and the successors' start](bug-stations2-1-rekey-before-successors-start.md).
-The false time is therefore possible with all firmware.
+**Test.** `time_that_retired_keys_proved_gets_no_witness_of_their_successors`.
 
-**Test.** The case `sensors-16` in `tests/known_bugs`, which is expected to fail.
+**Cost.** One more request per sensor and replacement. The new slot lacks the witnesses of readings taken before its ack. After a recovery, readings between
+the rekey and that ack never verify, which [lasts until the successors run](bug-stations2-1-rekey-before-successors-start.md). The stored state and the frames are unchanged.

@@ -24,6 +24,9 @@ pub(crate) struct Clock {
     challenge_at: u64,
     /// Whether the bounds are valid. Otherwise the estimate is a lower bound on the time.
     pub is_known: bool,
+    /// The bitmap of the slots that were rekeyed since the bounds were proved. The retired keys may
+    /// have forged those bounds, so these slots get no tags until an ack has replaced them.
+    pub unproven_slots: u16,
 }
 
 impl Clock {
@@ -36,6 +39,7 @@ impl Clock {
             updated_at: 0,
             challenge_at: 0,
             is_known: false,
+            unproven_slots: 0,
         }
     }
 
@@ -49,7 +53,14 @@ impl Clock {
             updated_at: now,
             challenge_at: now + CHALLENGE_INTERVAL_MS,
             is_known: true,
+            unproven_slots: 0,
         }
+    }
+
+    /// Asks for a challenge, because `slot` has new keys.
+    pub fn record_rekey(&mut self, slot: u8) {
+        self.unproven_slots |= u16::from(self.is_known) << slot;
+        self.challenge_at = 0;
     }
 
     /// Whether a frame sent at `now` must carry a challenge.
@@ -57,7 +68,7 @@ impl Clock {
         now >= self.challenge_at
     }
 
-    /// Whether the clock is unknown or an ack has contradicted it.
+    /// Whether the clock is unknown, an ack has contradicted it, or it rests on retired keys.
     pub fn needs_synchronization(&self) -> bool {
         self.challenge_at == 0
     }
@@ -97,7 +108,7 @@ impl Clock {
 
     /// Narrows the interval by the valid ack of a frame with a challenge, sent `round_trip_ms`
     /// before `now`. A delayed ack gives a wide interval and so changes nothing. If the intervals
-    /// are disjoint the local one was wrong and is replaced.
+    /// are disjoint the local one was wrong and is replaced, as it is after a rekey.
     pub fn apply_recent_ack(
         &mut self,
         now: u64,
@@ -108,7 +119,9 @@ impl Clock {
         let (mut lower, mut upper) = Self::get_ack_bounds(now, stated_ms, round_trip_ms, config);
         let (own_lower, own_upper) = self.get_bounds(now, config);
         if self.is_known && own_lower <= upper && lower <= own_upper {
-            (lower, upper) = (lower.max(own_lower), upper.min(own_upper));
+            if self.unproven_slots == 0 {
+                (lower, upper) = (lower.max(own_lower), upper.min(own_upper));
+            }
         } else {
             // The midpoint, but limited: after a delayed ack it could be far in the future, and
             // advancing the time chains is irreversible.
@@ -116,7 +129,7 @@ impl Clock {
             self.estimate_offset = (stated_ms + delay_ms) as i64 - now as i64;
         }
         self.set_bounds(now, lower, upper, config);
-        self.challenge_at = now + CHALLENGE_INTERVAL_MS;
+        (self.challenge_at, self.unproven_slots) = (now + CHALLENGE_INTERVAL_MS, 0);
     }
 
     /// Raises the lower bound by a valid ack that may be old.

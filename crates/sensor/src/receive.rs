@@ -235,6 +235,9 @@ impl Sensor {
         let time_chain = &mut regions.time_chains[slot_index..=slot_index];
         advance_chains(time_chain, keys.time_period, self.time_period);
         self.rekey_chain = rekey_chain;
+        if !self.config.emulates_release_0_2 {
+            self.clock.record_rekey(slot);
+        }
         self.link.reset_slot(slot);
         self.link.resume();
         self.is_dirty = true;

@@ -220,7 +220,11 @@ impl Sensor {
             return Err(Error::BufferFull);
         }
         let witness_length = usize::from(layout.witness_length);
+        let unproven_slots = self.clock.unproven_slots;
         let accumulate = |slot: usize, tag: u128| {
+            if unproven_slots >> slot & 1 != 0 {
+                return;
+            }
             let accumulator = &mut regions.accumulators[slot * witness_length..][..witness_length];
             for (byte, tag_byte) in accumulator.iter_mut().zip(tag.to_le_bytes()) {
                 *byte ^= tag_byte;

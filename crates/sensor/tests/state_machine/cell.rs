@@ -43,6 +43,8 @@ pub struct MockCell {
     pub spools_backlog: bool,
     /// The same for the frames with one of these origins.
     pub spooling_slots: u16,
+    /// How far the time in each ack is behind.
+    pub clock_lag_ms: u64,
 }
 
 impl MockCell {
@@ -60,6 +62,7 @@ impl MockCell {
             is_spooling: false,
             spools_backlog: false,
             spooling_slots: 0,
+            clock_lag_ms: 0,
         }
     }
 
@@ -130,7 +133,7 @@ impl MockCell {
             let length = encode_custody_receipt(&frame, &mut reply);
             return Some(reply[..length].to_vec());
         }
-        let stated_ms = wall_ms - wall_ms % STATED_TIME_UNIT_MS;
+        let stated_ms = wall_ms - wall_ms % STATED_TIME_UNIT_MS - self.clock_lag_ms;
         let slot_count = self.secrets.len() as u8;
         let mut shares: Vec<_> = (0..slot_count)
             .map(|step| (frame.origin() + step) % slot_count)

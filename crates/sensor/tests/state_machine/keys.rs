@@ -1,6 +1,8 @@
 //! Key erasure, counter exhaustion and rekeying.
 
-use pastnet_protocol::{KEY_PERIOD_MS, SlotSecret, get_time_period, seal_rekey};
+use pastnet_protocol::{
+    KEY_PERIOD_MS, SlotSecret, get_clock_error_ms, get_time_period, seal_rekey,
+};
 use pastnet_sensor::{Error, ReplyOutcome, SensorConfig};
 
 use super::harness::{Harness, REKEY_SECRET, START_MS, create_config, get_value};
@@ -142,23 +144,40 @@ fn rekey_messages_apply_only_in_order_and_intact() {
 }
 
 #[test]
-fn rekeyed_slots_get_witnesses_before_any_ack() {
-    let mut harness = Harness::new();
-    harness.is_sampling = false;
-    harness.run_for(30_000);
-    for slot in 0..3 {
-        let message = replace_slot(&mut harness, slot, slot.into(), START_MS);
-        assert_eq!(harness.deliver_datagram(&message), ReplyOutcome::Rekeyed);
-    }
-    for index in 0..40 {
-        harness.loss = f64::from(index < 20);
-        harness.take_reading(&[get_value(index)]).unwrap();
-        harness.run_for(10_000);
-    }
-    harness.shut_down();
-    for slot in 0..3 {
-        let vouch_times = harness.cell.list_vouch_times(slot, 0);
-        assert!((0..20).all(|index| vouch_times.contains_key(&index)));
+fn time_that_retired_keys_proved_gets_no_witness_of_their_successors() {
+    // In the second case a delay widens the genuine ack's bounds until they overlap the forged ones.
+    for (offset_ms, reply_delay_ms) in [(20_000, 120), (5_500, 3_000)] {
+        let mut harness = Harness::new();
+        harness.is_sampling = false;
+        harness.restart(60_000);
+        // The mock cell stands in for the attacker, and states a time that is `offset_ms` behind.
+        harness.cell.clock_lag_ms = offset_ms;
+        harness.run_for(30_000);
+        (harness.cell.clock_lag_ms, harness.reply_delay_ms) = (0, reply_delay_ms);
+        for slot in 0..3 {
+            let message = replace_slot(&mut harness, slot, slot.into(), START_MS);
+            assert_eq!(harness.deliver_datagram(&message), ReplyOutcome::Rekeyed);
+        }
+        let mut true_times_ms = Vec::new();
+        for index in 0..40 {
+            harness.loss = f64::from(index < 10);
+            harness.take_reading(&[get_value(index)]).unwrap();
+            true_times_ms.push(harness.wall_ms);
+            harness.run_for(10_000);
+        }
+        harness.shut_down();
+        for slot in 0..3 {
+            let vouch_times = harness.cell.list_vouch_times(slot, 0);
+            assert!(vouch_times.contains_key(&30));
+            for (index, true_ms) in (0..).zip(&true_times_ms) {
+                let error_ms = harness.taken[&index].timestamp_ms.abs_diff(*true_ms);
+                let bound_ms = get_clock_error_ms(&harness.cell.blocks[&index].payload).unwrap();
+                assert!(
+                    error_ms <= bound_ms || !vouch_times.contains_key(&index),
+                    "slot {slot} vouches for index {index}, whose error is {error_ms} ms"
+                );
+            }
+        }
     }
 }
 
