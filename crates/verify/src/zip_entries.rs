@@ -60,6 +60,15 @@ fn read_header_name(file: &mut File, offset: u64) -> io::Result<Vec<u8>> {
     Ok(name)
 }
 
+/// Returns whether `header_name` can be `name` in a code page with one byte for each character.
+fn is_code_page_spelling(header_name: &[u8], name: &str) -> bool {
+    let header_characters =
+        (header_name.iter()).map(|&byte| byte.is_ascii().then_some(char::from(byte)));
+    header_characters.eq(name
+        .chars()
+        .map(|character| character.is_ascii().then_some(character)))
+}
+
 /// Fails if an entry of `zip`, which was read from `file`, could be unpacked over, or instead of,
 /// a file of the exhibit in the directory `prefix`.
 pub(crate) fn check_zip_entries(
@@ -71,7 +80,8 @@ pub(crate) fn check_zip_entries(
         let entry = zip.by_index_data(index)?;
         let header_name = read_header_name(&mut file, entry.central_header_start())?;
         let name = entry.name()?;
-        let is_own = header_name == entry.name_raw()
+        let is_own = (header_name == entry.name_raw()
+            || is_code_page_spelling(&header_name, &name))
             && list_file_names().any(|own| name.strip_prefix(prefix) == Some(own));
         let is_alias = is_exhibit_file_alias(&name)
             || is_exhibit_file_alias(&String::from_utf8_lossy(&header_name));
@@ -81,4 +91,22 @@ pub(crate) fn check_zip_entries(
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn code_page_spelling_differs_only_outside_ascii() {
+        let name = "R\u{ed}o/totals.csv";
+        assert!(is_code_page_spelling(b"R\xa1o/totals.csv", name));
+        for header_name in [
+            &b"R/o/totals.csv"[..],
+            b"R\xa1o/t\xa2tals.csv",
+            b"R\xa1o/totals.csv.",
+        ] {
+            assert!(!is_code_page_spelling(header_name, name), "{header_name:?}");
+        }
+    }
 }
