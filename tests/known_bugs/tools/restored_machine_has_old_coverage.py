@@ -76,7 +76,9 @@ def main():
             deployment=restored,
         )
         verified_count = wait_until(
-            lambda: len(get_verified_keys(cluster.query_rows("--sensor", name + "-2")[1])),  # noqa: B023
+            lambda name=name: len(
+                get_verified_keys(cluster.query_rows("--sensor", name + "-2")[1])
+            ),
             8,
         )
         check_condition(
