@@ -16,3 +16,4 @@ then pass `--yes`, and be unprotected again. A file with one value is not checke
 day's last. The rule now compares up to 1,024 values, and an overlap needs three different ones.
 
 **Cost.** `replay` reads the sensor's history first. A new file whose values all repeat earlier ones, such as a dry day's zeros, needs `--yes`.
+An overlap with fewer than three different values is stored twice.

@@ -7,3 +7,5 @@ An independent tester (a model instance) found it: all members were lost, the on
   the machine's clock may be the wrong one: the command refuses and names `--trust-local-clock`.
 - **Test:** the last part of `tests/checks/operator-clock.sh`.
 - **Cost:** completeness stays unproven until a day after such a recovery.
+- **Second pass:** another independent tester (a model instance) showed that the 10 minutes also admit a machine that is 180 s ahead of all survivors, after
+  which acked readings stay `pending`. Every contradiction is now refused, and needs `--trust-local-clock`.

@@ -32,3 +32,7 @@ would lead the new ones. The time at which the seal was stored: no quorum confir
 On real processes, 75 of 99 acked readings were unverified before the fix, and none after it.
 
 **Cost.** One more kind of log record.
+
+**Undone.** Another independent tester (a model instance) forged five verified readings through this fix. Release 0.4.0 had run `recover-cell` on a machine
+120 s behind, so the predecessors' last seals were dated after the successors' `since_ms`, and counted as key proofs. A forged verdict is worse than the
+loss above, so the bug is open again. A new attempt must take the order of seals and tenures from the seals' signers, not from the operator's clock.

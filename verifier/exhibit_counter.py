@@ -48,13 +48,13 @@ def compute_increase(start: int, end: int, modulus: int | None) -> int | None:
     return end - start + modulus if modulus and 0 <= 2 * (end - start + modulus) < modulus else None
 
 
-def is_overlapping(rise: Movement, fall: Movement) -> bool:
-    return 2 * (min(rise.high, fall.high) - max(rise.low, fall.low)) >= rise.high - rise.low
-
-
 def is_matched(rise: Movement, falls: list[Movement]) -> bool:
-    max_fall = 4 * (rise.high - rise.low)
-    return any(is_overlapping(rise, fall) and fall.high - fall.low <= max_fall for fall in falls)
+    volume = rise.high - rise.low
+    return any(
+        2 * (min(rise.high, fall.high) - max(rise.low, fall.low)) >= volume
+        and 4 * volume >= fall.high - fall.low
+        for fall in falls
+    )
 
 
 def list_ratios(start: int, end: int, modulus: int | None) -> list[int]:
@@ -213,34 +213,19 @@ class Counter:
         ratios = [ratio for leg in legs for ratio in list_ratios(*leg, end.modulus)]
         rises = self.list_neighbours(self.rises, step, end.timestamp_ms)
         earlier_rises = [rise for rise in rises if rise.end.timestamp_ms <= start.timestamp_ms]
-        bridged_sizes = [
-            fall.high - fall.low
+        has_fall = (len(legs) == 1 and is_matched(step, falls)) or any(
+            64 * volume >= fall.high - fall.low
+            or any(is_matched(rise, [fall]) for rise in earlier_rises)
             for fall in falls
             if start.timestamp_ms <= fall.start.timestamp_ms < end.timestamp_ms
-            and (
-                64 * volume >= fall.high - fall.low
-                or any(is_matched(rise, [fall]) for rise in earlier_rises)
-            )
-        ]
-        has_fall = len(legs) == 1 and is_matched(step, falls)
-        has_fall = has_fall or any(4 * size >= volume for size in bridged_sizes)
-        ratios += [SUSPECT_RATIO] * bool(has_fall or bridged_sizes)
+        )
+        ratios += [SUSPECT_RATIO] * has_fall
         if not ratios:
             return True
-        may_be_sustained = (
-            SUSPECT_RATIO not in ratios
-            and len(legs) == 1
-            and not any(is_overlapping(step, fall) for fall in falls)
-            and all(2 * (rise.high - rise.low) <= abs(rise.low) for rise in rises)
-        )
         rises = [rise for rise in rises if not is_matched(rise, falls)]
-        if bridged_sizes and len(rises) == 1 and volume > 10 * (rises[0].high - rises[0].low):
-            return False
         if len(rises) > 1 or (rises and not has_fall and self.is_credible(rises[0], step)):
-            rate, rates = self.compute_rate(step), list(map(self.compute_rate, rises))
-            comparable_count = sum(rate <= SUSPECT_RATIO * other for other in rates)
-            is_sustained = may_be_sustained and comparable_count >= 2
-            return is_sustained or rate <= min(ratios) * median_low(rates)
+            rates = map(self.compute_rate, rises)
+            return self.compute_rate(step) <= min(ratios) * median_low(rates)
         return SUSPECT_RATIO not in ratios
 
     def has_stated_zero(self, time_ms: int) -> bool:

@@ -83,16 +83,17 @@ run_with_offset -1h recover-cell --lost "${members[@]}" --reason test --yes
 recovered_ms=$(sed -n 's/.*"recovery":{"cell":0,"at_ms":\([0-9]*\).*/\1/p' deployment/registry)
 [ "$recovered_ms" -gt "$(date +%s)000" ]
 
-# A single relay that contradicts this machine's clock cannot prevent a recovery.
-for options in '+30s' '+20m --trust-local-clock'; do
+# A single relay that contradicts this machine's clock stops a recovery only until the operator overrules it.
+for offset in +30s +20m; do
     "$PASTNET" down
-    mkdir "$work_directory/${options%% *}"
-    cd "$work_directory/${options%% *}"
+    mkdir "$work_directory/$offset"
+    cd "$work_directory/$offset"
     "$PASTNET" init --stations 8 --sensors 1 > /dev/null
     "$PASTNET" up --no-gateway --timeout 120s
     read -r -a members < <("$PASTNET" status --json |
         python3 -c 'import json, sys; print(*json.load(sys.stdin)["cells"][0]["stations"])')
     "$PASTNET" down "${members[@]/#/--station=}"
-    read -r offset option <<< "$options"
-    run_with_offset "$offset" recover-cell --lost "${members[@]}" --reason test --yes ${option:+"$option"}
+    if run_with_offset "$offset" recover-cell --lost "${members[@]}" --reason test --yes 2> output; then exit 1; fi
+    grep -q -- --trust-local-clock output
+    run_with_offset "$offset" recover-cell --lost "${members[@]}" --reason test --yes --trust-local-clock
 done

@@ -79,6 +79,7 @@ def main():
             "test",
             "--yes",
         )
+    assert wait_until(lambda: make_archived_exhibit()[2] == expected, 60, 2)
     for station in STATIONS[:3]:
         cluster.run_command("replace-station", "--id", station, "--reason", "test", "--yes")
         cluster.run_fleet("3s")

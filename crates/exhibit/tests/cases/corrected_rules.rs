@@ -77,7 +77,6 @@ impl CaseWriter<'_> {
 
 pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
     add_counter_cases(cases);
-    add_daily_pattern_cases(cases);
     add_rating_cases(cases);
 }
 
@@ -128,38 +127,6 @@ fn add_counter_cases(cases: &mut CaseWriter<'_>) {
         to_ms: END_MS,
         ..Gauge::with_register(history, "", &[100, 110, 120])
     });
-}
-
-/// Registers with 72 hourly values, in which a pump must count and a glitch must not.
-fn add_daily_pattern_cases(cases: &mut CaseWriter<'_>) {
-    type GetValue = fn(i64) -> i64;
-    /// Returns for how many hours until `hour` a pump has run that starts at 06:00 each day.
-    fn count_pump_hours(hour: i64, run_hours: i64) -> i64 {
-        hour / 24 * run_hours + (hour % 24 - 6).clamp(0, run_hours)
-    }
-    // A name, the value at each hour, the total, and whether version 4 has the same result.
-    #[rustfmt::skip]
-    let patterns: [(&str, GetValue, &str, bool); 6] = [
-        ("backflow", |hour| 8_101_000 + 5000 * count_pump_hours(hour, 1) - count_pump_hours(hour.max(1) - 1, 1), " 14998.000000 m3", true),
-        ("backflow-and-jump", |hour| match hour { 0 => 499_950, 1 => 500_000, 24..30 => 502_000, _ => 499_999 }, " 50.000000 m3", false),
-        ("leak", |hour| 2000 + hour + 399 * count_pump_hours(hour, 4), " 4859.000000 m3", true),
-        ("leak-and-ramp", |hour| match hour { 20..23 => 0, 23..30 => 10_000 * (hour - 22), _ => 81_010 + hour }, " 60.000000 m3", false),
-        ("leak-and-late-ramp", |hour| match hour { 2..40 => 1 + hour, 40..47 => 10_000 * (hour - 39), _ => 81_010 + hour }, " 62.000000 m3", false),
-        ("daily-dropout", |hour| match hour % 24 { 3 | 4 => 0, 5 => 27_000, 6 => 54_000, _ => 81_010 }, " 0.000000 m3", false),
-    ];
-    for (name, get_value, total, is_unchanged) in patterns {
-        let values = Vec::from_iter((0..72).map(get_value));
-        let earlier = if is_unchanged {
-            (0, total)
-        } else {
-            (3, CORRECTED_TOTAL)
-        };
-        cases.add_both_versions(
-            &format!("counter-{name}"),
-            [(0, total), earlier],
-            |history| Gauge::with_register(history, "", &values),
-        );
-    }
 }
 
 /// The stage is 1 ft for 72 hours, which the rating turns into 1 m3/s.

@@ -4,12 +4,10 @@
 //! list that it gives the operator is final. A member that gave no list may hold a signature that
 //! the replacement omits. It has then lost data, and catches up like any stale disk.
 
-mod legacy_key_proofs;
 mod listing;
 mod recent_statements;
 mod voided_seals;
 
-pub use self::legacy_key_proofs::find_legacy_proof_start_ms;
 pub use self::listing::list_statements;
 pub use self::recent_statements::RecentStatements;
 pub use self::voided_seals::{list_unchecked_retirements, list_voided_seals};

@@ -27,8 +27,8 @@ pub enum LogRecord<'a> {
     Evidence(#[serde(borrow)] Evidence<'a>),
     /// A leaf of the readings whose certificates a reader or a seal proposer handed over.
     Certified(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// The [`Self::Closed`] of releases up to 0.4, which also stands in for their missing [`Self::KeyProofs`].
-    LegacyClosed {
+    /// A checkpoint of one sensor's closed ranges, with a leaf of the sealed rows at their edges.
+    Closed {
         sensor: SensorId,
         ranges: Vec<ClosedRange>,
         #[serde(with = "serde_bytes")]
@@ -50,13 +50,6 @@ pub enum LogRecord<'a> {
     KeyProofs(Vec<(SensorId, u32)>),
     /// A checkpoint of one sensor's sealed readings that share a timestamp with an end of a closed range.
     SealedRuns(SensorId, Vec<ClosedRange>),
-    /// A checkpoint of one sensor's closed ranges, with a leaf of the sealed rows at their edges.
-    Closed {
-        sensor: SensorId,
-        ranges: Vec<ClosedRange>,
-        #[serde(with = "serde_bytes")]
-        sealed_readings: &'a [u8],
-    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -12,9 +12,7 @@ use crate::context::SlotIo;
 use crate::ledger::{Arrival, Row, Source};
 use crate::message::decode_value;
 use crate::packed::iterate_items;
-use crate::replacement::{
-    find_legacy_proof_start_ms, list_unchecked_retirements, list_voided_seals,
-};
+use crate::replacement::{list_unchecked_retirements, list_voided_seals};
 use crate::save::Saver;
 use crate::{FatalError, Result};
 
@@ -32,13 +30,12 @@ pub fn restore_state(
     }
     // A discarded seal must not keep its indices closed. `Rebuild` closes those of the other seals again.
     let resets_closed_ranges = !tenures.is_empty() && io.store.is_stale;
-    let proof_start_ms = find_legacy_proof_start_ms(io.context).unwrap_or(u64::MAX);
     let mut is_complete = true;
     for &location in locations {
         let bytes = read_record(&io.store.log, location)?;
         match LogRecord::decode(&bytes).ok_or_else(|| create_format_error(io.store))? {
-            LogRecord::Closed { .. } | LogRecord::LegacyClosed { .. } if resets_closed_ranges => {}
-            record => is_complete &= replay_record(io, record, location, proof_start_ms)?,
+            LogRecord::Closed { .. } if resets_closed_ranges => {}
+            record => is_complete &= replay_record(io, record, location)?,
         }
     }
     io.store.evidence.mark_committed();
@@ -61,12 +58,7 @@ fn create_format_error(store: &Store) -> FatalError {
 }
 
 /// Applies `record` to the ledger. Returns false if it shows that the disk has lost data.
-fn replay_record(
-    io: &mut SlotIo<'_>,
-    record: LogRecord<'_>,
-    location: Location,
-    proof_start_ms: u64,
-) -> Result<bool> {
+fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location) -> Result<bool> {
     let (monotonic_ms, mut is_complete) = (io.context.now.monotonic_ms, true);
     let get_arrival = |stored_s| Arrival {
         monotonic_ms,
@@ -107,14 +99,6 @@ fn replay_record(
             ranges,
             sealed_readings,
         } => ledger.restore_closed(sensor, &ranges, sealed_readings),
-        LogRecord::LegacyClosed {
-            sensor,
-            ranges,
-            sealed_readings,
-        } => {
-            ledger.restore_closed(sensor, &ranges, sealed_readings);
-            ledger.restore_legacy_key_proof(sensor, &ranges, proof_start_ms);
-        }
         LogRecord::Forked(sensor) => ledger.mark_forked(sensor),
         LogRecord::KeyProofs(proofs) => ledger.restore_key_proofs(&proofs),
         LogRecord::SealedRuns(sensor, runs) => ledger.restore_sealed_runs(sensor, &runs),

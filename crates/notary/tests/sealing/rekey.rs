@@ -1,10 +1,8 @@
 //! What successors remember of the sensors that have proved to hold their keys.
 
-use std::sync::Arc;
-
 use pastnet_evidence::read::{Request, Response};
 use pastnet_protocol::{Decimal, StationId};
-use pastnet_storage::{Log, MemoryFileSystem};
+use pastnet_storage::MemoryFileSystem;
 
 use crate::cell::{STATION_COUNT, Station, TestCell};
 use crate::{INTERVAL_MS, assert_all_sealed, create_replacement, start_cell};
@@ -77,51 +75,4 @@ fn successor_awaits_a_silent_sensor_for_ten_minutes_also_after_a_restart() {
     assert_eq!(cell.get_status(STATION_COUNT).sensors_awaiting_rekey, 1);
     cell.run_for(20_000);
     assert_eq!(cell.get_status(STATION_COUNT).sensors_awaiting_rekey, 0);
-}
-
-/// Rewrites the log in `data` with the checkpoint records of release 0.4.
-fn convert_to_legacy_log(data: &MemoryFileSystem) {
-    const LEGACY_CLOSED: u8 = 4;
-    const KEY_PROOFS: u8 = 11;
-    const CLOSED: u8 = 13;
-    let mut records = Vec::new();
-    let (mut log, _) = Log::open(Arc::new(data.clone()), "cell-0/log", |_, bytes| {
-        records.push(match bytes {
-            [2, frame @ ..] => zstd::decode_all(frame).unwrap(),
-            _ => bytes.to_vec(),
-        })
-    })
-    .unwrap();
-    let file_number = log.rotate().unwrap();
-    for mut record in records.into_iter().filter(|record| record[1] != KEY_PROOFS) {
-        if record[1] == CLOSED {
-            record[1] = LEGACY_CLOSED;
-        }
-        log.append(&record);
-    }
-    log.commit().unwrap();
-    log.remove_files_before(file_number).unwrap();
-}
-
-#[test]
-fn backlog_is_certified_after_all_successors_start_from_logs_without_key_proofs() {
-    let mut cell = start_cell();
-    (0..STATION_COUNT).for_each(|retired| replace_oldest_member(&mut cell, retired));
-    let members = STATION_COUNT..2 * STATION_COUNT;
-    let mut jammed = cell.sensors.pop().unwrap();
-    // A checkpoint removes the testimony for `jammed` from each log.
-    cell.run_for(18 * INTERVAL_MS);
-    for _ in 0..12 {
-        cell.run_for(1000);
-        (jammed.take_reading(cell.now_ms, &[Some(Decimal::new(1, 0))])).unwrap();
-    }
-    for index in members.clone() {
-        cell.stations[index].node = None;
-        convert_to_legacy_log(&cell.stations[index].data);
-    }
-    members.clone().for_each(|index| cell.restart(index));
-    cell.run_for(INTERVAL_MS);
-    cell.sensors.push(jammed);
-    cell.run_for(INTERVAL_MS);
-    assert_all_sealed(&mut cell, members);
 }

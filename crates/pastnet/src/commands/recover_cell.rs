@@ -12,9 +12,6 @@ use crate::archive_location::find_gateway_archive;
 use crate::arguments::{DeploymentArgument, parse_reason, resolve_time};
 use crate::confirmation::require_confirmation;
 
-/// Far below the hour by which a new station's keys precede this machine's clock.
-const MAX_MINORITY_OFFSET_MS: u64 = 600_000;
-
 /// Rebuild a cell that has lost its quorum for good
 ///
 /// Each lost station gets a successor at the same addresses, which copies from the surviving
@@ -41,7 +38,7 @@ pub struct Arguments {
     /// survivors is from before the previous hour
     #[arg(long, value_name = "TIME")]
     last_running: Option<TypedTime>,
-    /// Use this machine's clock even if stations that are no quorum contradict it by over 10 minutes
+    /// Use this machine's clock even if stations that are no quorum contradict it
     #[arg(long)]
     trust_local_clock: bool,
     /// Skip the confirmation
@@ -56,10 +53,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         location => location,
     };
     let mut session = Session::open(&deployment)?;
-    session.set_max_minority_offset_ms(match arguments.trust_local_clock {
-        true => u64::MAX,
-        false => MAX_MINORITY_OFFSET_MS,
-    });
+    if arguments.trust_local_clock {
+        session.set_max_minority_offset_ms(u64::MAX);
+    }
     let last_running_ms = resolve_time(
         arguments.last_running,
         session.get_registry().get_time_zone(),

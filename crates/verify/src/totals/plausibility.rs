@@ -24,10 +24,6 @@ const SUSPECT_ROLLOVER_DIVISOR: i128 = 64;
 const MATCHED_FALL_DIVISOR: i128 = 4;
 /// A step across a fall is suspect if it is at least the fall over this.
 const BRIDGED_FALL_DIVISOR: i128 = 64;
-/// A fall inside a step is backflow if it is less than the step's volume over this.
-const BACKFLOW_DIVISOR: i128 = 4;
-/// A large step is sustained flow if this many supporters have a comparable rate.
-const SUSTAINED_RISE_COUNT: usize = 2;
 
 /// How much support from its neighbours a step needs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,15 +45,13 @@ struct Movement {
     rate: i128,
 }
 
-/// Returns whether at least half of `rise` is within `fall`.
-fn is_overlapping(rise: &Range<i128>, fall: &Range<i128>) -> bool {
-    2 * (rise.end.min(fall.end) - rise.start.max(fall.start)) >= rise.end - rise.start
-}
-
 /// Returns whether `rise` may be the counterpart of `fall`, so that neither is flow.
 fn is_matched(rise: &Range<i128>, fall: &Range<i128>) -> bool {
-    is_overlapping(rise, fall)
-        && (rise.end - rise.start).saturating_mul(MATCHED_FALL_DIVISOR) >= fall.end - fall.start
+    let (volume, overlap) = (
+        rise.end - rise.start,
+        rise.end.min(fall.end) - rise.start.max(fall.start),
+    );
+    2 * overlap >= volume && volume.saturating_mul(MATCHED_FALL_DIVISOR) >= fall.end - fall.start
 }
 
 fn compute_rate(step: &Step, volume: i128, window: Window) -> i128 {
@@ -273,19 +267,10 @@ impl PlausibilityFilter {
                         rise.range_ms.end <= from_ms && is_matched(&rise.values, &fall.values)
                     }))
         };
-        let is_backflow = |fall: &Movement| {
-            (fall.values.end - fall.values.start).saturating_mul(BACKFLOW_DIVISOR) < volume
-        };
         let start = convert_to_fixed(from);
-        let values = start..start + volume;
-        let has_counterpart = (stated.is_none() && has_fall(&values))
-            || falls
-                .clone()
-                .filter(|fall| !is_backflow(fall))
-                .any(is_between_glitches);
-        // Backflow lengthens the step and so narrows its context, which can hide a glitch's fall.
-        let is_bridging = falls.clone().any(is_between_glitches);
-        if has_counterpart || is_bridging {
+        let has_counterpart = (stated.is_none() && has_fall(&(start..start + volume)))
+            || falls.clone().any(is_between_glitches);
+        if has_counterpart {
             suspicion = Suspicion::Suspect;
         }
         let max_ratio = match suspicion {
@@ -293,20 +278,8 @@ impl PlausibilityFilter {
             Suspicion::Large => MAX_LARGE_RATIO,
             Suspicion::Suspect => MAX_SUSPECT_RATIO,
         };
-        let mut supporters = Vec::from_iter((rises.clone()).filter(|rise| !has_fall(&rise.values)));
+        let mut supporters = Vec::from_iter(rises.filter(|rise| !has_fall(&rise.values)));
         supporters.sort_unstable_by_key(|rise| rise.rate);
-        let rate = compute_rate(step, volume, window);
-        // A leak sets the median, but does not contradict a pump. A gradual return from a glitch
-        // passes the values of its fall, or starts with a rise by over half of the register.
-        let is_sustained = || {
-            (supporters.iter().rev().nth(SUSTAINED_RISE_COUNT - 1))
-                .is_some_and(|rise| rate <= rise.rate.saturating_mul(MAX_SUSPECT_RATIO))
-                && !(falls.clone()).any(|fall| is_overlapping(&values, &fall.values))
-                && rises.clone().all(|rise| {
-                    let Range { start, end } = rise.values;
-                    end - start <= start.abs() / SUSPECT_INCREASE_DIVISOR
-                })
-        };
         let is_credible = |rise: &Movement| {
             let (start_ms, end_ms) = (
                 rise.range_ms.end.min(to_ms),
@@ -321,20 +294,10 @@ impl PlausibilityFilter {
         match supporters[..] {
             // A large, distant rise of the same register may be another glitch, whose fall is outside the window.
             [only] if has_counterpart || !is_credible(only) => suspicion == Suspicion::Large,
-            // The register rose only in the last interval, so the step's duration understates its rate.
-            [only]
-                if is_bridging
-                    && volume
-                        > (only.values.end - only.values.start)
-                            .saturating_mul(MAX_SUSPECT_RATIO) =>
-            {
-                false
-            }
             [] => suspicion == Suspicion::Large,
             _ => {
                 let median = supporters[(supporters.len() - 1) / 2].rate;
-                rate <= median.saturating_mul(max_ratio)
-                    || (suspicion == Suspicion::Large && stated.is_none() && is_sustained())
+                compute_rate(step, volume, window) <= median.saturating_mul(max_ratio)
             }
         }
     }

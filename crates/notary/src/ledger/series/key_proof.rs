@@ -9,7 +9,7 @@ use pastnet_protocol::SensorId;
 
 use super::Series;
 use crate::ledger::row::Row;
-use crate::ledger::{CellState, ClosedRange, Ledger, Rules};
+use crate::ledger::{CellState, Ledger, Rules};
 
 /// A sensor that has been silent for this long no longer counts as reachable.
 const REACHABLE_MS: u64 = 600_000;
@@ -64,20 +64,6 @@ impl Ledger {
             self.update_series(sensor, |series, _| {
                 series.key_proof.record_witness(received_s)
             });
-        }
-    }
-
-    /// Takes the first end of one of `ranges` from `start_ms` on as the time of a valid witness.
-    pub fn restore_legacy_key_proof(
-        &mut self,
-        sensor: SensorId,
-        ranges: &[ClosedRange],
-        start_ms: u64,
-    ) {
-        if let Some(range) = ranges.iter().find(|range| range.last_ms >= start_ms)
-            && let Ok(received_s) = u32::try_from(range.last_ms / 1000)
-        {
-            self.restore_key_proofs(&[(sensor, received_s)]);
         }
     }
 }

@@ -654,23 +654,3 @@ fn successor_vouches_before_its_first_valid_witness_only_after_k_plus_one_slots(
         assert_eq!(take_vouches(&mut ledger), [(10, 100), (11, 110), (12, 120)]);
     }
 }
-
-#[test]
-fn legacy_closed_range_restores_the_key_proof_only_if_it_ends_after_the_start() {
-    let last_ms = get_sample(3).1;
-    let ranges = [ClosedRange {
-        first_index: 0,
-        last_index: 3,
-        first_ms: START_MS,
-        last_ms,
-    }];
-    let backlog = create_window(&[4, 5, 6].map(get_sample), SlotId(1));
-    for (start_ms, expected_count) in [(last_ms, 3), (last_ms + 1, 0)] {
-        let mut ledger = create_ledger();
-        ledger.require_key_proof(SENSOR);
-        ledger.restore_closed(SENSOR, &ranges, &[]);
-        ledger.restore_legacy_key_proof(SENSOR, &ranges, start_ms);
-        deliver(&mut ledger, &backlog, START_MS + 95_000);
-        assert_eq!(take_vouches(&mut ledger).len(), expected_count);
-    }
-}
