@@ -14,12 +14,14 @@ export PYTHONDONTWRITEBYTECODE=1
 
 root=$(build_history --days "$days" --sample-period-ms "$sample_period_ms" --season "$directory/raw")
 python3 benchmarks/season_records.py "$directory/raw" "$days" | build_history --add-series-records
-"$pastnet" up >/dev/null 2>&1
+"$pastnet" up --no-gateway >/dev/null 2>&1
 "$pastnet" publish >/dev/null
 compromise=$(date -u -d "-$((days / 3)) days" +%FT%TZ)
 for number in 7 27 47; do
     "$pastnet" declare --sensor sensor-$number --at "$compromise" --reason stolen --yes >/dev/null 2>&1
 done
+# A checkpoint confirms only earlier records, and no later seal causes another.
+"$pastnet" up >/dev/null 2>&1
 range=(--from "$(date -u -d "-$((days - 1)) days" +%F)" --to "$(date -u -d '-1 day' +%F)")
 
 archive=$PASTNET_DEPLOYMENT/gateway/archive
