@@ -18,7 +18,7 @@ pub(crate) struct Device {
     pub info: SensorInfo,
     /// The radio addresses of the audible stations.
     pub relays: Box<[SocketAddr]>,
-    /// A sensor that is retired or in another shard only delivers what it has buffered.
+    /// A sensor that is retired only delivers what it has buffered.
     pub is_idle: bool,
     pub sensor: Box<Sensor>,
 }

@@ -1,6 +1,5 @@
 //! Loading a deployment's sensors and running them on worker threads.
 
-use std::collections::HashSet;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -22,7 +21,7 @@ use crate::device::Device;
 use crate::store::{StateLog, States, Store, lock_sensors};
 use crate::worker::{RunContext, Worker};
 use crate::workload::NoReadings;
-use crate::{RunOptions, RunReport, SensorInfo, Workload};
+use crate::{RunOptions, RunReport, SensorInfo, Shard, Workload};
 
 const SENSORS_PER_THREAD: usize = 20_000;
 
@@ -42,51 +41,57 @@ impl Fleet {
         registry: &Registry,
         selection: Option<&[SensorId]>,
     ) -> Result<Self> {
-        Self::open_with_filter(deployment, registry, selection, |_| true)
+        Self::open_with_filter(deployment, registry, selection, Shard::ALL)
     }
 
-    /// Like [`Self::open`] for all sensors, but only those whose rank in id order is `index`
-    /// modulo `shard_count` take readings, so that machines with copies of a deployment can share
-    /// its sensors. Stored states of other sensors are kept.
-    pub fn open_shard(
-        deployment: &Deployment,
-        registry: &Registry,
-        index: usize,
-        shard_count: NonZeroUsize,
-    ) -> Result<Self> {
-        let sensors = list_selected_sensors(registry, None);
-        let shard: HashSet<_> = sensors
-            .into_iter()
-            .skip(index)
-            .step_by(shard_count.get())
-            .collect();
-        Self::open_with_filter(deployment, registry, None, |sensor| shard.contains(&sensor))
+    /// Like [`Self::open`] for the sensors of `shard`, so that machines with copies of a deployment
+    /// can share its sensors. Stored states of other sensors are kept unchanged.
+    pub fn open_shard(deployment: &Deployment, registry: &Registry, shard: Shard) -> Result<Self> {
+        Self::open_with_filter(deployment, registry, None, shard)
     }
 
     fn open_with_filter(
         deployment: &Deployment,
         registry: &Registry,
         selection: Option<&[SensorId]>,
-        is_active: impl Fn(SensorId) -> bool,
+        shard: Shard,
     ) -> Result<Self> {
         let mut sensors = list_selected_sensors(registry, selection);
         let files = OsFileSystem::open(deployment.get_sensor_directory())?;
         let (path, locked_sensors) = (files.path().to_owned(), selection.map(|_| &sensors[..]));
         let locks = lock_sensors(&path, locked_sensors)?;
-        let (store, states) = Store::open(Arc::new(files), locked_sensors).with_context(|| {
+        let (mut store, states) = Store::open(Arc::new(files), locked_sensors).with_context(|| {
             format!("cannot use the states in {}; running sensors from older or new ones would reuse indices", path.display())
         })?;
         if let Some(&sensor) = selection.and(store.exported_sensors.iter().next()) {
             let name = registry.get_sensor(sensor).map_or("", |entry| &entry.name);
             bail!("the state of sensor {name:?} was exported to a device, so it cannot run here");
         }
-        sensors.retain(|sensor| {
-            !store.exported_sensors.contains(sensor)
-                && (is_active(*sensor) || states.contains_key(sensor))
-        });
-        let mut devices = load_devices(deployment, registry, &sensors, states)?;
-        for device in &mut devices {
-            device.is_idle |= !is_active(device.info.id);
+        let is_shard_unchanged = shard.equals_ranked_shard(&sensors);
+        sensors
+            .retain(|sensor| shard.contains(*sensor) && !store.exported_sensors.contains(sensor));
+        if !store.has_stable_shards()? {
+            let has_all_states = (sensors.iter())
+                .all(|&sensor| states.contains_key(&sensor) || registry.is_sensor_retired(sensor));
+            if store.is_empty()? || selection.is_none() && shard == Shard::ALL {
+                store.mark_stable_shards()?;
+            } else if selection.is_none() {
+                ensure!(
+                    is_shard_unchanged || has_all_states,
+                    "{} is from a release that assigned sensors to shards differently, so another \
+                     machine may have run sensors of this shard. Stop all fleets, copy the files in \
+                     every machine's `sensors/` into one of them, run `pastnet fleet --duration 0s` \
+                     there, and replace the other machines' `sensors/` with that directory",
+                    path.display()
+                );
+                store.mark_stable_shards()?;
+            }
+        }
+        let stored_sensors = Vec::from_iter(states.keys().copied());
+        let devices = load_devices(deployment, registry, &sensors, states)?;
+        let running_sensors = Vec::from_iter(devices.iter().map(|device| device.info.id));
+        if (stored_sensors.iter()).any(|sensor| running_sensors.binary_search(sensor).is_err()) {
+            store.narrow_selection(running_sensors);
         }
         Ok(Self {
             devices,

@@ -2,14 +2,19 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use pastnet_protocol::Decimal;
 use pastnet_sensor::TakenReading;
+use serde::de::IgnoredAny;
 use serde::{Serialize, Serializer};
 
 use crate::AckedReading;
+
+/// Exceeds the length of any event.
+const MAX_LINE_BYTES: u64 = 1 << 16;
 
 #[derive(Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
@@ -50,10 +55,33 @@ pub(crate) struct History {
     pending_lines: Vec<u8>,
 }
 
+/// Removes an event that a short write left incomplete, or ends any other last line. The lock
+/// excludes the writes in progress.
+fn repair_last_line(mut file: &File, path: &Path) -> std::io::Result<()> {
+    file.lock()?;
+    let length = file.metadata()?.len();
+    if length > 0 {
+        let mut tail = vec![0; length.min(MAX_LINE_BYTES) as usize];
+        File::open(path)?.read_exact_at(&mut tail, length.saturating_sub(MAX_LINE_BYTES))?;
+        let line = tail
+            .rsplit(|byte| *byte == b'\n')
+            .next()
+            .unwrap_or_default();
+        match serde_json::from_slice::<IgnoredAny>(line) {
+            _ if line.is_empty() => {}
+            Err(error) if error.is_eof() => file.set_len(length - line.len() as u64)?,
+            _ => file.write_all(b"\n")?,
+        }
+    }
+    file.unlock()
+}
+
 impl History {
     pub fn open(path: &Path) -> Result<Self> {
         let file = (OpenOptions::new().append(true).create(true).open(path))
             .with_context(|| format!("cannot open the history file {}", path.display()))?;
+        repair_last_line(&file, path)
+            .with_context(|| format!("cannot repair the history file {}", path.display()))?;
         Ok(Self {
             file,
             path: path.to_owned(),
@@ -89,7 +117,12 @@ impl History {
     }
 
     pub fn flush(&mut self) -> Result<()> {
-        (self.file.write_all(&self.pending_lines))
+        if self.pending_lines.is_empty() {
+            return Ok(());
+        }
+        (self.file.lock_shared())
+            .and_then(|()| self.file.write_all(&self.pending_lines))
+            .and_then(|()| self.file.unlock())
             .with_context(|| format!("cannot write the history file {}", self.path.display()))?;
         self.pending_lines.clear();
         Ok(())

@@ -369,7 +369,12 @@ fn script_cannot_replay_the_same_values_twice() {
         cluster.run_command(&arguments).status.success()
     };
     assert!(replay("1\nNAN\n3\n", &[]) && replay("4\n5\n6\n", &[]));
-    for repeated in ["4\n5\n6\n", "1\nNAN\n3\n", "4\n5\n6\n7\n8\n"] {
+    for repeated in [
+        "4\n5\n6\n",
+        "1\nNAN\n3\n",
+        "5\n6\n7\n8\n",
+        "4\n5\n6\n7\n8\n",
+    ] {
         assert!(!replay(repeated, &[]), "{repeated:?}");
     }
     assert_eq!(list_verdicts(&cluster, "sensor-0").len(), 6);

@@ -231,6 +231,91 @@ fn shards_partition_the_sensors_and_keep_each_others_states() {
     );
 }
 
+fn run_shard(cluster: &Cluster, shard: &str) -> std::process::Output {
+    let options = ["--duration=1s", "--history=history.jsonl", "--shard", shard];
+    cluster.run_command(&[&["fleet"][..], &options].concat())
+}
+
+fn get_next_index(cluster: &Cluster, name: &str) -> Option<u32> {
+    let deployment = cluster.open_deployment();
+    let registry = deployment.load_registry().unwrap();
+    let (sensor, _) = registry
+        .list_sensors()
+        .find(|(_, entry)| entry.name == name)
+        .unwrap();
+    let fleet = pastnet_fleet::Fleet::open(&deployment, &registry, Some(&[sensor])).unwrap();
+    fleet.get_sensor(sensor).map(|state| state.next_index())
+}
+
+#[test]
+fn added_sensor_moves_no_sensor_to_another_shard() {
+    let cluster = Cluster::start(14, 4, &["--cells=2", "--sample-period=200ms"]);
+    let list_first_readings = || {
+        assert!(run_shard(&cluster, "0/2").status.success());
+        let keys = cluster.read_history().taken.into_keys();
+        Vec::from_iter(keys.filter_map(|(name, index)| (index == 0).then_some(name)))
+    };
+    let expected_names = list_first_readings();
+    cluster.run_ok(&["add", "--sensors=2", "--sample-period=200ms"]);
+    let mut names = list_first_readings();
+    names.retain(|name| name.as_str() < "sensor-4");
+    assert_eq!((names.len(), names), (2, expected_names));
+}
+
+#[test]
+fn shard_leaves_the_open_windows_of_other_shards() {
+    let cluster = Cluster::start(7, 2, FAST_SAMPLING);
+    let mut sensor = spawn_sensor(&cluster, "sensor-1");
+    wait_for_more_acks(&cluster, 2);
+    sensor.0.kill().unwrap();
+    sensor.0.wait().unwrap();
+    let expected_index = get_next_index(&cluster, "sensor-1");
+    assert!(run_shard(&cluster, "0/2").status.success());
+    assert_eq!(get_next_index(&cluster, "sensor-1"), expected_index);
+}
+
+#[test]
+fn shard_of_an_earlier_release_is_refused_until_it_has_all_states() {
+    let cluster = Cluster::start(14, 4, &["--cells=2", "--sample-period=200ms"]);
+    cluster.run_ok(&["sensor", "--id=sensor-0", "--duration=0s"]);
+    fs::remove_file(cluster.get_path("deployment/sensors/stable-shards")).unwrap();
+    let error = cluster.run_failing(&["fleet", "--shard=0/2", "--duration=0s"]);
+    assert!(error.contains("fleet --duration 0s"), "{error}");
+    cluster.run_ok(&["fleet", "--duration=0s"]);
+    assert!(run_shard(&cluster, "0/2").status.success());
+}
+
+#[test]
+fn retired_and_unlisted_sensors_keep_their_states() {
+    let cluster = Cluster::start(7, 2, FAST_SAMPLING);
+    let registry_path = cluster.get_path("deployment/registry");
+    let old_registry = fs::read(&registry_path).unwrap();
+    cluster.run_ok(&["add", "--sensors=1", "--sample-period=200ms"]);
+    cluster.run_fleet("1s");
+    let get_indices = || ["sensor-0", "sensor-2"].map(|name| get_next_index(&cluster, name));
+    let expected_indices = get_indices();
+    let output = cluster.run_ok(&["retire", "--sensor=sensor-0", "--reason=Closed", "--yes"]);
+    cluster.run_ok(&["fleet", "--duration=0s", "--shard=0/3"]);
+    let retirement = output.split_whitespace().next_back().unwrap();
+    cluster.run_ok(&["withdraw", retirement, "--reason=Reopened", "--yes"]);
+    assert_eq!(get_indices(), expected_indices);
+
+    let registry = fs::read(&registry_path).unwrap();
+    fs::write(&registry_path, old_registry).unwrap();
+    cluster.run_ok(&["fleet", "--duration=0s"]);
+    fs::write(&registry_path, registry).unwrap();
+    assert_eq!(get_indices()[1], expected_indices[1]);
+}
+
+#[test]
+fn torn_history_line_is_removed() {
+    let cluster = Cluster::start(7, 1, FAST_SAMPLING);
+    let path = cluster.get_path("history.jsonl");
+    fs::write(path, r#"{"event":"taken","sensor":"sen"#).unwrap();
+    assert!(run_shard(&cluster, "0/1").status.success());
+    assert_all_acked_and_verified(&cluster);
+}
+
 #[test]
 fn a_radio_plan_is_refused_with_a_period_that_fits_and_reaches_exported_states() {
     let cluster = Cluster::initialize(

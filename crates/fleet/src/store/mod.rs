@@ -36,6 +36,8 @@ const SHARED_LOG_PREFIX: &str = "fleet";
 const STATE_FILE_SUFFIX: &str = ".state";
 /// Marks a sensor that runs on a real device and must never be issued or run here again.
 const EXPORT_SUFFIX: &str = ".exported";
+/// Marks a directory whose states are not those of a shard that was assigned by rank.
+const STABLE_SHARDS_NAME: &str = "stable-shards";
 
 /// The loaded states by sensor.
 pub(crate) type States = HashMap<SensorId, Box<Sensor>>;
@@ -95,6 +97,30 @@ impl Store {
         let mut states = store.load_states()?;
         states.retain(|sensor, _| !store.exported_sensors.contains(sensor));
         Ok((store, states))
+    }
+
+    /// Leaves the stored states of all but the sorted `sensors` unchanged from here on. A sensor
+    /// whose state is deleted would start again at index 0.
+    pub fn narrow_selection(&mut self, mut sensors: Vec<SensorId>) {
+        sensors.extend(&self.exported_sensors);
+        sensors.sort_unstable();
+        self.selection = Some(sensors);
+    }
+
+    /// Whether no sensor has run in this directory, selected or not.
+    pub fn is_empty(&self) -> Result<bool> {
+        let has_states =
+            |name: &String| name.ends_with(LOG_SUFFIX) || name.ends_with(STATE_FILE_SUFFIX);
+        Ok(!self.files.list("")?.iter().any(has_states))
+    }
+
+    pub fn has_stable_shards(&self) -> Result<bool> {
+        Ok(self.files.open_file(STABLE_SHARDS_NAME)?.is_some())
+    }
+
+    pub fn mark_stable_shards(&self) -> Result<()> {
+        self.files.create_file(STABLE_SHARDS_NAME)?;
+        Ok(self.files.sync_directory("")?)
     }
 
     fn is_selected(&self, sensor: SensorId) -> bool {

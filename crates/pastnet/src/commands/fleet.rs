@@ -9,7 +9,7 @@ use std::time::Duration;
 use anstream::println;
 use anyhow::{Context, Result};
 use pastnet_deployment::Deployment;
-use pastnet_fleet::{Fleet, Pace, RunOptions};
+use pastnet_fleet::{Fleet, Pace, RunOptions, Shard};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::arguments::{DeploymentArgument, parse_duration};
@@ -35,10 +35,10 @@ pub struct Arguments {
     /// Worker threads [default: one per 20,000 sensors]
     #[arg(long = "threads", value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     thread_count: Option<u16>,
-    /// Run only every Nth sensor, starting with the Ith (from 0). Give each machine its own copy
-    /// of the deployment and its own I, and keep that assignment
+    /// Run only the Ith (from 0) of N sets of sensors. Give each machine its own copy of the
+    /// deployment and its own I, and keep that assignment
     #[arg(long, value_name = "I/N", value_parser = parse_shard, default_value = "0/1")]
-    shard: (usize, NonZeroUsize),
+    shard: Shard,
 }
 
 /// The options that `fleet` and `sensor` share.
@@ -79,10 +79,11 @@ pub struct RunArguments {
     json: bool,
 }
 
-fn parse_shard(text: &str) -> Result<(usize, NonZeroUsize), &'static str> {
+fn parse_shard(text: &str) -> Result<Shard, &'static str> {
     (text.split_once('/'))
         .and_then(|(index, count)| Some((index.parse().ok()?, count.parse().ok()?)))
         .filter(|&(index, count): &(usize, NonZeroUsize)| index < count.get())
+        .map(|(index, count)| Shard { index, count })
         .ok_or("expected I/N with I below N, such as 0/4")
 }
 
@@ -153,12 +154,6 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .run
         .run_fleet(arguments.thread_count.map_or(0, usize::from), || {
             let deployment = Deployment::open(&arguments.deployment.directory)?;
-            let (index, shard_count) = arguments.shard;
-            Fleet::open_shard(
-                &deployment,
-                &deployment.load_registry()?,
-                index,
-                shard_count,
-            )
+            Fleet::open_shard(&deployment, &deployment.load_registry()?, arguments.shard)
         })
 }

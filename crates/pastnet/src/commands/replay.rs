@@ -25,7 +25,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// This many of a file's first values identify it among a sensor's readings.
 const IDENTIFYING_VALUE_COUNT: usize = 1024;
 /// A steady signal continues across files, so an overlap counts only with this many distinct values.
-const MIN_OVERLAP_VALUE_COUNT: usize = 3;
+const MIN_OVERLAP_VALUE_COUNT: usize = 2;
 const EXAMPLES: &str = "\
 Examples:
   pastnet replay samples/usgs_03287500_iv.rdb --sensor sensor-0 --column 02_00060
