@@ -10,9 +10,7 @@ code of 7999 was kept beside a 7,400.
 **Fix.** It refuses and names the remedy. A last row that ends with the value needs its line break. A code is missing without an option only if it is
 further from every other value than five times their greatest magnitude.
 
-**Still open.** Text in a single-byte encoding other than Windows-1252 is read as Windows-1252. That changes no number, but it can change a name in a
-table of sensors. The bytes do not tell these encodings apart, and the detector misjudged 349 of 1,683 Windows-1252 lists (`logger-files.md`).
-Refusing all text that is not UTF-8 would end it, and would also refuse the files that Excel and several loggers write by default. A value that is
+**Not fixable.** A value that is
 cut in the last column and then followed by a line break is a well-formed file with another number, which no reader can detect.
 
 **Test.** `no_truncation_of_a_file_changes_a_value` and `code_that_could_be_a_measurement_is_refused` in `crates/table/tests/logger.rs`. Two earlier

@@ -63,6 +63,7 @@ fn rows_are_checked_against_existing_stations_and_sites() {
     let surroundings = Surroundings {
         stations: Some([("ridge", Some(coordinates))].into()),
         sites: ["Weir"].into(),
+        ..Surroundings::default()
     };
     for (text, expected) in [
         ("id,lat,lon\na,44.5,114.5\n", "lost its minus sign"),

@@ -15,6 +15,7 @@ use crate::arguments::parse_duration_ms;
 
 /// Far above the largest tested deployment, and small enough to fit in memory.
 const MAX_GENERATED_SENSORS: i64 = 10_000_000;
+const DEFAULT_SAMPLE_PERIOD_MS: u64 = 10_000;
 
 /// Stations and sensors to provision. Include it with `#[command(flatten)]`.
 #[derive(clap::Args)]
@@ -34,9 +35,9 @@ pub struct InventoryArguments {
     /// CSV, tab-separated or .xlsx table of sensors
     #[arg(long, value_name = "FILE", group = "sensor_source")]
     sensors_file: Option<PathBuf>,
-    /// Time between a sensor's readings, unless its row gives one
-    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration_ms)]
-    sample_period: u64,
+    /// Time between a sensor's readings, unless its row gives one [default: 10s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
+    sample_period: Option<u64>,
     /// Readings under one witness, 1 to 7 [default: those of 20 s, such as 3 at a period of 10s]
     #[arg(long, value_name = "N")]
     window_length: Option<u8>,
@@ -150,13 +151,16 @@ impl InventoryArguments {
         }
 
         let existing_stations = || existing.into_iter().flat_map(Registry::list_stations);
-        let existing_sensors = existing.into_iter().flat_map(Registry::list_sensors);
+        let existing_sensors = || existing.into_iter().flat_map(Registry::list_sensors);
         let mut surroundings = Surroundings {
             stations: Some(
                 (existing_stations().map(|station| (station.name.as_str(), station.coordinates)))
                     .collect(),
             ),
-            sites: (existing_sensors.map(|(_, sensor)| sensor.site.as_str())).collect(),
+            sites: (existing_sensors().map(|(_, sensor)| sensor.site.as_str())).collect(),
+            variables: (existing_sensors()
+                .map(|(_, sensor)| (sensor.name.as_str(), &sensor.variables[..])))
+            .collect(),
         };
         let stations = match &station_table {
             Some(table) => table.read_stations(&surroundings),
@@ -171,7 +175,7 @@ impl InventoryArguments {
         let new_stations = stations.as_deref().unwrap_or_default();
         let class = SensorClass {
             count: self.sensors.unwrap_or(0) as usize,
-            sample_period_ms: self.sample_period,
+            sample_period_ms: self.sample_period.unwrap_or(DEFAULT_SAMPLE_PERIOD_MS),
             window_length: self.window_length,
             audible_station_count: self.audible_stations,
             ..SensorClass::default()
@@ -186,6 +190,17 @@ impl InventoryArguments {
                     );
                 }
                 let sensors = table.read_sensors(&class.create_template(), &surroundings);
+                let has_new_sensor = (sensors.iter().flatten())
+                    .any(|sensor| !surroundings.variables.contains_key(sensor.name.as_str()));
+                if let Some(name) = table.find_possible_period_column()
+                    && has_new_sensor
+                    && self.sample_period.is_none()
+                {
+                    bail!(
+                        "the column {name:?} may be the sample period, which cannot be amended later; \
+                         select it with --sample-period-column, or state the period with --sample-period"
+                    );
+                }
                 let stations = surroundings
                     .stations
                     .iter()

@@ -348,3 +348,62 @@ fn keys_of_another_deployment_are_refused() {
         7
     );
 }
+
+/// Runs `init --dry-run` on a table of sensors, and returns its error.
+fn find_table_error(table: &[u8], options: &[&str]) -> Option<String> {
+    let cluster = Cluster::create_empty();
+    fs::write(cluster.get_path("sensors.csv"), table).unwrap();
+    let arguments = [
+        "init",
+        "--dry-run",
+        "--stations=7",
+        "--sensors-file=sensors.csv",
+    ];
+    let output = cluster.run_command(&[&arguments[..], options].concat());
+    (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
+}
+
+#[test]
+fn letters_in_a_single_byte_encoding_are_refused() {
+    // `Řeka` and `młyn` in Windows-1250.
+    for table in [&b"id,site\na,\xd8eka\n"[..], b"id,site\na,m\xb3yn\n"] {
+        let error = find_table_error(table, &[]).unwrap();
+        assert!(error.contains("line 2: the file is not UTF-8"), "{error}");
+    }
+    let units = b"id,variables,units\na,t;c;q,\xb0C;\xb5S/cm;m\xb3/s\n";
+    assert_eq!(find_table_error(units, &[]), None);
+    assert_eq!(find_table_error("id,site\na,Řeka\n".as_bytes(), &[]), None);
+}
+
+#[test]
+fn possible_sample_period_column_needs_an_option() {
+    for (name, value) in [
+        ("Frequency", "5 min"),
+        ("Interval (s)", "300"),
+        ("Takt", "1h"),
+    ] {
+        let table = format!("id,{name}\na,{value}\n").into_bytes();
+        let error = find_table_error(&table, &[]).unwrap();
+        assert!(error.contains("may be the sample period"), "{error}");
+        for options in [
+            ["--sample-period", "10s"],
+            ["--sample-period-column", name],
+            ["--ignore-column", name],
+        ] {
+            assert_eq!(find_table_error(&table, &options), None, "{options:?}");
+        }
+    }
+    let table = b"id,depth,Period of record\na,5 m,since 1990\n";
+    assert_eq!(find_table_error(table, &[]), None);
+}
+
+#[test]
+fn units_can_be_amended_without_the_column_of_variables() {
+    let cluster = Cluster::initialize(7, 1, &[]);
+    let path = cluster.get_path("sensors.csv");
+    fs::write(&path, "id,variables,units\ngauge,flow;stage,cfs;ft\n").unwrap();
+    cluster.run_ok(&["add", "--sensors-file=sensors.csv", "--offline"]);
+    fs::write(&path, "id,units\ngauge,m3/s;m\n").unwrap();
+    let output = cluster.run_ok(&["add", "--sensors-file=sensors.csv", "--update", "--dry-run"]);
+    assert!(output.contains("Would amend 2 fields"), "{output}");
+}

@@ -12,6 +12,7 @@ mod sensor_series;
 mod series;
 mod text;
 mod timestamp;
+mod units;
 
 use std::borrow::Cow;
 use std::io::{self, Write};
@@ -35,6 +36,7 @@ pub use series::{
 };
 pub use text::escape_csv;
 pub use timestamp::format_timestamp;
+pub use units::{DAY_MS, VolumeUnit, normalize_rate_unit, parse_rate};
 
 /// The CSV header, the JSON keys and the Parquet columns other than `exact_value`.
 pub const COLUMN_NAMES: [&str; 15] = [

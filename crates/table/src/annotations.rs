@@ -36,6 +36,7 @@ pub fn read_annotations(
     let mut table = Table::read(path, |row| {
         row.contains_name("site") && row.contains_name("variable")
     })?;
+    table.check_encoding()?;
     let mut text_columns = [0; TEXT_COLUMNS.len()];
     for (column, name) in text_columns.iter_mut().zip(TEXT_COLUMNS) {
         *column = table.find_column(name)?;

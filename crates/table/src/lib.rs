@@ -41,6 +41,10 @@ const TOTAL_LABELS: [&str; 7] = [
     "count",
     "average",
 ];
+/// The characters beyond ASCII whose bytes mean the same in Windows-1250 to Windows-1257.
+const COMMON_SYMBOLS: &str = "\u{a0}°±µ·§«»…‰‘’“”•–—";
+/// Words that no other encoding makes sense of.
+const POWER_UNITS: [&str; 5] = ["m²", "m³", "km²", "ft²", "ft³"];
 /// The header must be among this many leading non-empty rows.
 const MAX_HEADER_SEARCH_ROWS: usize = 1000;
 
@@ -49,6 +53,11 @@ const MAX_HEADER_SEARCH_ROWS: usize = 1000;
 pub enum TableError {
     #[error("cannot read the file: {0}")]
     Read(io::Error),
+    #[error(
+        "line {line}: the file is not UTF-8, so its encoding is ambiguous and {cell:?} may be \
+         misread; save it as \"CSV UTF-8\" or as .xlsx"
+    )]
+    AmbiguousEncoding { line: usize, cell: String },
     #[error("{subject} has more than {limit} {unit}, which is the limit")]
     TooLarge {
         subject: String,
@@ -175,6 +184,8 @@ pub struct Table {
     pub separator: Option<char>,
     /// Whether the file is text whose last line has no line ending, as after an interrupted copy.
     pub is_unterminated: bool,
+    /// Whether the file is neither Unicode nor ASCII, and was read as Windows-1252.
+    pub is_encoding_assumed: bool,
     /// Titles, comments and metadata above the header.
     pub preamble: Vec<Row>,
     pub header: Row,
@@ -200,7 +211,31 @@ impl Table {
                 "this program reads only text; save it as \"CSV UTF-8\"".to_owned(),
             ));
         }
-        Self::parse(&unicode::decode_text(&bytes), is_header)
+        let (text, is_encoding_assumed) = unicode::decode_text(&bytes);
+        Ok(Self {
+            is_encoding_assumed,
+            ..Self::parse(&text, is_header)?
+        })
+    }
+
+    /// Fails if a cell would be other text in another single-byte encoding, which the file's bytes
+    /// cannot rule out. Call it for a table whose text is signed.
+    pub fn check_encoding(&self) -> Result<(), TableError> {
+        let is_ambiguous = |cell: &&String| {
+            let is_separator = |character: char| {
+                character.is_ascii() && !character.is_alphabetic()
+                    || COMMON_SYMBOLS.contains(character)
+            };
+            !(cell.split(is_separator)).all(|word| word.is_ascii() || POWER_UNITS.contains(&word))
+        };
+        let rows = [&self.header].into_iter().chain(&self.rows);
+        for row in rows.filter(|_| self.is_encoding_assumed) {
+            if let Some(cell) = row.cells.iter().find(is_ambiguous) {
+                let (line, cell) = (row.line, abbreviate(cell));
+                return Err(TableError::AmbiguousEncoding { line, cell });
+            }
+        }
+        Ok(())
     }
 
     /// Reads a list of identifiers: a table with a header that `is_header` accepts, or else rows
@@ -275,6 +310,7 @@ impl Table {
         let separator = split::detect_separator(&text);
         Ok(Self {
             separator: Some(char::from(separator)),
+            is_encoding_assumed: false,
             is_unterminated: !text.ends_with('\n'),
             ..Self::from_rows(split::split_rows(&text, separator)?, is_header)?
         })
@@ -320,6 +356,7 @@ impl Table {
         }
         Ok(Self {
             separator: None,
+            is_encoding_assumed: false,
             is_unterminated: false,
             preamble: rows,
             header,

@@ -6,6 +6,7 @@ use std::str::FromStr;
 use pastnet_evidence::{Curve, Rating};
 use pastnet_protocol::Decimal;
 use pastnet_rows::get_unit_sizes;
+use pastnet_rows::normalize_rate_unit;
 
 use crate::logger::DecimalSeparator;
 use crate::series_file::{SeriesFileError, parse_decimal, remove_footer};
@@ -27,18 +28,18 @@ const STAGE_NAMES: [&str; 9] = [
     "h",
 ];
 const DISCHARGE_NAMES: [&str; 6] = ["discharge", "dep", "flow", "streamflow", "flowrate", "q"];
-/// Each unit with the normalized spellings that are recognized without brackets, as in `stage_ft`.
-const UNIT_SPELLINGS: [(&str, &[&str]); 10] = [
+/// The units of stage with their normalized spellings, and the rates whose slash a column name such
+/// as `flow_m3s` omits. [`normalize_rate_unit`] knows the other spellings of rates.
+const UNIT_SPELLINGS: [(&str, &[&str]); 9] = [
     ("ft", &["ft", "feet", "foot"]),
     ("in", &["in", "inch", "inches"]),
     ("m", &["m", "metres", "meters"]),
     ("cm", &["cm"]),
     ("mm", &["mm"]),
-    ("ft3/s", &["ft3s", "ft3sec", "cfs", "cusecs"]),
-    ("m3/s", &["m3s", "m3sec", "cms", "cumec", "cumecs"]),
-    ("l/s", &["ls", "lps"]),
-    ("gal/min", &["galmin", "gpm"]),
-    ("Mgal/d", &["mgd"]),
+    ("ft3/s", &["ft3s", "ft3sec"]),
+    ("m3/s", &["m3s", "m3sec"]),
+    ("l/s", &["ls"]),
+    ("gal/min", &["galmin"]),
 ];
 
 /// How a rating gives the discharge between two of its points.
@@ -141,7 +142,7 @@ fn list_columns(header: &Row, names: &[&str]) -> Vec<Column> {
             true => unit.map(normalize_unit),
             false => {
                 let mut suffixes = names.iter().filter_map(|known| name.strip_prefix(known));
-                Some(suffixes.find_map(find_unit)?.to_owned())
+                Some(suffixes.find_map(find_unit)?)
             }
         };
         Some(Column { index, unit })
@@ -169,9 +170,7 @@ fn find_column(header: &Row, names: &[&str]) -> Result<Column, TableError> {
 /// and the unit.
 fn split_unit(text: &str) -> (&str, Option<&str>) {
     // `Flow in channel` states no unit.
-    let is_unit = |(name, unit): &(&str, &str)| {
-        name.ends_with(',') || find_unit(&normalize_name(unit)).is_some()
-    };
+    let is_unit = |(name, unit): &(&str, &str)| name.ends_with(',') || find_unit(unit).is_some();
     let parts = (text.split_once(['(', '['])).or(split_at_in(text).filter(is_unit));
     match parts.or(text.split_once(',')) {
         Some((name, unit)) => {
@@ -188,15 +187,19 @@ fn split_at_in(text: &str) -> Option<(&str, &str)> {
     Some((&text[..index], &text[index + " in ".len()..]))
 }
 
-fn find_unit(normalized_spelling: &str) -> Option<&'static str> {
-    (UNIT_SPELLINGS.iter())
-        .find_map(|(unit, spellings)| spellings.contains(&normalized_spelling).then_some(*unit))
+/// Returns the usual spelling of `unit`, if it is a known unit of stage or discharge.
+fn find_unit(unit: &str) -> Option<String> {
+    let spelling = normalize_name(&unit.replace('³', "3"));
+    let mut units = UNIT_SPELLINGS.iter();
+    normalize_rate_unit(unit).or_else(|| {
+        let (unit, _) = units.find(|(_, spellings)| spellings.contains(&spelling.as_str()))?;
+        Some((*unit).to_owned())
+    })
 }
 
 /// Returns the usual spelling of `unit`, or `unit` itself if it has none.
 fn normalize_unit(unit: &str) -> String {
-    let spelling = normalize_name(&unit.replace('³', "3"));
-    find_unit(&spelling).unwrap_or(unit).to_owned()
+    find_unit(unit).unwrap_or_else(|| unit.to_owned())
 }
 
 /// Removes an RDB format row, or a row of units, from below the header.

@@ -59,6 +59,21 @@ fn optional_unit_is_empty_unless_the_file_states_one() {
 }
 
 #[test]
+fn discharge_unit_has_the_spellings_of_totals() {
+    for (stated, option, is_equal) in [
+        ("cubic feet per second", "cfs", true),
+        ("litres/min", "lpm", true),
+        ("ML/day", "MLD", true),
+        ("ml/d", "ML/d", false),
+        ("kcfs", "cfs", false),
+    ] {
+        let text = format!("stage,Discharge ({stated})\n1,1\n2,2\n");
+        let rating = parse_rating(&text, &create_options(Some(option)));
+        assert_eq!(rating.is_ok(), is_equal, "{stated}: {rating:?}");
+    }
+}
+
+#[test]
 fn usgs_base_rating_states_its_units_interpolation_and_offsets() {
     let points = parse_pairs(
         "2.99:30 4:110 5:225 5.5:300 6:390 6.5:490 7:600 9:1175 13:4350 20.85:16497.75 27.9:31100",

@@ -29,6 +29,16 @@ use crate::spec::{
 pub const MAX_LISTED_ROWS: usize = 1000;
 /// The most bytes of one row's attributes, names included. Every notary of its cell keeps them in memory.
 const MAX_ATTRIBUTE_BYTES: usize = 4096;
+/// Parts of the normalized names that a column of sample periods can have.
+const PERIOD_WORDS: [&str; 7] = [
+    "interval",
+    "freq",
+    "period",
+    "samplerate",
+    "samplingrate",
+    "scanrate",
+    "timestep",
+];
 const AXES: [(Field, Axis); 2] = [
     (Field::Latitude, Axis::Latitude),
     (Field::Longitude, Axis::Longitude),
@@ -41,6 +51,8 @@ pub struct Surroundings<'a> {
     pub stations: Option<HashMap<&'a str, Option<Coordinates>>>,
     /// The names of the sites that are already in the registry.
     pub sites: HashSet<&'a str>,
+    /// The variables of the sensors that are already in the registry, by name.
+    pub variables: HashMap<&'a str, &'a [Variable]>,
 }
 
 /// A table of stations or sensors whose columns have been identified.
@@ -73,6 +85,7 @@ impl ImportTable {
             {
                 table.rows.remove(0);
             }
+            table.check_encoding()?;
             ensure!(!table.rows.is_empty(), "the table has a header but no rows");
             let derived_columns = kind.find_derived_columns(&table.header);
             let is_listing = !derived_columns.is_empty();
@@ -124,6 +137,29 @@ impl ImportTable {
             fold_identifier(attribute) == fold_identifier(name)
         };
         self.attribute_columns.extract_if(.., is_match).count() > 0
+    }
+
+    /// Returns an attribute that may be the sample period, if the table has no column for that.
+    pub fn find_possible_period_column(&self) -> Option<&str> {
+        let is_period = |(name, column): &&(String, usize)| {
+            let normalized_name = normalize_name(name);
+            let has_period_name = PERIOD_WORDS
+                .iter()
+                .any(|word| normalized_name.contains(word));
+            let is_duration = |cell: &str| match has_period_name {
+                true => cell.starts_with(char::is_numeric),
+                // `5 m` is a length, and `3H` a label.
+                false => {
+                    cell.ends_with(['s', 'c', 'n', 'h', 'r'])
+                        && parse_sample_period(cell, "").is_ok()
+                }
+            };
+            let cells = self.table.rows.iter().map(|row| row.get_cell(*column));
+            let mut cells = cells.filter(|cell| !cell.is_empty()).peekable();
+            cells.peek().is_some() && cells.all(is_duration)
+        };
+        let (name, _) = self.attribute_columns.iter().find(is_period)?;
+        Some(name.as_str()).filter(|_| !self.columns.contains_key(&Field::SamplePeriod))
     }
 
     /// Returns which fields and attributes the table supplies.
@@ -236,11 +272,16 @@ impl ImportTable {
             }
             site
         };
+        let get_default_variables = |name: &str| {
+            let variables = surroundings.variables.get(name).copied();
+            (variables.filter(|_| !self.columns.contains_key(&Field::Variables)))
+                .unwrap_or(&defaults.variables)
+        };
         self.read_rows(surroundings, |row, name| SensorSpec {
             site: parse_site(row, &name),
-            name,
             coordinates: row.parse_coordinates(),
-            variables: row.parse_variables(&defaults.variables).into(),
+            variables: (row.parse_variables(get_default_variables(&name))).into(),
+            name,
             sample_period_ms: row
                 .parse_optional(Field::SamplePeriod, parse_period)
                 .unwrap_or(defaults.sample_period_ms),

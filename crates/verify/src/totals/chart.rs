@@ -3,13 +3,13 @@
 
 use std::ops::Range;
 
+use pastnet_rows::DAY_MS;
 use rangemap::RangeSet;
 use serde::Serialize;
 
 use super::device::{ValueSpan, measure_overlap_ms};
 use super::explanation::format_significant;
 use super::sums::FlowSums;
-use super::units::DAY_MS;
 use super::{TotalKind, TotalsRequest};
 
 /// Coordinates run from 0 to this, rightwards and downwards.

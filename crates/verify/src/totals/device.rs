@@ -7,12 +7,11 @@ use pastnet_evidence::{Registry, Sensor, SeriesEffect, Variable};
 use pastnet_protocol::SensorId;
 use pastnet_rows::{
     ChannelEvaluator, ChannelSpan, ROLLOVER_ATTRIBUTE, SensorSeries, SeriesFilter,
-    intersect_ranges, is_attribute, list_descriptions, parse_modulus,
+    intersect_ranges, is_attribute, list_descriptions, parse_modulus, parse_rate,
 };
 use rangemap::{RangeMap, RangeSet};
 
 use super::counter::{MeterChange, RegisterRules, Window};
-use super::units::parse_rate;
 use super::{TotalKind, TotalsRequest, TotalsRules, VolumeUnit, get_max_hold_ms};
 use crate::list_devices;
 

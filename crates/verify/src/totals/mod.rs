@@ -10,7 +10,6 @@ mod plausibility;
 mod site;
 mod sums;
 mod track;
-mod units;
 mod volume;
 
 use std::fmt;
@@ -29,8 +28,8 @@ pub use counter::{Sample, StepKind};
 pub(crate) use device::{collect_ranges, is_totals_attribute};
 pub use explanation::{CounterStep, Explanation};
 pub use pastnet_rows::ROLLOVER_ATTRIBUTE;
+pub use pastnet_rows::VolumeUnit;
 pub use site::SiteIntegrator;
-pub use units::VolumeUnit;
 
 use self::volume::Volume;
 use crate::UtcOffsets;

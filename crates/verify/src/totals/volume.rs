@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use num_bigint::{BigInt, BigUint, Sign};
 use pastnet_protocol::{Decimal, MAX_SCALE};
+use pastnet_rows::{DAY_MS, VolumeUnit};
 
 use super::counter::FIXED_SCALE;
-use super::units::{DAY_MS, VolumeUnit};
 
 /// The decimal places of a total and of a coverage.
 const DECIMAL_PLACES: u32 = 6;

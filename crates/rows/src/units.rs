@@ -11,7 +11,7 @@ const CUBIC_FOOT: u64 = 28_316_846_592;
 /// The US gallon: 231 cubic inches.
 const GALLON: u64 = 3_785_411_784;
 /// Every unit of time divides it.
-pub(super) const DAY_MS: u64 = 86_400_000;
+pub const DAY_MS: u64 = 86_400_000;
 
 /// The spellings of each volume, the printed one first, and its size in nanolitres.
 const VOLUMES: [(&[&str], u64); 7] = [
@@ -73,7 +73,7 @@ fn find_entry<T: Copy>(table: &[(&[&'static str], T)], text: &str) -> Option<(&'
 #[serde(into = "String")]
 pub struct VolumeUnit {
     name: &'static str,
-    pub(super) nanolitres: u64,
+    pub nanolitres: u64,
 }
 
 impl Default for VolumeUnit {
@@ -116,8 +116,8 @@ impl fmt::Display for VolumeUnit {
     }
 }
 
-/// Returns the nanolitres per day of the rate `unit`, or `None` if it is not a volume per time.
-pub(super) fn parse_rate(unit: &str) -> Option<u128> {
+/// Returns the factor of the rate `unit`, and the entries of its volume and its duration.
+fn split_rate(unit: &str) -> Option<(u128, [(&'static str, u64); 2])> {
     let (unit, factor) = find_entry(&ABBREVIATIONS, unit).map_or((unit, 1), |(_, rate)| rate);
     let without_exponent = ["^-1", "-1", "⁻¹"]
         .iter()
@@ -126,9 +126,25 @@ pub(super) fn parse_rate(unit: &str) -> Option<u128> {
         Some(product) => product.rsplit_once([' ', '.', '·', '*'])?,
         None => unit.split_once('/').or(unit.split_once(" per "))?,
     };
-    let (_, nanolitres) = find_entry(&VOLUMES, volume)?;
-    let (_, duration_ms) = find_entry(&DURATIONS_MS, duration)?;
+    let entries = [
+        find_entry(&VOLUMES, volume)?,
+        find_entry(&DURATIONS_MS, duration)?,
+    ];
+    Some((factor, entries))
+}
+
+/// Returns the nanolitres per day of the rate `unit`, or `None` if it is not a volume per time.
+pub fn parse_rate(unit: &str) -> Option<u128> {
+    let (factor, [(_, nanolitres), (_, duration_ms)]) = split_rate(unit)?;
     Some(factor * u128::from(nanolitres) * u128::from(DAY_MS / duration_ms))
+}
+
+/// Returns the one spelling of all that name the rate `unit`, such as `ft3/s` for `cfs`.
+pub fn normalize_rate_unit(unit: &str) -> Option<String> {
+    Some(match split_rate(unit)? {
+        (1, [(volume, _), (duration, _)]) => format!("{volume}/{duration}"),
+        _ => find_entry(&ABBREVIATIONS, unit)?.0.to_owned(),
+    })
 }
 
 #[cfg(test)]
