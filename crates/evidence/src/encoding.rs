@@ -13,7 +13,7 @@ pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
 
 /// Parses a value that fills `bytes` exactly.
 pub fn decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
-    let (value, remainder) = postcard::take_from_bytes(bytes).ok()?;
+    let (value, remainder) = crate::memory_limit::take_from_bytes(bytes).ok()?;
     remainder.is_empty().then_some(value)
 }
 

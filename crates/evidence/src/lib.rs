@@ -10,6 +10,7 @@ mod evaluate;
 mod excerpt;
 mod hash;
 mod leaf;
+mod memory_limit;
 mod merkle;
 pub mod read;
 mod reader_store;

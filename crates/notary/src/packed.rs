@@ -32,7 +32,8 @@ pub fn compress(bytes: &[u8]) -> Vec<u8> {
     }
 }
 
-/// Reverses [`compress`]. Returns `None` if `bytes` are malformed or expand to more than `max_bytes`.
+/// Reverses [`compress`]. Returns `None` if `bytes` are malformed, or are compressed and expand to
+/// more than `max_bytes`. Plain bytes are limited by their message.
 pub fn decompress(bytes: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
     match bytes {
         [] => Some(Vec::new()),

@@ -58,7 +58,7 @@ fn decode_message<T: DeserializeOwned>(format: &'static str, bytes: &[u8]) -> Re
         );
         return Err(Error::malformed(format, cause));
     }
-    match postcard::take_from_bytes(strip_version(format, VERSION, bytes)?) {
+    match crate::memory_limit::take_from_bytes(strip_version(format, VERSION, bytes)?) {
         Ok((message, [])) => Ok(message),
         Ok((_, trailing)) => Err(Error::malformed(
             format,
