@@ -29,4 +29,4 @@ no sensor [stays on retired keys](bug-sensors-7-sensor-never-rekeyed.md) for wan
 **Test.** `time_that_retired_keys_proved_gets_no_witness_of_their_successors`.
 
 **Cost.** One more request per sensor and replacement. The new slot lacks the witnesses of readings taken before its ack. After a recovery, readings between
-the rekey and that ack never verify, which [lasts until the successors run](bug-stations2-1-rekey-before-successors-start.md). The stored state and the frames are unchanged.
+the rekey and that ack or a [time proof](bug-stations2-1-rekey-before-successors-start.md) never verify. The stored state and the frames are unchanged.

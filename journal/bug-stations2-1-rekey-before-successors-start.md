@@ -1,18 +1,22 @@
-# After a recovery, no reading verifies until the successors run (open)
+# After a recovery, no reading verified until the successors ran
 
 **Found by** an independent tester (a model instance).
 
 **Symptom.** Four survivors rekeyed the sensors, and the three successors started 60 s later. The readings in between were acked, and stayed `pending`. Release 0.4.0 verified them.
 
-**Cause.** [New firmware](bug-sensors-16-retired-keys-set-the-clock.md) leaves a rekeyed slot's tags out until a challenge is acked, and an ack needs `q` running members. The readings have four witnesses.
+**Cause.** [New firmware](bug-sensors-16-retired-keys-set-the-clock.md) left a rekeyed slot's tags out until a challenge was acked, and an ack needs `q` running members. The readings had four witnesses.
 
-**Why the stations cannot fix it.** The witnesses do not exist. Withholding the messages changes nothing, since the sensor then witnesses for the lost stations.
+**Fix.** An origin without a quorum answers an empty challenge with the shares that it has, if they are more than `k`. The sensor widens its interval to include that time, and gives tags to the
+slots of those shares and to `f - 1` others, which makes at least `q`. If the time is false, none of those shares was an honest member's. At most `f - 1` honest members then have a witness, and a certificate needs `f`.
 
-**Why the firmware must omit them.** The keys of the `f` lost stations and of `k` captured survivors make `q` shares, so the sensor's time may be forged, and it cannot tell. One
-successor's witness would complete a certificate with that time. Witnessing for only the first `f - 1` rekeyed slots fails in the same way. Undoing that fix would bring back
-a wrong `verified`, which is worse than `pending`.
+**Rejected.**
 
-**What is left to try.** A proof of time needs only `k + 1` shares of current members, which the survivors can give. That takes a new radio reply and new firmware, and was
-not attempted. The manual now states the loss, and says to start the successors at once.
+- Tags for all slots after `k + 1` shares. A sensor cannot know that it has every rekey message, so one retired key and `k` captured ones would confirm a false time.
+- Setting the clock from those shares. The same keys could then erase the sensor's future keys.
+- No clock proof after a rekey. All 226 checked readings verified, but so does a false time.
 
-**Tried.** With that firmware change undone, all 226 checked readings verified. The change was restored, because of the false verified time.
+**Tests.** `readings_between_a_recovery_and_the_start_of_its_successors_are_certified` and `time_proof_without_an_honest_share_gives_tags_to_fewer_than_f_honest_slots`.
+
+**Cost.** The readings between the last rekey and the time proof, one round trip without loss, still lack their witnesses. Until the next ack, `clock_error_ms` can be larger, and
+only `f - 1` successors get witnesses. With at most `k` survivors there is no time proof, and [no successor vouches](bug-sensors-13-unopened-rekey-messages.md) for that time anyway.
+The reply has the format of an individual ack, which earlier firmware ignores.

@@ -4,7 +4,7 @@
 //! also proves that it is recent: a captured origin can predict other frames and collect their
 //! shares in advance.
 
-use pastnet_protocol::ClockError;
+use pastnet_protocol::{ClockError, MAX_SLOTS};
 
 use crate::SensorConfig;
 
@@ -24,8 +24,8 @@ pub(crate) struct Clock {
     challenge_at: u64,
     /// Whether the bounds are valid. Otherwise the estimate is a lower bound on the time.
     pub is_known: bool,
-    /// The bitmap of the slots that were rekeyed since the bounds were proved. The retired keys may
-    /// have forged those bounds, so these slots get no tags until an ack has replaced them.
+    /// The bitmap of the slots that get no tags until an ack has replaced the bounds, which retired keys
+    /// may have forged. If the bounds are false, fewer than `f` of the other slots are honest members.
     pub unproven_slots: u16,
 }
 
@@ -61,6 +61,11 @@ impl Clock {
     pub fn record_rekey(&mut self, slot: u8) {
         self.unproven_slots |= u16::from(self.is_known) << slot;
         self.challenge_at = 0;
+    }
+
+    /// Whether fewer than `q` slots get tags, so that no new reading can be certified.
+    pub fn needs_time_proof(&self, config: &SensorConfig) -> bool {
+        self.unproven_slots.count_ones() >= config.quorum.f.into()
     }
 
     /// Whether a frame sent at `now` must carry a challenge.
@@ -130,6 +135,39 @@ impl Clock {
         }
         self.set_bounds(now, lower, upper, config);
         (self.challenge_at, self.unproven_slots) = (now + CHALLENGE_INTERVAL_MS, 0);
+    }
+
+    /// Applies a time proof: shares of `valid_slots`, more than `k` but no quorum, for a challenge that
+    /// was sent `round_trip_ms` before `now`. It only widens the interval, which is then true unless
+    /// all of `valid_slots` are retired or captured. Those and `f - 1` other slots therefore get tags.
+    pub fn apply_time_proof(
+        &mut self,
+        now: u64,
+        (stated_ms, round_trip_ms): (u64, u64),
+        valid_slots: u16,
+        config: &SensorConfig,
+    ) {
+        let (lower, upper) = Self::get_ack_bounds(now, stated_ms, round_trip_ms, config);
+        let (own_lower, own_upper) = self.get_bounds(now, config);
+        if !self.needs_time_proof(config)
+            || valid_slots.count_ones() <= config.quorum.k.into()
+            || upper < own_lower
+            || own_upper < lower
+        {
+            return;
+        }
+        (self.lower_offset, self.upper_offset) = (lower.min(own_lower), upper.max(own_upper));
+        self.updated_at = now;
+        let mut omitted_slots = u16::MAX >> (MAX_SLOTS - config.quorum.slot_count()) & !valid_slots;
+        for _ in 1..config.quorum.f {
+            // A slot that already gets tags keeps them, so that its open window stays valid.
+            let candidates = match omitted_slots & !self.unproven_slots {
+                0 => omitted_slots,
+                tagged_slots => tagged_slots,
+            };
+            omitted_slots ^= candidates & candidates.wrapping_neg();
+        }
+        self.unproven_slots = omitted_slots;
     }
 
     /// Raises the lower bound by a valid ack that may be old.

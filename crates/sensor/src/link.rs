@@ -199,6 +199,14 @@ impl Link {
         self.attempts.iter().any(Attempt::is_active)
     }
 
+    /// Whether a request for a time proof may precede the blocks. One is in flight at a time. While the
+    /// link is down it delays their custody, so only a pseudorandom quarter of the frames are such requests.
+    pub fn has_time_request_capacity(&self) -> bool {
+        let newest = self.attempts.iter().max_by_key(|attempt| attempt.sent_at);
+        !(self.attempts.iter()).any(|attempt| attempt.is_active() && attempt.block_count == 0)
+            && (!self.is_down() || newest.is_some_and(|attempt| attempt.link_tag[1] < 64))
+    }
+
     pub fn is_in_flight(&self, index: u32) -> bool {
         (self.attempts.iter())
             .any(|attempt| attempt.is_active() && attempt.indices().contains(&index))

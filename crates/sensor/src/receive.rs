@@ -124,7 +124,12 @@ impl Sensor {
         let (layout, quorum) = (self.config.layout(), self.config.quorum);
         let regions = self.memory.split_mut(&layout);
         let valid_slots = ack.get_valid_slots(regions.link_keys, &attempt.digest);
+        let round_trip_ms = now.saturating_sub(attempt.sent_at);
         if (valid_slots.count_ones() as usize) < quorum.size() {
+            if attempt.kind == AttemptKind::Challenge {
+                let times_ms = (ack.stated_time_ms, round_trip_ms);
+                (self.clock).apply_time_proof(now, times_ms, valid_slots, &self.config);
+            }
             // A captured relay hears every frame and answers first. If each of its forgeries caused
             // a retransmission, they would displace the frames whose genuine acks are on their way.
             if !core::mem::replace(&mut self.link.requests_individual_shares, true) {
@@ -148,7 +153,6 @@ impl Sensor {
         for origin in (attempt.indices()).filter_map(|index| self.stream.get_origin(index)) {
             self.link.router.record_success(origin);
         }
-        let round_trip_ms = now.saturating_sub(attempt.sent_at);
         self.link
             .complete_attempt(attempt_index, round_trip_ms, valid_slots, &self.config);
         if ack.has_individual_shares {

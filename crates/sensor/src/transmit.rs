@@ -347,7 +347,16 @@ impl Sensor {
                 && self.can_stream_bursts())
             || (first_index < self.unsent_index
                 && self.next_index() - first_index > MAX_REGULAR_BLOCKS);
-        let origin = self.choose_origin(now, is_burst);
+        let mut origin = self.choose_origin(now, is_burst);
+        if selection.max_block_count == 0 && self.clock.needs_time_proof(&self.config) {
+            // The holders of the unproven slots may not run yet.
+            let (slot_count, unproven_slots) = (
+                self.config.quorum.slot_count() as u8,
+                self.clock.unproven_slots,
+            );
+            let mut slots = (origin..origin + slot_count).map(|slot| slot % slot_count);
+            origin = (slots.find(|slot| unproven_slots >> slot & 1 == 0)).unwrap_or(origin);
+        }
         // A frame that starts with an unsent block is unique without a counter.
         let is_retransmission = selection.max_block_count == 0 || first_index < self.unsent_index;
         // A challenge that queues for longer than the clock tolerance gets no shares, and a sensor that
@@ -436,7 +445,8 @@ impl Sensor {
                 _ => self.attempt * u64::from(is_retransmission),
             },
             excluded_slots: self.link.get_excluded_slots(),
-            requests_individual_shares: self.link.requests_individual_shares,
+            requests_individual_shares: self.link.requests_individual_shares
+                || (attempt.block_count == 0 && self.clock.needs_time_proof(&self.config)),
             key_epoch: self.rekey_chain.key_epoch,
             mode: FrameMode::Request(AckRequest {
                 range: range_digest.map(RangeDigest::to_range),
@@ -516,6 +526,9 @@ impl Sensor {
         .then(|| select(0, 0, false));
         if has_priorities && self.is_synchronizing() {
             return synchronization;
+        }
+        if self.clock.needs_time_proof(&self.config) && self.link.has_time_request_capacity() {
+            return Some(select(0, 0, false));
         }
         let withheld_index = self.get_withheld_index();
         let mut pending_entries = (self.iter_buffer())

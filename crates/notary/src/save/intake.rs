@@ -121,6 +121,23 @@ impl Intake {
         }
     }
 
+    /// Sends `datagram`, which does not settle `frame`, to `route` and to some of its recorded routes.
+    pub fn send_downlink(
+        &mut self,
+        actions: &mut Actions,
+        route: Route,
+        frame: &Frame<'_>,
+        datagram: &[u8],
+    ) {
+        let recorded = (self.find_frame(frame).into_iter()).flat_map(|sighting| &sighting.routes);
+        let others = recorded.filter(|other| {
+            other.relay != route.relay && may_transmit_downlink(frame, other.relay)
+        });
+        for &Route { relay, token } in others.chain([&route]) {
+            actions.send_to_station(relay, &PeerMessage::Downlink { token, datagram });
+        }
+    }
+
     /// Answers the streamed `frame` with a gap report, through its relay and later through its announcers.
     pub fn report_gap(&mut self, io: &mut OriginIo<'_>, frame: &Frame<'_>, index: u32) {
         let (relay, actions) = (io.relay, &mut *io.actions);
@@ -174,8 +191,13 @@ impl Intake {
     }
 }
 
+/// Returns false for half of the relays that forward a retry. On LoRa all their copies would collide.
+pub fn may_transmit_downlink(frame: &Frame<'_>, relay: StationId) -> bool {
+    !frame.ack_request().is_retry || get_relay_rank(frame, relay) >> 31 == 0
+}
+
 /// Returns a number that orders the relays differently for each frame.
-pub fn get_relay_rank(frame: &Frame<'_>, relay: StationId) -> u32 {
+fn get_relay_rank(frame: &Frame<'_>, relay: StationId) -> u32 {
     (u32::from_le_bytes(frame.link_tag()) ^ u32::from(relay.0).wrapping_mul(0x85EB_CA6B))
         .wrapping_mul(0x9E37_79B9)
 }

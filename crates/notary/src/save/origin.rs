@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTES};
 use super::gaps::{GapReporter, find_gap};
-use super::intake::{Intake, get_relay_rank};
+use super::intake::{Intake, may_transmit_downlink};
 use super::spooled::{convert_orphaned_frame, remove_request};
 use super::{MIN_CHALLENGE, SPOOL_REFUSAL, Saver, is_hedged};
 use crate::backlog::{BACKLOG_FRAME_BYTES, compress_backlog};
@@ -100,6 +100,50 @@ struct Batch {
     spool_store_count: usize,
 }
 
+impl Batch {
+    /// Answers the requests for a time proof that have more than `k` shares.
+    fn send_time_proofs(
+        &mut self,
+        context: &Context<'_>,
+        actions: &mut Actions,
+        intake: &mut Intake,
+    ) {
+        let frames = iterate_items(&self.frames).filter_map(|bytes| Frame::parse(bytes).ok());
+        for (request_index, (frame, request)) in
+            (frames.filter(Frame::requests_ack).zip(&mut self.requests)).enumerate()
+        {
+            if !is_time_request(context, &frame) {
+                continue;
+            }
+            let shares = list_shares(&self.responses, request_index);
+            if let Some(request) = request.take_if(|_| shares.len() > context.quorum().k.into()) {
+                let mut proof = [0; MAX_REPLY_BYTES];
+                let length = encode_ack(&frame, self.stated_time_ms, &shares, &mut proof);
+                intake.send_downlink(actions, request.route, &frame, &proof[..length]);
+            }
+        }
+    }
+}
+
+/// Returns the shares in `responses` for the request at `request_index`, with their slots.
+fn list_shares(
+    responses: &[(SlotId, Vec<Option<Share>>)],
+    request_index: usize,
+) -> SmallVec<[(u8, Share); MAX_SLOTS]> {
+    (responses.iter())
+        .filter_map(|(slot, shares)| Some((slot.0, shares[request_index]?)))
+        .collect()
+}
+
+/// Returns true if `frame` asks for a time proof, which a sensor needs after `f` rekey messages if no
+/// quorum can ack. It has no block, so it costs no repair.
+fn is_time_request(context: &Context<'_>, frame: &Frame<'_>) -> bool {
+    frame.is_empty()
+        && frame.requests_individual_shares()
+        && frame.header().attempt >= MIN_CHALLENGE
+        && frame.key_epoch() >= context.quorum().f.into()
+}
+
 /// A notary has one for fresh frames, with even batch numbers, and one for backlogs, with odd ones.
 #[derive(Default)]
 pub struct Origin {
@@ -179,8 +223,7 @@ impl Origin {
     pub fn handle_forward(&mut self, io: &mut OriginIo<'_>, token: u16, frame: &Frame<'_>) {
         let (context, relay) = (io.context, io.relay);
         let route = Route { relay, token };
-        // Every relay forwards a retry, and on LoRa their copies of the message would all collide.
-        let may_rekey = !frame.ack_request().is_retry || get_relay_rank(frame, relay) >> 31 == 0;
+        let may_rekey = may_transmit_downlink(frame, relay);
         if let Some(datagram) = io.saver.rekeys.get_message(frame).filter(|_| may_rekey) {
             io.reply(PeerMessage::Downlink { token, datagram });
         }
@@ -188,7 +231,8 @@ impl Origin {
         let is_repeated = frame.ack_request().is_retry
             || (frame.mode() == FrameMode::Unicast
                 && (1..MIN_CHALLENGE).contains(&frame.header().attempt));
-        let is_authentic = match (is_repeated || self.is_backlog()) && self.is_queueing(context) {
+        let may_wait = (is_repeated || self.is_backlog()) && !is_time_request(context, frame);
+        let is_authentic = match may_wait && self.is_queueing(context) {
             true => None,
             false => self.authenticate_frame(io, frame),
         };
@@ -480,9 +524,13 @@ impl Origin {
         let (quorum_size, batch) = (context.quorum().size(), &mut self.batches[batch_index]);
         let responders = batch.responses.iter().map(|(slot, _)| *slot).collect();
         let has_all_responses = (context.live_slots - responders).is_empty();
-        if batch.responses.len() < quorum_size
-            || (!has_all_responses && context.now.monotonic_ms < batch.share_deadline_ms)
-        {
+        if batch.responses.len() < quorum_size {
+            if has_all_responses {
+                batch.send_time_proofs(context, actions, &mut self.intake);
+            }
+            return false;
+        }
+        if !has_all_responses && context.now.monotonic_ms < batch.share_deadline_ms {
             return false;
         }
         let is_wait_over =
@@ -494,9 +542,7 @@ impl Origin {
             let Some(Request { route, gap_index }) = *request else {
                 continue;
             };
-            let mut shares: SmallVec<[(u8, Share); MAX_SLOTS]> = (batch.responses.iter())
-                .filter_map(|(slot, shares)| Some((slot.0, shares[request_index]?)))
-                .collect();
+            let mut shares = list_shares(&batch.responses, request_index);
             let is_included = |(slot, _): &(u8, Share)| frame.excluded_slots() & (1 << slot) == 0;
             if frame.requests_individual_shares() {
                 if !is_wait_over {

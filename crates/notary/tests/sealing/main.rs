@@ -154,9 +154,40 @@ fn propose_seal(cell: &mut TestCell, hostile: &[usize], leaves: &[Vec<u8>]) -> S
     }
 }
 
-/// Returns a replacement of `retired` that lists none of the roots that it signed.
 /// Signs the replacement of `retired` with the statements that the stations `listers` hold.
 fn create_replacement(cell: &mut TestCell, retired: StationId, listers: Range<usize>) -> Change {
+    let number = cell.provisioned.registry.list_tenures(CELL).len() - STATION_COUNT + 1;
+    let succession = create_succession(cell, retired, listers, number);
+    let mut builder = start_change(cell);
+    builder
+        .replace_station(
+            &cell.provisioned.issuer,
+            &succession,
+            "test",
+            &mut ChaCha8Rng::seed_from_u64(number as u64),
+        )
+        .unwrap();
+    builder.finish()
+}
+
+fn start_change(cell: &TestCell) -> ChangeBuilder {
+    let provisioned = &cell.provisioned;
+    let root_key = RecordKey::from_seed(&provisioned.root_key.to_seed());
+    ChangeBuilder::new(
+        provisioned.registry.clone(),
+        provisioned.coverage.clone(),
+        root_key,
+        cell.now_ms,
+    )
+}
+
+/// Returns the succession of `retired` by the successor `number`, with the statements that `listers` hold.
+fn create_succession(
+    cell: &mut TestCell,
+    retired: StationId,
+    listers: Range<usize>,
+    number: usize,
+) -> Succession {
     let mut history = SigningHistory::default();
     for station_index in listers {
         history.add_source(CELL, StationId(station_index as u16));
@@ -164,15 +195,6 @@ fn create_replacement(cell: &mut TestCell, retired: StationId, listers: Range<us
         let registry = &cell.provisioned.registry;
         history.add_statements(registry, &mut Default::default(), retired, &statements);
     }
-    let provisioned = &cell.provisioned;
-    let root_key = RecordKey::from_seed(&provisioned.root_key.to_seed());
-    let mut builder = ChangeBuilder::new(
-        provisioned.registry.clone(),
-        provisioned.coverage.clone(),
-        root_key,
-        cell.now_ms,
-    );
-    let number = provisioned.registry.list_tenures(CELL).len() - STATION_COUNT + 1;
     let successor = StationSpec {
         name: format!("successor-{number}"),
         region: None,
@@ -180,21 +202,12 @@ fn create_replacement(cell: &mut TestCell, retired: StationId, listers: Range<us
         addresses: None,
         ..StationSpec::default()
     };
-    let succession = Succession {
+    Succession {
         retired,
         successor,
         history,
         delay_ms: 0,
-    };
-    builder
-        .replace_station(
-            &provisioned.issuer,
-            &succession,
-            "test",
-            &mut ChaCha8Rng::seed_from_u64(number as u64),
-        )
-        .unwrap();
-    builder.finish()
+    }
 }
 
 type Edit = fn(usize, &mut ReadingRef<'_>, &mut u32);

@@ -1,11 +1,19 @@
 //! What successors remember of the sensors that have proved to hold their keys.
 
+use std::ops::Range;
+
+use pastnet_deployment::Change;
 use pastnet_evidence::read::{Request, Response};
 use pastnet_protocol::{Decimal, StationId};
+use pastnet_sensor::Sensor;
 use pastnet_storage::MemoryFileSystem;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
-use crate::cell::{STATION_COUNT, Station, TestCell};
-use crate::{INTERVAL_MS, assert_all_sealed, create_replacement, start_cell};
+use crate::cell::{CELL, SENSOR_COUNT, STATION_COUNT, Station, TestCell};
+use crate::{
+    INTERVAL_MS, assert_all_sealed, create_replacement, create_succession, start_cell, start_change,
+};
 
 /// Replaces the station at `retired`, which must be the oldest member, and starts its successor.
 fn replace_oldest_member(cell: &mut TestCell, retired: usize) {
@@ -13,8 +21,23 @@ fn replace_oldest_member(cell: &mut TestCell, retired: usize) {
     cell.run_for(3000);
     let members = retired + 1..cell.stations.len();
     let change = create_replacement(cell, StationId(retired as u16), members.clone());
-    let keys = MemoryFileSystem::new(0);
-    (change.stations[0].write_files(&change.registry, &cell.provisioned.issuer, &keys)).unwrap();
+    publish_change(cell, change, members);
+    cell.restart(cell.stations.len() - 1);
+    cell.run_for(INTERVAL_MS);
+}
+
+/// Stores `change` at `members`, and adds its stations without starting them.
+fn publish_change(cell: &mut TestCell, change: Change, members: Range<usize>) {
+    for station in &change.stations {
+        let keys = MemoryFileSystem::new(0);
+        (station.write_files(&change.registry, &cell.provisioned.issuer, &keys)).unwrap();
+        cell.stations.push(Station {
+            node: None,
+            keys,
+            data: MemoryFileSystem::new(0),
+            clock_offset_ms: 0,
+        });
+    }
     cell.provisioned.registry = change.registry;
     let request = Request::PutRecords {
         records: change.records,
@@ -22,14 +45,38 @@ fn replace_oldest_member(cell: &mut TestCell, retired: usize) {
     for station_index in members {
         assert_eq!(cell.send_request(station_index, &request), Response::Stored);
     }
-    cell.stations.push(Station {
-        node: None,
-        keys,
-        data: MemoryFileSystem::new(0),
-        clock_offset_ms: 0,
-    });
-    cell.restart(cell.stations.len() - 1);
-    cell.run_for(INTERVAL_MS);
+}
+
+#[test]
+fn readings_between_a_recovery_and_the_start_of_its_successors_are_certified() {
+    for lost_count in [3, 4] {
+        let mut cell = start_cell();
+        cell.run_for(INTERVAL_MS);
+        (0..lost_count).for_each(|index| cell.stations[index].node = None);
+        cell.run_for(3 * INTERVAL_MS);
+        let survivors = lost_count..STATION_COUNT;
+        let successions = Vec::from_iter((0..lost_count).map(|index| {
+            create_succession(&mut cell, StationId(index as u16), survivors.clone(), index)
+        }));
+        let (mut builder, rng) = (start_change(&cell), &mut ChaCha8Rng::seed_from_u64(1));
+        (builder.recover_cell(&cell.provisioned.issuer, CELL, &successions, "test", rng)).unwrap();
+        publish_change(&mut cell, builder.finish(), survivors);
+        let is_rekeyed = |sensor: &Sensor| usize::from(sensor.key_epoch()) == lost_count;
+        let deadline_ms = cell.now_ms + 12 * INTERVAL_MS;
+        while !cell.sensors.iter().all(is_rekeyed) {
+            assert!(cell.now_ms < deadline_ms, "{lost_count} lost");
+            cell.run_for(1000);
+        }
+        cell.run_for(INTERVAL_MS);
+        let first_index = cell.sensors[0].next_index();
+        cell.run_for(3 * INTERVAL_MS);
+        let indices = first_index..cell.sensors[0].next_index();
+        (STATION_COUNT..cell.stations.len()).for_each(|index| cell.restart(index));
+        cell.run_for(18 * INTERVAL_MS);
+        let sealed = cell.read_segments(STATION_COUNT, true);
+        let sealed_count = (sealed.keys()).filter(|(_, index)| indices.contains(index));
+        assert_eq!(sealed_count.count(), 30 * SENSOR_COUNT, "{lost_count} lost");
+    }
 }
 
 #[test]

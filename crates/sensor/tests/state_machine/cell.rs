@@ -144,7 +144,8 @@ impl MockCell {
                 (slot, share)
             })
             .collect();
-        if shares.len() < self.config.quorum.size() {
+        let is_time_request = frame.is_empty() && frame.requests_individual_shares();
+        if shares.len() < self.config.quorum.size() && !is_time_request {
             return None;
         }
         if !frame.requests_individual_shares() {

@@ -182,6 +182,35 @@ fn time_that_retired_keys_proved_gets_no_witness_of_their_successors() {
 }
 
 #[test]
+fn time_proof_without_an_honest_share_gives_tags_to_fewer_than_f_honest_slots() {
+    // Slots 4 and 5 are captured. Slot 3 has its retired key until the fourth message.
+    const HONEST_SLOTS: [u8; 5] = [0, 1, 2, 3, 6];
+    for message_count in [3, 4] {
+        let mut harness = Harness::new();
+        harness.is_sampling = false;
+        harness.restart(60_000);
+        (harness.cell.clock_lag_ms, harness.cell.dead_slots) = (20_000, 1 << 6);
+        harness.run_for(30_000);
+        for slot in 0..message_count {
+            let message = replace_slot(&mut harness, slot, slot.into(), START_MS);
+            assert_eq!(harness.deliver_datagram(&message), ReplyOutcome::Rekeyed);
+            harness.cell.dead_slots |= 1 << slot;
+            harness.run_for(120_000 * u64::from(slot >= 2));
+        }
+        for index in 0..20 {
+            harness.take_reading(&[get_value(index)]).unwrap();
+            harness.run_for(10_000);
+        }
+        (harness.cell.clock_lag_ms, harness.cell.dead_slots) = (0, 0);
+        harness.shut_down();
+        let vouches = |slot: &u8| harness.cell.list_vouch_times(*slot, 0).contains_key(&10);
+        let is_current = |slot: &u8| *slot != 3 || message_count == 4;
+        let honest_slots = HONEST_SLOTS.into_iter().filter(is_current);
+        assert_eq!(honest_slots.filter(vouches).count(), 2);
+    }
+}
+
+#[test]
 fn a_restarted_sensor_without_a_quorum_of_keys_is_rekeyed() {
     let mut harness = Harness::new();
     harness.is_sampling = false;
