@@ -13,7 +13,7 @@ If the sensor made that witness, the message's key is erased; if a thief did, th
 vouches as before. For an earlier reading it also needs the testimony of `k + 1` undeclared slots. By induction the first honest signer of any
 reading then used keys that no thief had for that time.
 
-- The second is in each checkpoint (`LogRecord::KeyProofs`), and no receive time in the station's own testimony precedes it. A replay, a catch-up and the log
+- The second is [in the keys directory](bug-lost-disks-erase-key-proofs.md), and no receive time in the station's own testimony precedes it. A replay, a catch-up and the log
   of an earlier release therefore restore it. Losing it only makes it later.
 - Sensors without a message for the slot got their keys when they were issued, and are exempt.
 
@@ -35,4 +35,4 @@ had skipped those samples.
 `backlog_is_certified_after_all_successors_restart_and_two_lose_their_disks`.
 
 **Cost.** A successor's testimony for a sensor's first readings waits for that of `k + 1` others. If fewer can testify, as after a recovery with at most `k`
-survivors, the readings until `clock_tolerance` after the first valid window never verify. The log has a new record kind, which earlier releases cannot read.
+survivors, the readings until `clock_tolerance` after the first valid window never verify.

@@ -7,32 +7,23 @@
 **Cause.** The [fix for unopened rekey messages](bug-sensors-13-unopened-rekey-messages.md) restored a successor's key proof from its own testimony, which a
 checkpoint drops after the seal. The five successors then waited for `k + 1` slots, and only two were original.
 
-**Fix.** A successor takes the end of a closed range in a checkpoint of an earlier release as its proof, if at that timestamp `q` slots belonged to it or to
-successors with a later key epoch. The `f` oldest members thus have a proof or need none, and the others follow their testimony. A seal does not name the
-signers of its certificates, so the successor's own work cannot be found in it.
+**First attempt, undone.** It took any sealed timestamp after the successors' `since_ms` as a proof. Another independent tester (a model instance) forged five verified
+readings: `recover-cell` had run on a machine 120 s behind, so the predecessors' last seals were dated after that time.
 
-**Why it is sound.** The range ends at a certified reading; ranges that are old enough to have been closed by expiry are left out. Its `q` signers and those `q` slots share
-`k + 1`, so an honest one had a valid witness. Messages open in order, so whoever made that witness had opened this slot's message, or was issued later and cannot.
+**Fix.** A successor without a [file of key proofs](bug-lost-disks-erase-key-proofs.md) reads the seals of the last 256 intervals once. For each sensor it notes which
+successors, from itself on, signed a seal with a reading in their own and all earlier ones' tenures.
 
-- If the sensor made it, it had erased the message's key and the keys before that timestamp.
-- If a thief made it, the thief was using the messages against release 0.4, which let it rewrite all of that time anyway. It can go on after the upgrade,
-  for the time since the sealed reading. No thief that first acts after the upgrade gains anything.
+- An honest signer knew those tenures, and checked a certificate that has no predecessor's testimony. That holds whatever clock dated the records.
+- The signers after the latest honest one are captured. If their slots and the tenures up to that signer are `q` slots, the certificate has an honest successor from this one on.
+  The successor requires that of each signer that may be the latest honest one.
+- Messages open in order, so this slot's message had been opened. The proof's time is one by which the seals existed: the end of their signatures' key period, or when the last seal was stored.
+  A thief who made that witness had the sensor by then, so it cannot rewrite an earlier time.
 
-The second case is why this release's seals must not count: a thief could add the successors' witnesses to one genuine reading, and rewrite the next ones. Its
-checkpoints therefore use a new record kind for closed ranges.
+One seal does not suffice, because it holds only `q + 1` signatures, and may always lack one of the two newest members.
 
-**Rejected.** Any sealed reading in the tenure: `k` captured signers can hide that the sensor lacks this slot's keys, and after further replacements this slot and those `k`
-would lead the new ones. The time at which the seal was stored: no quorum confirmed that clock.
+**Tests.** `backlog_is_certified_after_all_successors_start_without_key_proof_files` and `seals_are_a_key_proof_only_if_every_possible_honest_signer_knew_enough_successions`.
 
-**Tests.** `backlog_is_certified_after_all_successors_start_from_logs_without_key_proofs`,
-`legacy_seal_is_a_key_proof_only_once_q_slots_have_this_or_a_later_successor` and `legacy_closed_range_restores_the_key_proof_only_if_it_ends_after_the_start`.
+**What remains.** Only successors with `q - 1` later ones get such a proof, so `k + 1` of the `f` oldest members must work. Readings until `clock_tolerance` after the proof's time stay `pending`, which matters only if the
+sensor's first such seals are from the hour of the upgrade.
 
-**What remains.** `k + 1` of the `f` oldest members must work and have their logs: all three with the defaults, and too many if `f <= k`.
-
-On real processes, 75 of 99 acked readings were unverified before the fix, and none after it.
-
-**Cost.** One more kind of log record.
-
-**Undone.** Another independent tester (a model instance) forged five verified readings through this fix. Release 0.4.0 had run `recover-cell` on a machine
-120 s behind, so the predecessors' last seals were dated after the successors' `since_ms`, and counted as key proofs. A forged verdict is worse than the
-loss above, so the bug is open again. A new attempt must take the order of seals and tenures from the seals' signers, not from the operator's clock.
+**Cost.** The first start of a successor reads each sensor's leaves in those seals until it has a proof.

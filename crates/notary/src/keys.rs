@@ -1,4 +1,4 @@
-//! The keys directory: the evolving signing key, the slot secrets and the high-water marks.
+//! The keys directory: the evolving signing key, the slot secrets, the key proofs and the high-water marks.
 //!
 //! It is separate from the data directory, so a restored or replaced data disk shows as stale.
 
@@ -16,6 +16,7 @@ use pastnet_storage::key_files::{
 use zeroize::Zeroizing;
 
 use crate::marks::MarkStore;
+use crate::replacement::KeyProofFile;
 use crate::time_mark::TimeMark;
 use crate::{FatalError, Now, Result};
 
@@ -66,6 +67,10 @@ impl KeyStore {
         };
         let secret = decode_key(&bytes).map(|key| Some(SlotSecret(*key)));
         secret.ok_or_else(|| create_key_file_error(&name, "expected version 1 and 32 bytes"))
+    }
+
+    pub fn open_key_proof_file(&self, cell: CellId) -> KeyProofFile {
+        KeyProofFile::new(self.file_system.clone(), cell)
     }
 
     /// Returns a lower bound on the true time that does not depend on the wall clock.

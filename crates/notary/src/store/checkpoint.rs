@@ -23,8 +23,6 @@ const MAX_LOGGED_SEALS: usize = 16;
 const CHECKPOINT_COMMIT_BYTES: usize = 1 << 20;
 /// A testimony is copied whole if at least one in this many of its leaves is still needed.
 const MAX_LEAVES_PER_NEEDED_LEAF: usize = 16;
-/// Keeps a [`LogRecord::KeyProofs`] at about 40 KB.
-const MAX_RECORD_KEY_PROOFS: usize = 4096;
 /// Time beyond `witness_retention` for the last testimony to be signed and to arrive.
 const EXPIRY_MARGIN_MS: u64 = 60_000;
 
@@ -97,11 +95,7 @@ pub fn write_checkpoint(io: &mut SlotIo<'_>) -> Result<()> {
             store.append_record(record);
         }
     }
-    if io.context.is_successor() {
-        for proofs in store.ledger.list_key_proofs().chunks(MAX_RECORD_KEY_PROOFS) {
-            store.append_record(&LogRecord::KeyProofs(proofs.to_vec()));
-        }
-    }
+    store.save_key_proofs()?;
     for (number, sensors) in store.ledger.list_needed_evidence() {
         limit_checkpoint_buffer(store)?;
         let Some(bytes) = store.read_evidence(number) else {

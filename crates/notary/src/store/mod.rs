@@ -24,7 +24,7 @@ use crate::Result;
 use crate::context::Membership;
 use crate::ledger::{Ledger, Rules};
 use crate::marks::{MarkStore, skip_lost_sequences};
-use crate::replacement::RecentStatements;
+use crate::replacement::{KeyProofFile, RecentStatements};
 use crate::station::Station;
 
 pub struct Store {
@@ -42,6 +42,8 @@ pub struct Store {
     /// By slot, the first testimony since the start that proves its signer to misbehave.
     false_testimony: [Option<Excerpt>; pastnet_protocol::MAX_SLOTS],
     marks: MarkStore,
+    /// `None` unless this station is a successor.
+    key_proof_file: Option<KeyProofFile>,
     /// The size of the log after the last checkpoint.
     checkpoint_bytes: u64,
     /// The monotonic time of the last checkpoint, or else of the replay.
@@ -98,6 +100,7 @@ impl Store {
             verifier: SignatureVerifier::default(),
             false_testimony: Default::default(),
             marks: station.keys.marks.clone(),
+            key_proof_file: (tenure.generation > 0).then(|| station.keys.open_key_proof_file(cell)),
             is_stale: false,
             needs_reopen: Cell::new(false),
             has_caught_up: false,
@@ -206,6 +209,12 @@ impl Store {
             true => self.commit(),
             false => Ok(()),
         }
+    }
+
+    /// Must precede the pruning of this station's testimony, which also restores the key proofs.
+    fn save_key_proofs(&mut self) -> Result<()> {
+        (self.key_proof_file.iter_mut())
+            .try_for_each(|file| file.save_proofs(&self.ledger.list_key_proofs()))
     }
 
     /// Returns true while the disk is known to lack something that it once held.

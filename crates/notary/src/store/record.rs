@@ -46,8 +46,6 @@ pub enum LogRecord<'a> {
     Forked(SensorId),
     /// Written by release 0.2 only, and ignored: the first timestamp for which testimony counted.
     LegacyEvidenceStart(EvidenceId, u64),
-    /// A successor's checkpoint of the Unix second in which it first held each sensor's valid witness.
-    KeyProofs(Vec<(SensorId, u32)>),
     /// A checkpoint of one sensor's sealed readings that share a timestamp with an end of a closed range.
     SealedRuns(SensorId, Vec<ClosedRange>),
 }

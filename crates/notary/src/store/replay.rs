@@ -12,7 +12,7 @@ use crate::context::SlotIo;
 use crate::ledger::{Arrival, Row, Source};
 use crate::message::decode_value;
 use crate::packed::iterate_items;
-use crate::replacement::{list_unchecked_retirements, list_voided_seals};
+use crate::replacement::{derive_key_proofs, list_unchecked_retirements, list_voided_seals};
 use crate::save::Saver;
 use crate::{FatalError, Result};
 
@@ -43,11 +43,22 @@ pub fn restore_state(
     if !is_complete {
         io.store.mark_stale()?;
     }
+    restore_key_proofs(io)?;
     if resets_closed_ranges {
         checkpoint::write_checkpoint(io)?;
     }
     (marker_paths.iter()).try_for_each(|path| data.replace_file(path, &[]))?;
     adopt_segments(io.store)
+}
+
+/// Reads a successor's key proofs, or derives them once if it has no file of them.
+fn restore_key_proofs(io: &mut SlotIo<'_>) -> Result<()> {
+    let Some(file) = &mut io.store.key_proof_file else {
+        return Ok(());
+    };
+    let proofs = (file.read_proofs()?).map_or_else(|| derive_key_proofs(io), Ok)?;
+    io.store.ledger.restore_key_proofs(&proofs);
+    io.store.save_key_proofs()
 }
 
 fn create_format_error(store: &Store) -> FatalError {
@@ -100,7 +111,6 @@ fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location)
             sealed_readings,
         } => ledger.restore_closed(sensor, &ranges, sealed_readings),
         LogRecord::Forked(sensor) => ledger.mark_forked(sensor),
-        LogRecord::KeyProofs(proofs) => ledger.restore_key_proofs(&proofs),
         LogRecord::SealedRuns(sensor, runs) => ledger.restore_sealed_runs(sensor, &runs),
         LogRecord::Seal(bytes) => match decode_value(bytes) {
             Some(SealRecord::Storing(id)) => {

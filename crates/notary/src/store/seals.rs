@@ -120,6 +120,7 @@ pub fn store_seal(io: &mut SlotIo<'_>, segment: &Segment) -> Result<usize> {
         store.commit()?;
         store.logged_seal_count += 1;
     }
+    store.save_key_proofs()?;
     let attached = attach_testimony(io, segment);
     (io.store.segments).insert(attached.as_ref().unwrap_or(segment))?;
     if id.is_signed {
@@ -204,8 +205,8 @@ pub fn prune_redundant_certificates(io: &mut SlotIo<'_>) -> Result<()> {
     Ok(())
 }
 
-/// Applies every stored seal, which is needed when the log lost data. A file that the catalog does
-/// not list, such as a copy from the archive, is verified first.
+/// Applies every stored seal, which is needed when the log lost data. A file that this station
+/// has not stored, such as a copy from the archive, is verified first.
 #[derive(Default)]
 pub struct Rebuild {
     cursor: Option<SegmentId>,
@@ -238,7 +239,10 @@ impl Rebuild {
                 break;
             }
             self.cursor = Some(id);
-            if io.store.segments.is_in_catalog(&id)? {
+            // A recovery writes the catalog of a new station, before any file was verified.
+            if io.store.segments.is_in_catalog(&id)?
+                && (io.store.has_served() || !io.store.segments.contains(&id)?)
+            {
                 reading_count += apply_stored_seal(io, &id)?;
                 continue;
             }

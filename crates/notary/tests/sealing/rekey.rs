@@ -6,7 +6,7 @@ use pastnet_deployment::Change;
 use pastnet_evidence::read::{Request, Response};
 use pastnet_protocol::{Decimal, StationId};
 use pastnet_sensor::Sensor;
-use pastnet_storage::MemoryFileSystem;
+use pastnet_storage::{FileSystem, MemoryFileSystem, Segment};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -122,4 +122,78 @@ fn successor_awaits_a_silent_sensor_for_ten_minutes_also_after_a_restart() {
     assert_eq!(cell.get_status(STATION_COUNT).sensors_awaiting_rekey, 1);
     cell.run_for(20_000);
     assert_eq!(cell.get_status(STATION_COUNT).sensors_awaiting_rekey, 0);
+}
+
+/// Replaces `replacement_count` members, jams one sensor until no log has its testimony, and applies
+/// `interrupt` to the members. Checks that the sensor's readings from that time are certified.
+fn assert_backlog_is_certified(
+    replacement_count: usize,
+    interrupt: fn(&mut TestCell, Range<usize>),
+) {
+    let mut cell = start_cell();
+    (0..replacement_count).for_each(|retired| replace_oldest_member(&mut cell, retired));
+    let members = replacement_count..replacement_count + STATION_COUNT;
+    cell.run_for(8 * INTERVAL_MS);
+    cell.is_sampling = false;
+    cell.run_for(4 * INTERVAL_MS);
+    let mut jammed = cell.sensors.pop().unwrap();
+    assert!(jammed.is_drained());
+    cell.is_sampling = true;
+    cell.run_for(18 * INTERVAL_MS);
+    cell.is_sampling = false;
+    cell.run_for(INTERVAL_MS);
+    interrupt(&mut cell, members.clone());
+    for _ in 0..3 {
+        cell.run_for(INTERVAL_MS);
+        (jammed.take_reading(cell.now_ms, &[Some(Decimal::new(1, 0))])).unwrap();
+    }
+    cell.sensors.push(jammed);
+    cell.run_for(INTERVAL_MS);
+    assert_all_sealed(&mut cell, members);
+}
+
+#[test]
+fn backlog_is_certified_after_all_successors_lose_their_disks_in_turn() {
+    assert_backlog_is_certified(STATION_COUNT, |cell, members| {
+        for index in members {
+            cell.stations[index].data.erase();
+            cell.restart(index);
+            cell.run_for(INTERVAL_MS);
+        }
+    });
+}
+
+#[test]
+fn backlog_is_certified_after_all_successors_start_without_key_proof_files() {
+    for replacement_count in [5, STATION_COUNT] {
+        assert_backlog_is_certified(replacement_count, |cell, members| {
+            for index in members {
+                if index >= STATION_COUNT {
+                    cell.stations[index].keys.remove("key-proofs-0").unwrap();
+                }
+                cell.restart(index);
+            }
+        });
+    }
+}
+
+#[test]
+fn new_station_verifies_a_copied_seal_that_its_catalog_lists() {
+    let mut cell = start_cell();
+    cell.run_for(2 * INTERVAL_MS);
+    let id = cell.list_segments(1)[0];
+    let bytes = cell.open_store(1).read_verified_bytes(&id).unwrap();
+    let mut forged = Segment::parse(&bytes).unwrap().0;
+    let mut signatures = forged.signatures().to_vec();
+    (signatures.iter_mut()).for_each(|signature| signature.bytes[0] ^= 1);
+    forged.set_signatures(signatures.clone());
+    cell.stations[0].node = None;
+    let change = create_replacement(&mut cell, StationId(0), 1..STATION_COUNT);
+    publish_change(&mut cell, change, 1..STATION_COUNT);
+    cell.open_store(STATION_COUNT).insert(&forged).unwrap();
+    cell.restart(STATION_COUNT);
+    cell.run_for(INTERVAL_MS);
+    let store = cell.open_store(STATION_COUNT);
+    let stored = store.read_segment(&id, |reader| Ok(reader.signatures().to_vec()));
+    assert!(stored.unwrap().iter().all(|it| !signatures.contains(it)));
 }

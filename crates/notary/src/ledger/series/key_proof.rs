@@ -52,10 +52,16 @@ impl Ledger {
         self.update_series(sensor, |series, _| series.key_proof.is_required = true);
     }
 
-    /// Returns the second of each sensor's first valid witness, for a checkpoint.
+    /// Returns the second of each sensor's first valid witness.
     pub fn list_key_proofs(&self) -> Vec<(SensorId, u32)> {
         let get_proof = |series: &Series| Some((series.sensor, series.key_proof.received_s?));
         self.series.iter().filter_map(get_proof).collect()
+    }
+
+    /// Iterates over the sensors of [`Self::require_key_proof`].
+    pub fn list_rekeyed_sensors(&self) -> impl Iterator<Item = SensorId> {
+        (self.series.iter())
+            .filter_map(|series| series.key_proof.is_required.then_some(series.sensor))
     }
 
     /// Restores a result of [`Self::list_key_proofs`].
