@@ -1,12 +1,15 @@
 //! Adds stations, cells and sensors, replaces sensors, and changes station addresses.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use pastnet_client::Client;
 use pastnet_deployment::{
     ChangeBuilder, Inventory, PlanReport, StationAddresses, create_placement_rng,
 };
 use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{AddressChange, RecordBody};
+use pastnet_evidence::{AddressChange, Device, RecordBody};
+use pastnet_protocol::SensorId;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
@@ -52,23 +55,49 @@ impl Session {
         Ok(report)
     }
 
-    /// Continues the site of sensor `name` under a new device called `new_name`. A rerun only
-    /// completes the publication. Needs the operator key.
+    /// Continues the site of sensor `name` under a new device called `new_name`. A rerun, on any
+    /// machine, completes it. Needs the operator key.
     pub fn replace_sensor(&self, name: &str, new_name: &str) -> Result<()> {
         let key = self.deployment.load_operator_key()?;
         // `new_name` and the site's other devices can be in any cell.
         self.try_refresh_all_cells();
         let sensor = self.find_sensors(&[name.to_owned()])?[0];
         let registry = self.get_registry();
-        if registry
-            .find_sensor(new_name)
-            .is_none_or(|new_sensor| registry.get_successor(sensor) != Some(new_sensor))
+        if let Some(successor) = registry.get_successor(sensor)
+            && registry.find_sensor(new_name) == Some(successor)
         {
-            let mut builder = self.start_change(key)?;
-            builder.replace_sensor(sensor, new_name)?;
-            self.commit_change(builder.finish())?;
+            self.publish_changes()?;
+            return self.complete_sensors(&[successor], Some(sensor));
         }
+        let mut builder = self.start_change(key)?;
+        builder.replace_sensor(sensor, new_name)?;
+        self.commit_change(builder.finish())?;
         self.publish_changes().map(drop)
+    }
+
+    /// Signs what follows the definitions of `sensors` if the machine that published them was
+    /// interrupted: their sites' device lists and series records, and the end of service of `replaced`.
+    pub fn complete_sensors(&self, sensors: &[SensorId], replaced: Option<SensorId>) -> Result<()> {
+        if sensors.is_empty() {
+            return Ok(());
+        }
+        self.await_attestations(&sensors.iter().map(|sensor| sensor.cell()).collect())?;
+        let registry = self.get_registry();
+        let get_device = |id: &SensorId| Some((registry.get_sensor(*id)?.site.clone(), *id));
+        let devices = Vec::from_iter(sensors.iter().filter_map(get_device));
+        let sites = BTreeSet::from_iter(devices.iter().map(|(site, _)| site.clone()));
+        let mut builder = self.start_change(self.deployment.load_operator_key()?)?;
+        builder.add_site_lists(devices)?;
+        // An end of service that was withdrawn is the operator's decision.
+        let has_no_end = |device: &Device| registry.list_service_end_records(*device).is_empty();
+        let replaced = replaced.map(Device::Sensor).filter(has_no_end);
+        builder.end_service(replaced.as_slice(), "Replaced")?;
+        let change = builder.finish();
+        if !change.records.is_empty() {
+            self.commit_change(change)?;
+            self.publish_changes()?;
+        }
+        self.complete_published_series(&sites, &registry)
     }
 
     /// Publishes new addresses for station `name`. Needs the operator key.

@@ -59,6 +59,8 @@ pub struct Update {
     pub differences: Vec<Difference>,
     /// The number of rows that name an existing station or sensor.
     pub existing_count: usize,
+    /// The sensors among them.
+    pub existing_sensors: Vec<SensorId>,
     /// The number of fields that are as in the table at present, but not throughout the correction.
     pub kept_count: usize,
     correction: Option<Correction>,
@@ -366,6 +368,7 @@ impl Session {
                     .err(),
             );
             update.compare_audible_stations(&registry, &coverage, id, spec);
+            update.existing_sensors.push(id);
             false
         });
         ensure!(errors.is_empty(), "{}", errors.join("\n"));

@@ -45,7 +45,7 @@ impl ChangeBuilder {
 
     /// Gives each cell with a device of one of the sites of `devices` the site's device list,
     /// unless the site has one device or the cell holds that list.
-    pub(crate) fn add_site_lists(&mut self, mut devices: Vec<(String, SensorId)>) -> Result<()> {
+    pub fn add_site_lists(&mut self, mut devices: Vec<(String, SensorId)>) -> Result<()> {
         devices.par_sort_unstable();
         let registry = &self.change.registry;
         let mut cell_sites = BTreeMap::<CellId, Vec<Site>>::new();

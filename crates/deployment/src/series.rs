@@ -275,10 +275,15 @@ impl ChangeBuilder {
         sites: &BTreeSet<String>,
         build: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        let previous = list_series_conflicts(&self.change.registry, sites);
+        let previous_registry = self.change.registry.clone();
+        let previous = list_series_conflicts(&previous_registry, sites);
         build(self)?;
         let conflicts = list_series_conflicts(&self.change.registry, sites);
         require_no_conflicts((conflicts.iter()).filter(|conflict| !previous.contains(conflict)))?;
+        for site in sites {
+            SiteSeries::new(&self.change.registry, site)
+                .require_same_units(&SiteSeries::new(&previous_registry, site))?;
+        }
         self.complete_series(sites)
     }
 

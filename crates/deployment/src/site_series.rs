@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt;
 use std::ops::Range;
 
-use pastnet_evidence::{Record, Registry, Sensor, SeriesEffect, SeriesEntry};
+use pastnet_evidence::{Rating, Record, Registry, Sensor, SeriesEffect, SeriesEntry};
 use pastnet_protocol::{Decimal, SensorId};
-use pastnet_rows::{get_unit_sizes, intersect_ranges, list_descriptions};
+use pastnet_rows::{get_unit_sizes, intersect_ranges, list_descriptions, parse_rate};
 
 /// A series record of one device.
 #[derive(Clone, Copy)]
@@ -100,6 +100,14 @@ fn can_supersede(other: &SeriesEntry, entry: &SeriesEntry) -> bool {
     is_successor && other.variable == entry.variable
 }
 
+/// Returns the rating of `entry`, if it derives `variable`.
+fn find_rating<'a>(entry: &'a SeriesEntry, variable: &str) -> Option<&'a Rating> {
+    match &entry.effect {
+        SeriesEffect::Rating(rating) if rating.variable == variable => Some(rating),
+        _ => None,
+    }
+}
+
 /// Returns whether only the later stored of two entries of one site applies.
 fn are_tied(left: &SeriesEntry, right: &SeriesEntry) -> bool {
     left.from_ms == right.from_ms && can_supersede(left, right)
@@ -108,6 +116,7 @@ fn are_tied(left: &SeriesEntry, right: &SeriesEntry) -> bool {
 /// Returns whether a number means the same in both units.
 pub(crate) fn are_units_equal(left: &str, right: &str) -> bool {
     get_unit_sizes(left, right).is_some_and(|(left, right)| left == right)
+        || parse_rate(left).is_some_and(|rate| parse_rate(right) == Some(rate))
 }
 
 /// Returns whether `effect` has a number in the unit of its variable, other than 0.
@@ -292,7 +301,23 @@ impl<'a> SiteSeries<'a> {
         };
         let successors = (self.entries.iter().map(|item| item.entry))
             .filter(|other| other.from_ms > entry.from_ms && can_supersede(other, entry));
-        entry.from_ms..successors.fold(end_ms, |end_ms, other| end_ms.min(other.from_ms))
+        // A rating ends a shift only for its own derived variable, so the others keep the shift.
+        let is_shifted_rating = |other: &&SeriesEntry| {
+            matches!(
+                (&entry.effect, &other.effect),
+                (SeriesEffect::Shift(_), SeriesEffect::Rating(_))
+            ) && other.variable == entry.variable
+                && other.from_ms <= entry.from_ms
+        };
+        let shifted_ratings =
+            (self.entries.iter().map(|item| item.entry)).filter(is_shifted_rating);
+        let rated_end_ms =
+            (shifted_ratings.map(|rating| self.get_applied_range_ms(rating).end)).max();
+        let get_end_ms = |other: &SeriesEntry| match other.effect {
+            SeriesEffect::Rating(_) => other.from_ms.max(rated_end_ms.unwrap_or(0)),
+            _ => other.from_ms,
+        };
+        entry.from_ms..successors.map(get_end_ms).fold(end_ms, u64::min)
     }
 
     /// Returns the units of the measured and derived values that `entry` applies to.
@@ -310,14 +335,41 @@ impl<'a> SiteSeries<'a> {
             }
         }
         for item in &self.entries {
-            if let SeriesEffect::Rating(rating) = &item.entry.effect
-                && rating.variable == entry.variable
+            if let Some(rating) = find_rating(item.entry, &entry.variable)
                 && overlaps(&self.get_applied_range_ms(item.entry))
             {
                 units.insert(&rating.unit);
             }
         }
         units
+    }
+
+    /// Fails if a number of `previous`, which is this site before a change, now has another unit.
+    pub(crate) fn require_same_units(&self, previous: &SiteSeries<'_>) -> anyhow::Result<()> {
+        let is_kept = |item: &&DeviceRecord<'_>| {
+            depends_on_unit(&item.entry.effect)
+                && self.entries.iter().any(|other| other.entry == item.entry)
+        };
+        for item in previous.entries.iter().filter(is_kept) {
+            // Between two ratings, an offset keeps the unit of the one that was withdrawn.
+            let withdrawn = (previous.devices.iter()).flat_map(|device| &device.withdrawn_entries);
+            let mut ratings =
+                withdrawn.filter_map(|other| find_rating(other, &item.entry.variable));
+            let mut old_units = previous.list_units(item.entry);
+            if old_units.is_empty() {
+                old_units.extend(ratings.next_back().map(|rating| rating.unit.as_str()));
+            }
+            let is_new = |unit: &&str| !old_units.iter().any(|old| are_units_equal(old, unit));
+            let new_unit = self.list_units(item.entry).into_iter().find(is_new);
+            if let Some((old_unit, new_unit)) = old_units.first().zip(new_unit) {
+                anyhow::bail!(
+                    "the {} is in {old_unit:?}, and would then be in {new_unit:?}; `pastnet withdraw` \
+                     it first, and add it again in that unit",
+                    describe_record(item)
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Returns why the entry of `item` is ambiguous, with the remedy.
@@ -392,7 +444,11 @@ impl<'a> SiteSeries<'a> {
     fn is_needed_from(&self, entry: &SeriesEntry, start_ms: u64) -> bool {
         let is_lasting = |entry: &SeriesEntry| entry.to_ms.is_none_or(|to_ms| to_ms > start_ms);
         let is_superseded = |other: &SeriesEntry| {
-            other.from_ms <= entry.from_ms && can_supersede(entry, other) && is_lasting(other)
+            // On a device that measures both stages, a rating also ends one of another stage.
+            let is_rival = matches!(&entry.effect, SeriesEffect::Rating(rating) if find_rating(other, &rating.variable).is_some());
+            other.from_ms <= entry.from_ms
+                && (is_rival || can_supersede(entry, other))
+                && is_lasting(other)
         };
         let mut records = self.devices.iter().flat_map(|device| &device.records);
         is_lasting(entry) || records.any(|other| is_superseded(other.entry))

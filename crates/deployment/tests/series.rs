@@ -543,3 +543,65 @@ fn voiding_thousands_of_entries_takes_no_quadratic_time() {
     assert!(start.elapsed().as_secs() < 15, "{:?}", start.elapsed());
     assert_eq!(fixture.list_entries(DEVICE), []);
 }
+
+fn create_derived_rating(variable: &str, unit: &str, from_ms: u64) -> SeriesEntry {
+    let mut entry = create_rating("2", "m");
+    entry.from_ms = from_ms;
+    if let SeriesEffect::Rating(rating) = &mut entry.effect {
+        (rating.variable, rating.unit) = (variable.to_owned(), unit.to_owned());
+    }
+    entry
+}
+
+#[test]
+fn rating_of_another_derived_variable_does_not_end_a_shift() {
+    for (variable, is_refused) in [("area", true), ("discharge", false)] {
+        let mut fixture = Fixture::new();
+        fixture.add_entries(&[
+            create_rating("2", "m"),
+            create_shift("-0.5", START_MS + 1000),
+            create_derived_rating(variable, "m3/s", START_MS + 2000),
+        ]);
+        let result = fixture.amend_sensor(DEVICE, create_unit("ft"), None, false);
+        assert_eq!(result.is_err(), is_refused, "{variable}: {result:?}");
+    }
+}
+
+#[test]
+fn new_device_gets_the_ended_rating_of_another_stage() {
+    let mut fixture = Fixture::new();
+    let temporary = SeriesEntry {
+        variable: "backup".to_owned(),
+        to_ms: Some(START_MS + 2000),
+        ..create_derived_rating("discharge", "m3/s", START_MS + 1000)
+    };
+    let entries = [create_rating("2", "m"), temporary];
+    fixture.add_entries(&entries);
+    let device = fixture.replace_sensor(DEVICE, "new");
+    assert_eq!(fixture.list_entries(device), entries);
+}
+
+#[test]
+fn rating_cannot_change_the_unit_of_an_offset() {
+    let mut fixture = Fixture::new();
+    let [metric, imperial] =
+        ["m3/s", "cfs"].map(|unit| create_derived_rating("discharge", unit, START_MS));
+    let offset = SeriesEntry {
+        variable: "discharge".to_owned(),
+        ..create_offset("-5")
+    };
+    let add_entry = |fixture: &mut Fixture, entry: &SeriesEntry| {
+        fixture.apply_change(|builder| builder.add_series_entries(std::slice::from_ref(entry)))
+    };
+    fixture.add_entries(&[imperial.clone(), offset.clone()]);
+    assert_refused(add_entry(&mut fixture, &metric), "would then be in");
+    fixture.withdraw_entry(&imperial).unwrap();
+    assert_refused(add_entry(&mut fixture, &metric), "would then be in");
+
+    fixture.withdraw_entry(&offset).unwrap();
+    fixture.add_entries(&[imperial, metric.clone(), offset]);
+    assert_refused(fixture.withdraw_entry(&metric), "would then be in");
+    let mut equal = create_derived_rating("discharge", "cumecs", START_MS);
+    equal.reason = "new survey".to_owned();
+    add_entry(&mut fixture, &equal).unwrap();
+}

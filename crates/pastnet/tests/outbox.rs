@@ -245,3 +245,51 @@ fn queued_sensor_gets_the_present_device_list_of_its_site() {
         );
     }
 }
+
+#[test]
+fn repetition_completes_an_addition_that_another_machine_began() {
+    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let split_words = |line: &'static str| Vec::from_iter(line.split(' '));
+    office.run_ok(&split_words(
+        "annotate --site site-0 --variable value --from now --to 2099-01-01T00:00:00Z --exclude --reason ice --yes",
+    ));
+    // Each command publishes its definitions first, and is interrupted before the other records.
+    let put_definitions = |records: Vec<Record>| {
+        let is_definition = |record: &Record| matches!(record.get_body(), RecordBody::Sensors(_));
+        let definitions = Vec::from_iter(records.into_iter().filter(is_definition));
+        put_records(&office, CellId(0), &definitions);
+    };
+    let assert_complete = |number: u32| {
+        let (registry, sensor) = (fetch_registry(&office), SensorId(number));
+        assert_eq!(registry.list_series_records(sensor).len(), 1);
+        let mut lists = registry.list_device_lists(sensor);
+        assert!(lists.any(|site| site.devices.len() == number as usize + 1));
+    };
+    let deployment = office.open_deployment();
+    let mut builder = ChangeBuilder::new(
+        fetch_registry(&office),
+        deployment.load_coverage().unwrap(),
+        deployment.load_operator_key().unwrap(),
+        get_wall_time_ms(),
+    );
+    builder.replace_sensor(SensorId(0), "new").unwrap();
+    put_definitions(builder.finish().records);
+    office.run_ok(&split_words("replace-sensor --id sensor-0 --new-id new"));
+    let replaced = pastnet_evidence::Device::Sensor(SensorId(0));
+    assert_eq!(
+        fetch_registry(&office)
+            .list_service_end_records(replaced)
+            .len(),
+        1
+    );
+    assert_complete(1);
+
+    let laptop = office.create_second_machine();
+    for machine in [&laptop, &office] {
+        fs::write(machine.get_path("new.csv"), "id,site\nthird,site-0\n").unwrap();
+    }
+    laptop.run_ok(&split_words("add --sensors-file new.csv --offline"));
+    put_definitions(list_queued_records(&laptop));
+    office.run_ok(&split_words("add --sensors-file new.csv"));
+    assert_complete(2);
+}

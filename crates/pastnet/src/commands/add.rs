@@ -105,6 +105,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         );
     }
     let (existing_count, changed_count) = (update.existing_count, update.differences.len());
+    let existing_sensors = update.existing_sensors.clone();
     let (station_count, sensor_count) = (
         addition.inventory.stations.len(),
         addition.inventory.sensors.len(),
@@ -155,6 +156,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     );
     if is_online {
         session.publish_changes()?;
+        session.complete_sensors(&existing_sensors, None)?;
     }
     let verb = if arguments.dry_run {
         "Would add"
