@@ -3,8 +3,8 @@
 
 use std::ops::Range;
 
-use pastnet_evidence::Hash;
 use pastnet_evidence::read::SegmentId;
+use pastnet_evidence::{Hash, hash_leaf};
 use pastnet_protocol::CellId;
 
 pub const VERSION: u8 = 1;
@@ -19,6 +19,18 @@ pub struct CheckpointId {
     /// The root of the seal after which it was taken, or zero if another checkpoint of that seal follows.
     pub seal_root: Hash,
     pub as_of_ms: u64,
+}
+
+impl CheckpointId {
+    pub fn get_range_ms(&self) -> Range<u64> {
+        self.first_ms..self.last_ms.saturating_add(1)
+    }
+
+    /// Returns the `seal_root` of a checkpoint of the same range that readers use instead of this one.
+    pub fn get_replacement_root(&self) -> Hash {
+        let times = [self.first_ms, self.last_ms, self.as_of_ms].map(u64::to_be_bytes);
+        hash_leaf(&[times.as_flattened(), &self.seal_root].concat())
+    }
 }
 
 /// Names one authority's token over one seal.

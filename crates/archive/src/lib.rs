@@ -88,6 +88,30 @@ impl Archive {
         Ok(missing.len())
     }
 
+    /// Stores each record of `registry` again whose archived copy differs, and returns their number.
+    pub async fn repair_records(&self, registry: &Registry) -> Result<usize> {
+        let stored_names =
+            HashSet::<String>::from_iter(self.store.list_objects(REGISTRY_DIRECTORY).await?);
+        let records = Vec::from_iter(
+            (registry.list_records().cloned())
+                .filter(|record| stored_names.contains(&format_record_name(record))),
+        );
+        let repair_record = |record: pastnet_evidence::Record| async move {
+            let path = format!("{REGISTRY_DIRECTORY}/{}", format_record_name(&record));
+            let stored = decode_records(&self.store.read_object(&path).await?);
+            if stored.is_ok_and(|stored| stored == std::slice::from_ref(&record)) {
+                return Ok(0);
+            }
+            let result = self.store.write_object(&path, encode_records([&record]));
+            result.await.map(|()| 1)
+        };
+        stream::iter(records)
+            .map(repair_record)
+            .buffer_unordered(CONCURRENT_REQUEST_COUNT)
+            .try_fold(0, |total, count| async move { Ok(total + count) })
+            .await
+    }
+
     /// Loads and verifies all archived records.
     pub async fn load_registry(&self) -> Result<Registry> {
         let mut names = self.store.list_objects(REGISTRY_DIRECTORY).await?;
@@ -168,11 +192,27 @@ impl Archive {
         self.list_names(cell, range_ms).await
     }
 
+    /// Like [`Self::list_checkpoints`], without those that have been replaced because they are invalid.
+    pub async fn list_current_checkpoints(
+        &self,
+        cell: CellId,
+        range_ms: Range<u64>,
+    ) -> Result<Vec<CheckpointId>> {
+        let mut ids = self.list_checkpoints(cell, range_ms).await?;
+        let roots: HashSet<_> = ids.iter().map(|id| id.seal_root).collect();
+        ids.retain(|id| !roots.contains(&id.get_replacement_root()));
+        Ok(ids)
+    }
+
+    /// Returns a checkpoint file, unchecked.
+    pub async fn read_checkpoint_file(&self, cell: CellId, id: &CheckpointId) -> Result<Vec<u8>> {
+        self.store.read_object(&id.format_path(cell)).await
+    }
+
     /// Returns a checkpoint, without checking its signatures.
     pub async fn read_checkpoint(&self, cell: CellId, id: &CheckpointId) -> Result<Checkpoint> {
-        let path = id.format_path(cell);
-        Checkpoint::decode(&self.store.read_object(&path).await?)
-            .with_context(|| format!("cannot decode {path}"))
+        Checkpoint::decode(&self.read_checkpoint_file(cell, id).await?)
+            .with_context(|| format!("cannot decode {}", id.format_path(cell)))
     }
 
     /// Returns the checkpoints of `cell` that were taken for certificates which no seal can replace.

@@ -63,7 +63,9 @@ impl SensorReader {
         sensors: &[SensorId],
         range_ms: Range<u64>,
     ) -> Result<Self> {
-        let checkpoints = archive.list_checkpoints(cell, range_ms.clone()).await?;
+        let checkpoints = archive
+            .list_current_checkpoints(cell, range_ms.clone())
+            .await?;
         let first_ms = checkpoints.iter().map(|id| id.first_ms).min().unwrap_or(0);
         let last_ms = checkpoints.iter().map(|id| id.last_ms).max().unwrap_or(0);
         let segments = (archive.list_segments(cell, first_ms..last_ms.saturating_add(1))).await?;

@@ -46,7 +46,7 @@ pub async fn find_archive_extent(
     };
     for sensors in sensors.chunk_by(|first, second| first.cell() == second.cell()) {
         let cell = sensors[0].cell();
-        let checkpoints = archive.list_checkpoints(cell, 0..u64::MAX).await?;
+        let checkpoints = archive.list_current_checkpoints(cell, 0..u64::MAX).await?;
         let Some(last) = checkpoints.iter().max_by_key(|id| id.last_ms) else {
             extent.as_of_ms = 0;
             continue;
@@ -56,14 +56,13 @@ pub async fn find_archive_extent(
         let is_installed = |id: &SensorId| {
             (registry.get_sensor(*id)).is_some_and(|sensor| sensor.installed_at_ms < range_ms.end)
         };
-        let sensors = Vec::from_iter(sensors.iter().copied().filter(is_installed));
         for sensors in sensors.chunks(SensorReader::MAX_SENSOR_COUNT) {
             let mut reader = SensorReader::open(archive, cell, sensors, range_ms.clone()).await?;
-            for _ in sensors {
-                let Ok(Some(evidence)) = reader.read_next().await else {
-                    extent.as_of_ms = 0;
-                    break;
-                };
+            // A later sensor needs no page, but only a page confirms its definition.
+            let mut missing_sensors =
+                BTreeSet::from_iter(sensors.iter().copied().filter(is_installed));
+            while let Ok(Some(evidence)) = reader.read_next().await {
+                missing_sensors.remove(&evidence.range.sensor);
                 let mut record_ids = evidence
                     .summaries
                     .iter()
@@ -81,6 +80,9 @@ pub async fn find_archive_extent(
                     .extend(evaluation.is_ok().then_some(page));
                 extent.as_of_ms =
                     (evaluation.map_or(0, |(_, as_of_ms)| as_of_ms)).min(extent.as_of_ms);
+            }
+            if !missing_sensors.is_empty() {
+                extent.as_of_ms = 0;
             }
         }
     }

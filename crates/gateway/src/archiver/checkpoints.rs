@@ -13,13 +13,20 @@ use pastnet_protocol::{CellId, SensorId};
 use pastnet_storage::SegmentReader;
 
 use super::Archiver;
+use super::records::RecordProof;
 use super::segments::is_near_replacement;
+use super::signatures::list_member_stations;
 
 /// Added to two seal intervals, the age at which a seal with no successor gets its checkpoint.
 const SETTLING_DELAY_MS: u64 = 10_000;
 
 impl Archiver {
-    pub(super) async fn take_checkpoints(&self, cell: CellId, from_ms: u64) -> Result<()> {
+    pub(super) async fn take_checkpoints(
+        &self,
+        cell: CellId,
+        from_ms: u64,
+        proof: &mut RecordProof,
+    ) -> Result<()> {
         let mut seals = self.archive.list_segments(cell, from_ms..u64::MAX).await?;
         let mut checkpoints = self
             .archive
@@ -58,26 +65,41 @@ impl Archiver {
         }
         let mut covered_until_ms = get_coverage_end_ms(&checkpoints);
         seals.sort_by_key(|id| id.last_ms);
-        let registry = self.gateway.client.get_registry();
-        let members = registry.get_members(cell).unwrap_or_default();
-        let mut stations = Vec::from_iter(members.iter().map(|member| member.station));
+        let mut stations = list_member_stations(&self.gateway, cell);
         for seal in seals {
-            let file = self.archive.read_segment(cell, &seal).await?;
+            let mut file = self.archive.read_segment(cell, &seal).await?;
+            if (SegmentReader::from_bytes(&file).and_then(|reader| reader.verify_checksums()))
+                .is_err()
+            {
+                file = self.repair_segment(cell, seal).await?.to_bytes();
+            }
             // Every station has its copy by now, and the checkpoint records that this step is done.
-            (self.add_spare_signature(cell, seal, &file, &mut stations)).await?;
+            (self.merge_signatures(cell, seal, &file, &mut stations)).await?;
             let leaves = list_leaf_ranges(&file)?;
             // An uncertified seal has few sensors, so a time that is covered is read for those only.
             let overlap_ms = seal_interval_ms * u64::from(seal.is_signed);
             covered_until_ms = self
-                .cover_ranges(cell, seal.root, &leaves, covered_until_ms, overlap_ms)
+                .cover_ranges(
+                    cell,
+                    seal.root,
+                    &leaves,
+                    (covered_until_ms, overlap_ms),
+                    proof,
+                )
                 .await?;
         }
-        self.cover_unsealable_ranges(cell, settled_ms).await?;
+        self.cover_unsealable_ranges(cell, settled_ms, proof)
+            .await?;
         (self.cover_skipped_indices(cell, finished_seals, &checkpoints)).await
     }
 
     /// Takes a checkpoint of each range before `to_ms` whose unsealable certificates have changed.
-    async fn cover_unsealable_ranges(&self, cell: CellId, to_ms: u64) -> Result<()> {
+    async fn cover_unsealable_ranges(
+        &self,
+        cell: CellId,
+        to_ms: u64,
+        proof: &mut RecordProof,
+    ) -> Result<()> {
         let ranges = self.list_unsealable_ranges(cell, to_ms).await?;
         if ranges.is_empty() {
             return Ok(());
@@ -90,7 +112,7 @@ impl Archiver {
             let overlap_ms =
                 (range.to_ms - range.from_ms) * u64::from(range.to_ms > covered_until_ms);
             covered_until_ms = self
-                .cover_ranges(cell, name, &[range], covered_until_ms, overlap_ms)
+                .cover_ranges(cell, name, &[range], (covered_until_ms, overlap_ms), proof)
                 .await?;
         }
         Ok(())
@@ -102,8 +124,8 @@ impl Archiver {
         cell: CellId,
         root: Hash,
         ranges: &[SensorRange],
-        covered_until_ms: u64,
-        overlap_ms: u64,
+        (covered_until_ms, overlap_ms): (u64, u64),
+        proof: &mut RecordProof,
     ) -> Result<u64> {
         let (late, main_range_ms) = plan_reads(ranges, covered_until_ms, overlap_ms);
         let create_query =
@@ -118,7 +140,10 @@ impl Archiver {
         let registry = self.gateway.client.get_registry();
         let sensors = registry.list_cell_sensors(cell).map(|(id, _)| id).collect();
         let query = Query::new(sensors, main_range_ms.start, main_range_ms.end);
-        self.take_checkpoint(cell, root, vec![query]).await?;
+        let checkpoint = self.take_checkpoint(cell, root, vec![query]).await?;
+        if main_range_ms.end >= covered_until_ms {
+            *proof = self.create_record_proof(&checkpoint);
+        }
         Ok(covered_until_ms.max(main_range_ms.end))
     }
 
@@ -136,7 +161,11 @@ impl Archiver {
             if !is_incomplete && !is_near_replacement(&registry, cell, id.as_of_ms) {
                 continue;
             }
-            let pages = self.archive.read_checkpoint(cell, id).await?.pages;
+            // The audit replaces a checkpoint that does not decode.
+            let file = self.archive.read_checkpoint_file(cell, id).await?;
+            let Ok(Checkpoint { pages }) = Checkpoint::decode(&file) else {
+                continue;
+            };
             let mut signatures = pages
                 .iter()
                 .flat_map(|page| &page.summaries)
@@ -175,13 +204,25 @@ impl Archiver {
         cell: CellId,
         seal_root: Hash,
         queries: Vec<Query>,
-    ) -> Result<()> {
-        let (Some(first_ms), Some(to_ms)) = (
-            queries.iter().map(|query| query.from_ms).min(),
-            queries.iter().map(|query| query.to_ms).max(),
-        ) else {
-            return Ok(());
-        };
+    ) -> Result<Checkpoint> {
+        if queries.iter().all(|query| query.sensors.is_empty()) {
+            return Ok(Checkpoint::default());
+        }
+        let (id, checkpoint) = self.read_checkpoint(cell, seal_root, queries).await?;
+        self.save_checkpoint(cell, &id, &checkpoint).await?;
+        Ok(checkpoint)
+    }
+
+    /// Runs `queries`, of which there must be one, and archives the seals that their summaries list.
+    pub(super) async fn read_checkpoint(
+        &self,
+        cell: CellId,
+        seal_root: Hash,
+        queries: Vec<Query>,
+    ) -> Result<(CheckpointId, Checkpoint)> {
+        let (first_ms, to_ms) = (queries.iter().map(|query| query.from_ms).min())
+            .zip(queries.iter().map(|query| query.to_ms).max())
+            .context("a checkpoint needs a query")?;
         let (mut checkpoint, mut as_of_ms, mut needed_roots) =
             (Checkpoint::default(), u64::MAX, BTreeSet::new());
         for query in queries {
@@ -218,19 +259,24 @@ impl Archiver {
                 "a seal that the stations list is not archived yet"
             );
         }
-        self.save_registry().await?;
-        self.archive
-            .save_checkpoint(
-                cell,
-                &CheckpointId {
-                    first_ms,
-                    last_ms: to_ms - 1,
-                    seal_root,
-                    as_of_ms,
-                },
-                &checkpoint,
-            )
-            .await?;
+        let id = CheckpointId {
+            first_ms,
+            last_ms: to_ms - 1,
+            seal_root,
+            as_of_ms,
+        };
+        Ok((id, checkpoint))
+    }
+
+    /// Stores `checkpoint` after the records that its summaries name.
+    pub(super) async fn save_checkpoint(
+        &self,
+        cell: CellId,
+        id: &CheckpointId,
+        checkpoint: &Checkpoint,
+    ) -> Result<()> {
+        self.save_new_records().await?;
+        self.archive.save_checkpoint(cell, id, checkpoint).await?;
         self.count_object("checkpoint");
         Ok(())
     }
@@ -261,8 +307,8 @@ fn list_leaf_ranges(segment_file: &[u8]) -> Result<Vec<SensorRange>> {
     Ok(ranges.collect())
 }
 
-fn get_coverage_end_ms(checkpoints: &[CheckpointId]) -> u64 {
-    (checkpoints.iter().map(|id| id.last_ms + 1).max()).unwrap_or(0)
+pub(super) fn get_coverage_end_ms(checkpoints: &[CheckpointId]) -> u64 {
+    (checkpoints.iter().map(|id| id.get_range_ms().end).max()).unwrap_or(0)
 }
 
 /// Returns what to read for a seal with `leaves`: the old ranges of single sensors with late readings,

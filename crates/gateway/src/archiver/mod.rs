@@ -5,13 +5,17 @@
 //! own and continues correctly after a crash or alongside another gateway.
 
 mod anchoring;
+mod audit;
 mod checkpoints;
+mod records;
 mod segments;
+mod signatures;
 mod skipped_indices;
 mod unsealable;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -20,21 +24,23 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use pastnet_archive::Archive;
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_evidence::Scope;
+use pastnet_evidence::{Registry, Scope};
 use pastnet_health::ArchiveProgress;
 use pastnet_protocol::CellId;
 use tokio::time::sleep;
 
 use self::anchoring::Authority;
+use self::audit::AuditQueue;
+use self::records::RecordProof;
 use self::skipped_indices::SkippedIndexTracker;
 use crate::Config;
 use crate::state::Gateway;
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(300);
-/// A regular pass looks this many seal intervals back.
+/// A regular pass looks this many seal intervals further back than the delivery limit.
 const RECENT_SEAL_INTERVALS: u64 = 48;
-/// How often a pass covers the whole history, which finds segments that hold only old readings.
+/// How often a pass covers the whole history, which finds segments that hold only `late` readings.
 const FULL_PASS_INTERVAL_MS: u64 = 86_400_000;
 const CONCURRENT_CELL_COUNT: usize = 4;
 
@@ -48,13 +54,17 @@ pub struct Archiver {
     /// The length of the last registry that was saved.
     saved_record_count: tokio::sync::Mutex<usize>,
     skipped_index_trackers: Mutex<BTreeMap<CellId, SkippedIndexTracker>>,
+    /// When the archived records were last compared with the registry.
+    records_audited_ms: AtomicU64,
 }
 
-/// When a cell's passes last started, of those that had no failure.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct CellProgress {
+    /// When the last pass started whose copying had no failure.
     last_pass_ms: u64,
     last_full_pass_ms: u64,
+    record_proof: RecordProof,
+    audit_queue: AuditQueue,
 }
 
 impl Archiver {
@@ -78,6 +88,7 @@ impl Archiver {
             progress,
             saved_record_count: Default::default(),
             skipped_index_trackers: Default::default(),
+            records_audited_ms: Default::default(),
         })
     }
 
@@ -130,9 +141,12 @@ impl Archiver {
             .map(Scope::Cell);
         let scopes = Vec::from_iter(cell_scopes.chain([Scope::Global]));
         let has_quorum = self.gateway.client.refresh_registry(&scopes).await.is_ok();
-        let catalog = self.gateway.get_catalog();
         let save_registry = async {
-            self.save_registry().await?;
+            if self.repair_registry().await? {
+                // The storage has lost objects, so any time may lack some.
+                (cells.values_mut()).for_each(|progress| progress.last_full_pass_ms = 0);
+            }
+            self.save_new_records().await?;
             ensure!(
                 has_quorum,
                 "some cell has no quorum, so records may be missing"
@@ -140,49 +154,44 @@ impl Archiver {
             Ok(())
         };
         let mut is_complete = self.report_step("registry", None, save_registry.await);
-        let recent_ms = catalog
-            .registry
-            .parameters()
-            .seal_interval_ms
-            .saturating_mul(RECENT_SEAL_INTERVALS);
-        let now_ms = get_wall_time_ms();
-        let jobs: Vec<_> = self
-            .gateway
-            .replica
-            .list_cell_ids()
-            .into_iter()
-            .map(|cell| (cell, *cells.entry(cell).or_default()))
-            .collect();
-        let mut results = (stream::iter(jobs).map(|(cell, progress)| async move {
-            let is_full = now_ms >= progress.last_full_pass_ms + FULL_PASS_INTERVAL_MS;
-            let from_ms = if is_full {
-                0
-            } else {
-                progress.last_pass_ms.saturating_sub(recent_ms)
-            };
-            let last_full_pass_ms = if is_full {
-                now_ms
-            } else {
-                progress.last_full_pass_ms
-            };
-            self.archive_cell(cell, from_ms).await.then_some((
-                cell,
-                CellProgress {
-                    last_pass_ms: now_ms,
-                    last_full_pass_ms,
-                },
-            ))
+        let jobs = Vec::from_iter(
+            (self.gateway.replica.list_cell_ids().into_iter())
+                .map(|cell| (cell, cells.remove(&cell).unwrap_or_default())),
+        );
+        let mut results = (stream::iter(jobs).map(|(cell, mut progress)| async move {
+            let is_complete = self.run_cell_pass(cell, &mut progress).await;
+            (cell, progress, is_complete)
         }))
         .buffer_unordered(CONCURRENT_CELL_COUNT);
-        while let Some(result) = results.next().await {
-            is_complete &= result.is_some();
-            cells.extend(result);
+        while let Some((cell, progress, is_cell_complete)) = results.next().await {
+            is_complete &= is_cell_complete;
+            cells.insert(cell, progress);
         }
         is_complete
     }
 
+    /// Returns whether every step for `cell` succeeded.
+    async fn run_cell_pass(&self, cell: CellId, progress: &mut CellProgress) -> bool {
+        let now_ms = get_wall_time_ms();
+        let is_full = now_ms >= progress.last_full_pass_ms + FULL_PASS_INTERVAL_MS;
+        let lookback_ms = get_lookback_ms(&self.gateway.client.get_registry(), cell);
+        let from_ms = match is_full {
+            true => 0,
+            false => progress.last_pass_ms.saturating_sub(lookback_ms),
+        };
+        let is_copied = (self.archive_cell(cell, from_ms, &mut progress.record_proof)).await;
+        if is_copied {
+            progress.last_pass_ms = now_ms;
+            if is_full {
+                progress.last_full_pass_ms = now_ms;
+            }
+        }
+        let audit = self.audit_cell(cell, from_ms, &mut progress.audit_queue);
+        is_copied & self.report_step("audit", Some(cell), audit.await)
+    }
+
     /// Archives what overlaps the time from `from_ms` on. A failed step does not stop the others.
-    async fn archive_cell(&self, cell: CellId, from_ms: u64) -> bool {
+    async fn archive_cell(&self, cell: CellId, from_ms: u64, proof: &mut RecordProof) -> bool {
         let mut is_complete = self.report_step(
             "segments",
             Some(cell),
@@ -196,15 +205,32 @@ impl Archiver {
             Some(cell),
             self.queue_unanchored_seals(cell, from_ms).await,
         );
-        is_complete
-            & self.report_step(
-                "checkpoints",
-                Some(cell),
-                self.take_checkpoints(cell, from_ms).await,
-            )
+        let take_checkpoints = async {
+            self.take_checkpoints(cell, from_ms, proof).await?;
+            self.renew_record_proof(cell, from_ms, proof).await
+        };
+        is_complete & self.report_step("checkpoints", Some(cell), take_checkpoints.await)
     }
 
-    async fn save_registry(&self) -> Result<()> {
+    /// Stores the records again that the archive has lost, and once in [`FULL_PASS_INTERVAL_MS`] the
+    /// damaged ones. Returns whether there were any.
+    async fn repair_registry(&self) -> Result<bool> {
+        let (registry, now_ms) = (self.gateway.client.get_registry(), get_wall_time_ms());
+        let mut repaired_count = 0;
+        if registry.len() == *self.saved_record_count.lock().await {
+            repaired_count += self.archive.save_registry(&registry).await?;
+        }
+        if now_ms >= self.records_audited_ms.load(Ordering::Relaxed) + FULL_PASS_INTERVAL_MS {
+            repaired_count += self.archive.repair_records(&registry).await?;
+            self.records_audited_ms.store(now_ms, Ordering::Relaxed);
+        }
+        if repaired_count > 0 {
+            tracing::warn!("stored {repaired_count} lost or damaged records in the archive again");
+        }
+        Ok(repaired_count > 0)
+    }
+
+    async fn save_new_records(&self) -> Result<()> {
         let mut saved_record_count = self.saved_record_count.lock().await;
         let registry = self.gateway.client.get_registry();
         if registry.len() > *saved_record_count {
@@ -255,4 +281,17 @@ impl Archiver {
         };
         self.report_step("progress", None, write_file());
     }
+}
+
+/// Returns by how much the timestamps of a new seal of `cell` with verified readings can precede a pass.
+fn get_lookback_ms(registry: &Registry, cell: CellId) -> u64 {
+    let parameters = registry.parameters();
+    let limits_ms = (registry.list_delivery_limits())
+        .filter(|(record, _)| registry.get_stored_time_ms(record, cell).is_some())
+        .map(|(_, limit)| limit.max_delay_ms);
+    let max_delay_ms = (limits_ms.max().unwrap_or(u64::MAX)).min(parameters.witness_retention_ms);
+    (parameters
+        .seal_interval_ms
+        .saturating_mul(RECENT_SEAL_INTERVALS))
+    .saturating_add(max_delay_ms)
 }

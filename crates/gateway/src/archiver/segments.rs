@@ -9,14 +9,15 @@ use pastnet_archive::SensorReader;
 use pastnet_client::{SegmentDelivery, get_station_name};
 use pastnet_evidence::read::{Request, Response, SegmentId};
 use pastnet_evidence::{
-    Registry, Signature, SignatureVerifier, SlotSet, Statement, StatementKind, VerifiedExcerpt,
+    Registry, SignatureVerifier, SlotSet, Statement, StatementKind, VerifiedExcerpt,
     get_leaf_sensor, list_leaf_entries, verify_excerpts,
 };
-use pastnet_protocol::{CellId, MAX_SLOTS, StationId};
+use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::{MAX_SEGMENT_BYTES, Segment, SegmentReader};
 use tokio::time::timeout;
 
 use super::Archiver;
+use super::signatures::{filter_signatures, list_member_stations};
 
 /// The most ids in one page of an honest station's list.
 const MAX_PAGE_IDS: usize = 4096;
@@ -147,55 +148,31 @@ impl Archiver {
         Ok(SegmentReader::from_bytes(&bytes).is_ok_and(has_quorum))
     }
 
-    /// Adds signatures from the copies of `stations` to the archived `file` of the seal `id`, until it
-    /// has more than `q`. Removes each station that does not answer from `stations`.
-    ///
-    /// A station can store a seal before the spare signature arrives, and a captured one can omit it.
-    /// A declaration of `k + 1` signers would then void the archived copy and not the other stations'.
-    pub(super) async fn add_spare_signature(
-        &self,
-        cell: CellId,
-        id: SegmentId,
-        file: &[u8],
-        stations: &mut Vec<StationId>,
-    ) -> Result<()> {
-        let (registry, reader) = (
+    /// Returns the archived segment `id`. If that is invalid, replaces it by a member's copy first.
+    pub(super) async fn repair_segment(&self, cell: CellId, id: SegmentId) -> Result<Segment> {
+        let (file, registry) = (
+            self.archive.read_segment(cell, &id).await?,
             self.gateway.client.get_registry(),
-            SegmentReader::from_bytes(file)?,
         );
-        let (statement, mut signatures) = (reader.statement(), reader.signatures().to_vec());
-        let quorum_size = registry.parameters().quorum.size();
-        let has_spare = |signatures: &[Signature]| {
-            registry.count_signer_slots(&statement, signatures) > quorum_size
+        let verify = move || verify_segment(&registry, cell, id, &file);
+        let error = match tokio::task::spawn_blocking(verify).await? {
+            Ok((segment, _)) => return Ok(segment),
+            Err(error) => error,
         };
-        if !id.is_signed || has_spare(&signatures) {
-            return Ok(());
-        }
-        // The first chunk includes the header.
-        let (request, mut verifier) = (
-            Request::GetSegment {
-                cell,
-                id,
-                offset: 0,
-            },
-            SignatureVerifier::default(),
+        let root = hex::encode(id.root);
+        let stations = list_member_stations(&self.gateway, cell);
+        let Some(segment) =
+            (self.download_from_any(cell, id, &stations, &mut BTreeMap::new())).await
+        else {
+            bail!("segment {root} is invalid, and no station delivered a valid copy: {error:#}");
+        };
+        tracing::warn!(
+            cell = cell.0,
+            "replacing the archived segment {root}: {error:#}"
         );
-        for station in stations.clone() {
-            let response = self.gateway.client.request(station, &request).await;
-            stations.retain(|other| *other != station || response.is_ok());
-            if let Ok(Response::SegmentChunk { bytes, .. }) = response
-                && let Ok(copy) = SegmentReader::from_bytes(&bytes)
-            {
-                signatures.extend_from_slice(copy.signatures());
-                signatures = filter_signatures(&registry, &mut verifier, &statement, &signatures);
-            }
-            if has_spare(&signatures) {
-                let (mut segment, _) = Segment::parse(file)?;
-                segment.set_signatures(signatures);
-                return self.archive.save_segment(cell, &segment).await;
-            }
-        }
-        Ok(())
+        self.archive.save_segment(cell, &segment).await?;
+        self.count_object("segment");
+        Ok(segment)
     }
 
     /// Returns the statement of an archived segment.
@@ -308,27 +285,6 @@ pub(super) fn is_near_replacement(registry: &Registry, cell: CellId, time_ms: u6
     members
         .iter()
         .any(|member| member.generation > 0 && member.since_ms.abs_diff(time_ms) <= margin_ms)
-}
-
-/// Returns the first valid one of `signatures` of `statement` for each slot.
-fn filter_signatures(
-    registry: &Registry,
-    verifier: &mut SignatureVerifier,
-    statement: &Statement,
-    signatures: &[Signature],
-) -> Vec<Signature> {
-    let (digest, mut slots) = (statement.digest(&registry.fingerprint()), SlotSet::EMPTY);
-    let mut valid = Vec::new();
-    for signature in signatures.iter().take(2 * MAX_SLOTS) {
-        if let Some(tenure) = registry.get_signer_tenure(statement.cell, signature, &statement.root)
-            && !slots.contains(tenure.slot)
-            && verifier.verify(registry, &digest, signature).is_ok()
-        {
-            slots.insert(tenure.slot);
-            valid.push(signature.clone());
-        }
-    }
-    valid
 }
 
 /// Parses `file`, recomputes its root, and keeps only the signatures that are valid and count.

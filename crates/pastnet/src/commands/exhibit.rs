@@ -199,8 +199,15 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     )?;
     let objections = findings.list_missing_proofs();
     if !objections.is_empty() {
+        let remedy = match arguments.source.archive {
+            Some(_) => {
+                ". An exhibit from this archive changes only with its next checkpoint, which a running \
+                 gateway takes within 5 minutes of a new record"
+            }
+            None => "",
+        };
         bail!(
-            "a verifier will not accept this exhibit alone: {}",
+            "a verifier will not accept this exhibit alone: {}{remedy}",
             objections.join("; ")
         );
     }

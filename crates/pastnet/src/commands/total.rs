@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::{ArgGroup, ValueEnum};
@@ -32,8 +33,9 @@ a gap, which adds nothing and lowers `coverage`. A replacement counts instead of
 replaced. Other devices of one site add up if each has the attribute `parallel meter` with the value `yes`.
 A counter's volume is the difference between readings, also across gaps; the attribute `counter rollover` is its modulus.";
 
-/// A declaration must reach every result within this time.
-const MAX_RECORDS_AGE_MS: u64 = 60_000;
+/// An archive whose last checkpoint is older than this is not about to get another.
+const MAX_CHECKPOINT_WAIT_MS: u64 = 60_000;
+const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// For each site.
 const MAX_SHOWN_DECREASES: usize = 10;
 
@@ -73,7 +75,7 @@ pub struct Arguments {
     #[command(flatten)]
     source: ArchiveArguments,
     /// Accept an archive that proves the declarations and amendments only until this time
-    /// [default: 60 s ago]
+    /// [default: the start of this command]
     #[arg(long, value_name = "TIME", requires = "archive")]
     as_of: Option<TypedTime>,
 }
@@ -102,12 +104,24 @@ impl Arguments {
     }
 
     async fn read_archive(&self, location: &str) -> Result<(Vec<SiteTotals>, UtcOffsets)> {
-        let (archive, registry) = (self
-            .source
-            .open_archive(location, &self.deployment.directory))
-        .await?;
-        let sites = self.sites.list_sites(&registry)?;
-        let extent = find_archive_extent(&archive, &registry, &sites, &[]).await?;
+        let started_ms = get_wall_time_ms();
+        let (archive, registry, sites, extent) = loop {
+            let (archive, registry) = (self
+                .source
+                .open_archive(location, &self.deployment.directory))
+            .await?;
+            let sites = self.sites.list_sites(&registry)?;
+            let extent = find_archive_extent(&archive, &registry, &sites, &[]).await?;
+            // Only a checkpoint from after the start excludes a declaration that preceded the start.
+            let is_due = self.as_of.is_none()
+                && extent.as_of_ms < started_ms
+                && registry.parameters().seal_interval_ms <= MAX_CHECKPOINT_WAIT_MS
+                && get_wall_time_ms() < extent.as_of_ms + MAX_CHECKPOINT_WAIT_MS;
+            if !is_due {
+                break (archive, registry, sites, extent);
+            }
+            tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
+        };
         if let Some(id) = extent.missing_record {
             bail!(
                 "the archive lacks record {}, which its last checkpoint lists and which may change these totals",
@@ -121,7 +135,6 @@ impl Arguments {
             .map(|time| time.resolve_ms(zone_name))
             .transpose())
         .map_err(anyhow::Error::msg)?;
-        let oldest_current_ms = get_wall_time_ms().saturating_sub(MAX_RECORDS_AGE_MS);
         let totals = compute_archived_totals(&archive, registry, &sites, &request).await?;
         // The pages of the totals are complete until the end of the range, and name the records until then.
         let proven_ms = extent.as_of_ms.max(request.get_range_ms().end);
@@ -131,14 +144,15 @@ impl Arguments {
                 "the archive's last checkpoint is missing or invalid, so a declaration or amendment after {proven} may be lost; \
                  repair the archive, or accept that with --as-of {proven}"
             ),
-            _ if proven_ms < required_ms.unwrap_or(oldest_current_ms) => bail!(
+            _ if proven_ms < required_ms.unwrap_or(started_ms) => bail!(
                 "the archive proves the declarations and amendments only as of {proven}, and a later one would change these totals; \
                  read the stations instead, or accept that with --as-of {proven}"
             ),
             _ => {}
         }
         eprintln!(
-            "The archive proves the declarations and amendments as of {proven}. A later one may be missing, and would change these totals."
+            "The archive proves the declarations and amendments as of {proven}. A later one may be missing, and would change these totals. \
+             Delayed readings that were not sealed by then are missing, and count as gaps."
         );
         Ok((totals, offsets))
     }

@@ -16,7 +16,7 @@ use super::common::wait_for;
 use super::*;
 
 /// Exports sensor `a` from the archive alone and verifies the exhibit. Returns its verified rows' count.
-fn verify_archived_exhibit(cluster: &Cluster, root: &str) -> Result<usize, String> {
+pub(super) fn verify_archived_exhibit(cluster: &Cluster, root: &str) -> Result<usize, String> {
     let _ = fs::remove_dir_all(cluster.get_path("exhibit"));
     let export = [
         "exhibit",
@@ -42,7 +42,7 @@ fn verify_archived_exhibit(cluster: &Cluster, root: &str) -> Result<usize, Strin
 }
 
 /// Returns the number of verified rows of sensor `a`, once the archive proves them all.
-fn wait_until_archived(cluster: &Cluster, root: &str) -> usize {
+pub(super) fn wait_until_archived(cluster: &Cluster, root: &str) -> usize {
     let expected = cluster
         .run_ok(&["query", "--sensor", "a"])
         .matches(",verified,")
@@ -135,7 +135,7 @@ fn a_seal_archived_with_only_q_signatures_gets_a_spare_one_before_its_checkpoint
 }
 
 /// Has `station-0` to `station-4` sign a reading of sensor `a`, and gives every station the certificate.
-fn write_back_reading(cluster: &Cluster, index: u32, timestamp_ms: u64) {
+pub(super) fn write_back_reading(cluster: &Cluster, index: u32, timestamp_ms: u64) {
     let deployment = cluster.open_deployment();
     let registry = deployment.load_registry().unwrap();
     let cell = CellId(0);

@@ -2,6 +2,7 @@
 
 mod api;
 mod archive;
+mod archive_repair;
 #[path = "../common/mod.rs"]
 mod common;
 mod feed;
@@ -52,6 +53,14 @@ fn start_cluster() -> Cluster {
 }
 
 fn start_cluster_with(sensors: &str) -> Cluster {
+    let cluster = create_cluster_with(sensors);
+    cluster.run_fleet("4s");
+    wait_until_verified(&cluster);
+    cluster
+}
+
+/// Starts the stations and the gateway, and no sensor.
+fn create_cluster_with(sensors: &str) -> Cluster {
     let cluster = Cluster::create_empty();
     std::fs::write(cluster.get_path("sensors.csv"), sensors).unwrap();
     let timing = [
@@ -70,8 +79,6 @@ fn start_cluster_with(sensors: &str) -> Cluster {
         .concat(),
     );
     cluster.run_ok(&["up", "--timeout", "120s"]);
-    cluster.run_fleet("4s");
-    wait_until_verified(&cluster);
     cluster
 }
 

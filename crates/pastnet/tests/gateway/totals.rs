@@ -228,6 +228,46 @@ fn archived_totals_state_their_as_of_time_and_need_every_listed_record() {
 }
 
 #[test]
+fn archived_total_never_omits_a_declaration_that_precedes_the_command() {
+    let cluster = start_cluster_with(FLOW_SENSORS);
+    let deployment = cluster.open_deployment();
+    let (rows, _) = cluster.query_rows(&["--sensor", "b"]);
+    let get_timestamp = |index: usize| rows[index]["timestamp"].as_str().unwrap();
+    let total = format!("total --site 007 --variable flow --to {}", get_timestamp(8));
+    let archived = format!(
+        "{total} --archive deployment/gateway/archive --root {}",
+        deployment.get_root_fingerprint()
+    );
+    let [total, archived] = [&total, &archived].map(|text| Vec::from_iter(text.split(' ')));
+    wait_until("the archive gives the total", || {
+        cluster.run_command(&archived).status.success()
+    });
+    let gateway = pastnet_supervisor::Service::for_gateway(&deployment);
+    gateway.send_signal(common::Signal::STOP).unwrap();
+    let declare = format!(
+        "declare --sensor b --at {} --reason opened --yes",
+        get_timestamp(4)
+    );
+    cluster.run_ok(&Vec::from_iter(declare.split(' ')));
+    let expected = cluster.run_ok(&total);
+
+    let output = std::thread::scope(|scope| {
+        let command = scope.spawn(|| cluster.run_command(&archived));
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        gateway.send_signal(common::Signal::CONT).unwrap();
+        command.join().unwrap()
+    });
+    // On a loaded machine the command can end before the next checkpoint, and must then fail.
+    assert!(
+        !output.status.success() || output.stdout == expected.as_bytes(),
+        "{output:?}; expected {expected}"
+    );
+    wait_until("the archive gives the new total", || {
+        cluster.run_command(&archived).stdout == expected.as_bytes()
+    });
+}
+
+#[test]
 fn archive_with_a_truncated_last_checkpoint_gives_totals_only_on_request() {
     let cluster = start_cluster_with(FLOW_SENSORS);
     let run_command = |command: &str| cluster.run_command(&Vec::from_iter(command.split(' ')));

@@ -1,0 +1,83 @@
+//! Keeps the newest checkpoint of a cell current. Its summaries are the archive's only proof that a
+//! record was published, and that no other one exists.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use pastnet_archive::Checkpoint;
+use pastnet_client::Query;
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_evidence::Hash;
+use pastnet_protocol::{CellId, SensorId};
+
+use super::Archiver;
+use super::checkpoints::get_coverage_end_ms;
+
+/// A cell that gets no checkpoint for this long, because it has no readings to seal, gets one anyway.
+const MAX_AGE_SEAL_INTERVALS: u64 = 2;
+
+/// What the newest checkpoint of all of a cell's sensors proves.
+#[derive(Default)]
+pub(super) struct RecordProof {
+    taken_at_ms: u64,
+    /// The ids that more than `k` summaries of a page name.
+    record_ids: BTreeSet<Hash>,
+}
+
+impl Archiver {
+    /// Returns the proof of `checkpoint`, which has just been taken.
+    pub(super) fn create_record_proof(&self, checkpoint: &Checkpoint) -> RecordProof {
+        let k = self.gateway.client.get_registry().parameters().quorum.k;
+        let mut record_ids = BTreeSet::new();
+        for page in &checkpoint.pages {
+            let mut counts = BTreeMap::<Hash, usize>::new();
+            for summary in &page.summaries {
+                (BTreeSet::from_iter(&summary.body.record_ids).into_iter())
+                    .for_each(|id| *counts.entry(*id).or_default() += 1);
+            }
+            counts.retain(|_, count| *count > k.into());
+            record_ids.extend(counts.into_keys());
+        }
+        RecordProof {
+            taken_at_ms: get_wall_time_ms(),
+            record_ids,
+        }
+    }
+
+    /// Reads the last covered millisecond of `cell` again, if `proof` is old or lacks a record.
+    pub(super) async fn renew_record_proof(
+        &self,
+        cell: CellId,
+        from_ms: u64,
+        proof: &mut RecordProof,
+    ) -> Result<()> {
+        let registry = self.gateway.client.get_registry();
+        let sensors: Vec<SensorId> = registry.list_cell_sensors(cell).map(|(id, _)| id).collect();
+        let max_age_ms =
+            (registry.parameters().seal_interval_ms).saturating_mul(MAX_AGE_SEAL_INTERVALS);
+        let is_expired = get_wall_time_ms().abs_diff(proof.taken_at_ms) > max_age_ms;
+        let relevant_ids = registry.list_relevant_record_ids(cell, &sensors);
+        if !is_expired && relevant_ids.iter().all(|id| proof.record_ids.contains(id)) {
+            return Ok(());
+        }
+        let mut end_ms = 0;
+        for from_ms in [from_ms, 0] {
+            if end_ms == 0 {
+                let ids = (self.archive.list_checkpoints(cell, from_ms..u64::MAX)).await?;
+                end_ms = get_coverage_end_ms(&ids);
+            }
+        }
+        if end_ms == 0 || sensors.is_empty() {
+            return Ok(());
+        }
+        let queries = vec![Query::new(sensors, end_ms - 1, end_ms)];
+        let (id, checkpoint) = (self.read_checkpoint(cell, Hash::default(), queries)).await?;
+        let new_proof = self.create_record_proof(&checkpoint);
+        // The gateway can hold a record that the cell does not name yet.
+        if is_expired || new_proof.record_ids != proof.record_ids {
+            self.save_checkpoint(cell, &id, &checkpoint).await?;
+            *proof = new_proof;
+        }
+        Ok(())
+    }
+}

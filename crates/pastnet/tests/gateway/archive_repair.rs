@@ -1,0 +1,179 @@
+//! The gateway completes and repairs its archive.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
+
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_storage::SegmentReader;
+
+use super::archive::{verify_archived_exhibit, wait_until_archived, write_back_reading};
+use super::common::wait_for;
+use super::*;
+
+/// Returns a cluster whose archive proves all readings, its root fingerprint, and the verified rows of `a`.
+fn start_archived_cluster() -> (Cluster, String, usize) {
+    let cluster = start_cluster();
+    let root = cluster.open_deployment().get_root_fingerprint().to_string();
+    let row_count = wait_until_archived(&cluster, &root);
+    (cluster, root, row_count)
+}
+
+/// Lists, by name, the files below `directory` whose extension is `extension`.
+fn list_files(directory: PathBuf, extension: &str) -> Vec<PathBuf> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory).unwrap() {
+        match entry.unwrap().path() {
+            path if path.is_dir() => paths.extend(list_files(path, extension)),
+            path => paths.extend((path.extension() == Some(extension.as_ref())).then_some(path)),
+        }
+    }
+    paths.sort_by_key(|path| path.file_name().map(ToOwned::to_owned));
+    paths
+}
+
+fn list_archived_files(cluster: &Cluster, extension: &str) -> Vec<PathBuf> {
+    list_files(cluster.get_path("deployment/gateway/archive"), extension)
+}
+
+fn run_words(cluster: &Cluster, command: &str) -> std::process::Output {
+    cluster.run_command(&Vec::from_iter(command.split(' ')))
+}
+
+fn wait_for_success(cluster: &Cluster, command: &str) {
+    wait_for(command, || {
+        let _ = fs::remove_dir_all(cluster.get_path("exhibit"));
+        let output = run_words(cluster, command);
+        (output.status.success().then_some(()))
+            .ok_or_else(|| String::from_utf8_lossy(&output.stderr).into())
+    });
+}
+
+#[test]
+fn seal_of_only_old_readings_is_archived_by_a_regular_pass() {
+    let cluster = create_cluster_with(SENSORS);
+    cluster.run_ok(&["sensor", "--id", "b", "--duration", "2s"]);
+    let root = cluster.open_deployment().get_root_fingerprint().to_string();
+    assert_eq!(wait_until_archived(&cluster, &root), 0);
+    wait_until("the first pass has succeeded", || {
+        cluster.get_status()["last_archived_ms"].is_u64()
+    });
+    // This is 300 seal intervals ago.
+    write_back_reading(&cluster, 0, get_wall_time_ms() - 600_000);
+    assert_eq!(wait_until_archived(&cluster, &root), 2);
+}
+
+#[test]
+fn new_records_get_a_checkpoint_without_a_new_seal() {
+    let (cluster, root, row_count) = start_archived_cluster();
+    let (rows, _) = cluster.query_rows(&["--sensor", "a"]);
+    let at = rows[4]["timestamp"].as_str().unwrap();
+    let declare = format!("declare --sensor a --at {at} --reason opened --yes");
+    assert!(run_words(&cluster, &declare).status.success());
+    assert!(wait_until_archived(&cluster, &root) < row_count);
+
+    cluster.run_ok(&["replace-sensor", "--id", "b", "--new-id", "b2"]);
+    wait_for_success(
+        &cluster,
+        "exhibit --site 007 --archive deployment/gateway/archive --output exhibit",
+    );
+}
+
+#[test]
+fn archived_seals_have_the_signatures_of_every_copy() {
+    let (cluster, ..) = start_archived_cluster();
+    let list_signatures = |directory: &str| {
+        let mut signatures = BTreeSet::new();
+        for path in list_files(cluster.get_path(directory), "seal") {
+            let file = fs::read(path).unwrap();
+            let reader = SegmentReader::from_bytes(&file).unwrap();
+            let stations = reader
+                .signatures()
+                .iter()
+                .map(|signature| signature.station);
+            signatures.extend(stations.map(|station| (reader.id(), station)));
+        }
+        signatures
+    };
+    cluster.run_fleet("6s");
+    wait_until_verified(&cluster);
+    let expected = list_signatures("deployment/stations");
+    assert!(!expected.is_empty());
+    wait_for("the archive to have every signature", || {
+        match (expected.difference(&list_signatures("deployment/gateway/archive"))).count() {
+            0 => Ok(()),
+            count => Err(format!("it lacks {count} of {}", expected.len())),
+        }
+    });
+}
+
+#[test]
+fn emptied_archive_is_filled_again() {
+    let (cluster, root, row_count) = start_archived_cluster();
+    let archive = cluster.get_path("deployment/gateway/archive/v1");
+    fs::rename(archive, cluster.get_path("removed")).unwrap();
+    assert_eq!(wait_until_archived(&cluster, &root), row_count);
+}
+
+#[test]
+fn damaged_records_seals_and_checkpoints_are_replaced() {
+    let (cluster, root, row_count) = start_archived_cluster();
+    stop_gateway(&cluster, common::Signal::KILL);
+    for extension in ["record", "seal", "checkpoint"] {
+        for path in list_archived_files(&cluster, extension).iter().take(2) {
+            let mut bytes = fs::read(path).unwrap();
+            let index = bytes.len() - 20;
+            bytes[index] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    assert!(verify_archived_exhibit(&cluster, &root).is_err());
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    assert_eq!(wait_until_archived(&cluster, &root), row_count);
+}
+
+#[test]
+fn time_of_a_lost_checkpoint_is_covered_again() {
+    let (cluster, root, _) = start_archived_cluster();
+    cluster.run_fleet("4s");
+    wait_until_verified(&cluster);
+    let row_count = wait_until_archived(&cluster, &root);
+    stop_gateway(&cluster, common::Signal::KILL);
+    let parse_last_ms = |path: &PathBuf| -> u64 {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        name.split('-').nth(1).unwrap().parse().unwrap()
+    };
+    let mut paths = list_archived_files(&cluster, "checkpoint");
+    paths.sort_by_key(parse_last_ms);
+    let kept_ms = [&paths[0], &paths[paths.len() - 1]].map(parse_last_ms);
+    paths.retain(|path| !kept_ms.contains(&parse_last_ms(path)));
+    assert!(!paths.is_empty());
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    assert_eq!(wait_until_archived(&cluster, &root), row_count);
+}
+
+#[test]
+fn sensor_that_is_published_late_is_covered_from_its_installation() {
+    let header = "id,site,variables,units,parallel meter";
+    let cluster = start_cluster_with(&format!("{header}\na,pump,flow,l/s,yes\n"));
+    let root = cluster.open_deployment().get_root_fingerprint().to_string();
+    let table = format!("{header}\nb,pump,flow,l/s,yes\n");
+    fs::write(cluster.get_path("added.csv"), table).unwrap();
+    cluster.run_ok(&["add", "--sensors-file", "added.csv", "--offline"]);
+    cluster.run_ok(&["sensor", "--id", "a", "--duration", "2s"]);
+    wait_until_verified_sensor(&cluster, "a");
+    wait_until_archived(&cluster, &root);
+    cluster.run_ok(&["publish"]);
+    wait_for_success(
+        &cluster,
+        "total --site pump --variable flow --archive deployment/gateway/archive",
+    );
+}
+
+fn wait_until_verified_sensor(cluster: &Cluster, name: &str) {
+    wait_until("every reading is verified", || {
+        let (rows, is_complete) = cluster.query_rows(&["--sensor", name]);
+        is_complete && rows.iter().all(|row| row["verdict"] == "verified")
+    });
+}
