@@ -13,6 +13,7 @@ mod config;
 mod error;
 mod evaluation;
 mod limits;
+mod local_registry;
 mod metrics;
 mod parameters;
 mod replica;
@@ -22,6 +23,7 @@ mod server;
 mod state;
 mod statistics;
 mod streaming;
+mod write_timeout;
 
 pub use config::{CONFIG_FILE_NAME, Config};
 pub use server::{format_openapi_document, run_gateway};

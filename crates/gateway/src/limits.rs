@@ -10,7 +10,7 @@ pub const MAX_HEADER_BYTES: usize = 64 * 1024;
 pub const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 /// From a request until its response headers.
 pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long a streamed response waits for a client that does not read.
+/// How long a response waits for a client that does not read.
 pub const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Concurrent requests that read readings.

@@ -37,9 +37,11 @@ use crate::api::documentation::{Document, complete_document};
 use crate::archiver::Archiver;
 use crate::attestation::{AS_OF_HEADER, CELLS_HEADER};
 use crate::error::ApiError;
+use crate::local_registry::follow_local_registry;
 use crate::replica::Replica;
 use crate::state::Gateway;
 use crate::streaming::OMITTED_ROWS_HEADER;
+use crate::write_timeout::WriteTimeout;
 use crate::{Config, api, assets, limits, metrics, sensor_things};
 
 const LIVENESS_PATH: &str = "/healthz";
@@ -114,13 +116,14 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
         .await
         .with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("serving {scheme}://{}/", listener.local_addr()?);
-    // The set cancels the archiver when this function returns.
+    // The set cancels its tasks when this function returns.
     let mut tasks = tokio::task::JoinSet::new();
+    tasks.spawn(follow_local_registry(gateway.clone()));
     if let Some(archiver) = archiver {
         tasks.spawn(archiver.run_forever());
     }
     let result = tokio::select! {
-        result = accept_connections(listener, tls, build_router(gateway, policy, config)) => result,
+        result = accept_connections(listener, tls, build_router(gateway, policy, config), limits::SEND_TIMEOUT) => result,
         () = replica.maintain_cells() => Ok(()),
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
@@ -259,6 +262,7 @@ async fn accept_connections(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     router: Router,
+    send_timeout: Duration,
 ) -> Result<()> {
     let connection_permits = Arc::new(Semaphore::new(limits::MAX_CONNECTIONS));
     loop {
@@ -268,7 +272,7 @@ async fn accept_connections(
             .await
             .and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream))
         {
-            Ok(stream) => stream,
+            Ok(stream) => WriteTimeout::new(stream, send_timeout),
             Err(error) => {
                 tracing::warn!("accept failed: {error}");
                 sleep(ACCEPT_RETRY_DELAY).await;
@@ -300,5 +304,37 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, router: R
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
     if let Err(error) = connection.await {
         tracing::debug!("connection ended: {error}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use axum::body::{Body, Bytes};
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn connection_of_a_client_that_stops_reading_is_closed() {
+        let (sender, mut receiver) = mpsc::channel(1);
+        let send_endless_body = async move || {
+            let (guard, on_drop) = tokio::sync::oneshot::channel::<()>();
+            sender.send(on_drop).await.unwrap();
+            Body::from_stream(futures::stream::repeat_with(move || {
+                let _ = &guard;
+                std::io::Result::Ok(Bytes::from_static(&[0; 4096]))
+            }))
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let router = Router::new().route("/", get(send_endless_body));
+        tokio::spawn(accept_connections(listener, None, router, Duration::from_millis(100)));
+        (client.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")).unwrap();
+        let on_drop = receiver.recv().await.unwrap();
+        (timeout(Duration::from_secs(60), on_drop).await)
+            .expect("the server must drop the response")
+            .unwrap_err();
     }
 }

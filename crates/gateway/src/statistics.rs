@@ -171,12 +171,8 @@ impl Statistics {
         self.integral.weight_ms += other.integral.weight_ms;
         (self.verdict_counts.iter_mut().zip(other.verdict_counts))
             .for_each(|(count, added)| *count += added);
-        let is_less = |first: StoredDecimal, second: StoredDecimal| match first.1 == second.1 {
-            true => first.0 < second.0,
-            false => {
-                convert_to_f64(Decimal::new(first.0, first.1))
-                    < convert_to_f64(Decimal::new(second.0, second.1))
-            }
+        let is_less = |first: StoredDecimal, second: StoredDecimal| {
+            (Decimal::new(first.0, first.1).compare(Decimal::new(second.0, second.1))).is_lt()
         };
         self.extremes = match (self.extremes, other.extremes) {
             (Some([min, max]), Some([other_min, other_max])) => Some([
@@ -238,6 +234,14 @@ mod tests {
         }
         total.finish(PERIOD_MS);
         total
+    }
+
+    #[test]
+    fn extremes_are_exact_for_values_that_are_one_float() {
+        let texts = ["0.10000000000000001", "0.1", "0.100000000000000011"];
+        let readings = [0, 1, 2].map(|index| (index as u64, Some(texts[index]), Verdict::Verified));
+        let extremes = compute_statistics(&[&readings]).get_extremes().unwrap();
+        assert_eq!(extremes.map(|value| value.to_string()), [texts[1], texts[2]]);
     }
 
     #[test]

@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use crate::attestation::Attestation;
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
+use crate::state::ReadPermit;
 
 const BUFFERED_BYTES: usize = 1 << 20;
 const CHUNK_BYTES: usize = 256 << 10;
@@ -68,6 +69,27 @@ impl Write for BodyWriter {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+/// Returns the response with the body `parts`. One above [`BUFFERED_BYTES`] keeps `permit` until it has
+/// been sent, so that the permits bound the memory of slow clients.
+pub fn send_buffered_body(parts: Vec<Vec<u8>>, permit: ReadPermit) -> impl IntoResponse {
+    let size_bytes: usize = parts.iter().map(Vec::len).sum();
+    let permit = (size_bytes > BUFFERED_BYTES).then_some(permit);
+    let split_part = |part: Vec<u8>| {
+        let mut bytes = Bytes::from(part);
+        std::iter::from_fn(move || {
+            (!bytes.is_empty()).then(|| bytes.split_to(bytes.len().min(CHUNK_BYTES)))
+        })
+    };
+    let chunks = parts.into_iter().flat_map(split_part).map(move |chunk| {
+        let _permit = &permit;
+        io::Result::Ok(chunk)
+    });
+    (
+        [(header::CONTENT_LENGTH, size_bytes)],
+        Body::from_stream(stream::iter(chunks)),
+    )
 }
 
 /// Runs `produce` on a blocking thread and returns its output as the response to `request`. The

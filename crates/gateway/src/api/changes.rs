@@ -4,18 +4,15 @@
 //! cell therefore holds up another, and no request reads from the stations.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use futures::future::{join_all, select_ok};
-use futures::stream;
 use pastnet_client::rows::{Format, RowWriter, format_timestamp};
 use pastnet_evidence::{Reading, Record, SeriesEffect, Verdict};
 use pastnet_protocol::{CellId, SensorId};
@@ -36,6 +33,7 @@ use crate::parameters::{
 };
 use crate::replica::{Cell, ChangedRange, Mark, Snapshot, create_range};
 use crate::state::Gateway;
+use crate::streaming::send_buffered_body;
 
 /// A response has about this many readings and ranges, shared among the cells.
 const TARGET_READING_COUNT: usize = 100_000;
@@ -103,6 +101,8 @@ struct Cursor {
     cells: BTreeMap<CellId, CellCursor>,
     /// The ranges that the client lacks because it has applied the removal of another sensor with the same name.
     lost_ranges_ms: BTreeMap<SensorId, Range<u64>>,
+    /// The cells whose copy was complete after the previous response.
+    complete_cells: BTreeSet<CellId>,
 }
 
 /// The client has the rows of `copied`, and of `batch` those before its sensor and time.
@@ -276,12 +276,13 @@ impl Feed<'_> {
 
     /// Adds about `max_count` of the rows that `cursor` lacks of `sensors`, which are the selected ones
     /// of a cell. Returns the time as of which the copy is then complete, or `None` if more follow.
+    /// With `may_pause`, it adds nothing to a copy that another process has completed.
     fn add_cell_rows(
         &mut self,
         (snapshot, cell): (&Snapshot<'_>, CellId),
         sensors: &[SensorId],
         cursor: &mut CellCursor,
-        max_count: usize,
+        (max_count, may_pause): (usize, bool),
     ) -> ApiResult<Option<u64>> {
         let (registry, from_ms) = (
             &self.selection.catalog.registry,
@@ -291,6 +292,12 @@ impl Feed<'_> {
         let has_same_sensors = |version: &Version| {
             version.selection_digest == digest_selection(sensors, version.next_sensor_number)
         };
+        if let Some(copied) = cursor.copied.filter(|_| may_pause)
+            && copied.mark.is_foreign()
+            && has_same_sensors(&copied)
+        {
+            return Ok(Some(copied.mark.as_of_ms));
+        }
         let moved_sensors = match &cursor.copied {
             // The batch behind `copied` can have sent rows of sensors that were added while it lasted.
             Some(copied) if has_same_sensors(copied) => {
@@ -608,6 +615,14 @@ pub async fn get_changes(
     let (chunks, needs_delay) = block_in_place(|| {
         feed.remove_former_names(&cells, &mut cursor)?;
         let (mut has_batch, mut remaining) = (false, &selection.sensors[..]);
+        // Behind a load balancer every batch repeats a minute of changes, and can take several responses.
+        // If each cell began its next one at once, their ends might never coincide.
+        let has_mixed_batch = cells.iter().any(|cell| {
+            let batch = cursor.cells.get(&cell.id).and_then(|cursor| cursor.batch);
+            cell.get_fresh_proof().is_some()
+                && batch.is_some_and(|(version, _)| version.mark.is_foreign())
+        });
+        let complete_cells = std::mem::take(&mut cursor.complete_cells);
         for cell in &cells {
             let count = remaining.partition_point(|sensor| sensor.cell() == cell.id);
             let (sensors, name) = (
@@ -626,8 +641,9 @@ pub async fn get_changes(
             );
             let get_resume = |cursor: &CellCursor| cursor.batch.map(|(_, resume)| resume);
             let previous_resume = get_resume(cell_cursor);
-            let as_of_ms =
-                feed.add_cell_rows((&snapshot, cell.id), sensors, cell_cursor, max_count)?;
+            let limits = (max_count, has_mixed_batch && complete_cells.contains(&cell.id));
+            let as_of_ms = feed.add_cell_rows((&snapshot, cell.id), sensors, cell_cursor, limits)?;
+            cursor.complete_cells.extend(as_of_ms.map(|_| cell.id));
             feed.add_lost_rows(&snapshot, sensors, max_count)?;
             has_batch |= get_resume(cell_cursor) != previous_resume;
             // A record that arrived meanwhile may have changed the selection.
@@ -651,18 +667,14 @@ pub async fn get_changes(
         let needs_delay = feed.changes.has_more && !has_batch && feed.writer.row_count() == 0;
         ApiResult::Ok((feed.finish(&cursor)?, needs_delay))
     })?;
-    drop(permit);
+    let body = send_buffered_body(chunks, permit);
     if needs_delay {
         sleep(EMPTY_RESPONSE_DELAY).await;
     }
     Ok((
         &attestation,
         [(header::CONTENT_TYPE, "application/json")],
-        [(
-            header::CONTENT_LENGTH,
-            chunks.iter().map(Vec::len).sum::<usize>(),
-        )],
-        Body::from_stream(stream::iter(chunks.into_iter().map(Ok::<_, Infallible>))),
+        body,
     )
         .into_response())
 }

@@ -163,6 +163,7 @@ pub async fn get_exhibit(
 ) -> ApiResult {
     let sites = parameters.clone().take_all("site");
     let selection = RowSelection::resolve(&gateway, &mut parameters).await?;
+    let sites = selection.select_whole_sites(sites)?;
     let registry = &selection.catalog.registry;
     let ExhibitParameters {
         total,

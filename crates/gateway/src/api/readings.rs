@@ -24,7 +24,7 @@ use crate::parameters::{
 use crate::replica::Detail;
 use crate::scan::{LimitedScan, ReadingKey, get_channel_value};
 use crate::state::{Gateway, ReadPermit};
-use crate::streaming::{OMITTED_ROWS_HEADER, stream_body};
+use crate::streaming::{OMITTED_ROWS_HEADER, send_buffered_body, stream_body};
 
 const DAY_MS: u64 = 86_400_000;
 /// A page is built in memory, so a larger one counts as a bulk read.
@@ -176,7 +176,7 @@ pub async fn get_readings(
         }
         Some(Parsed(PageSize(limit))) => {
             // An unfiltered page reads little more than `limit` readings, however long the range is.
-            let _permit = match options.verdicts {
+            let permit = match options.verdicts {
                 VerdictSet::ALL => gateway.acquire_permit(limit > BULK_PAGE_SIZE).await?,
                 _ => selection.acquire_permit(&gateway).await?,
             };
@@ -186,6 +186,7 @@ pub async fn get_readings(
                 &options,
                 (limit, cursor),
                 &original_parameters,
+                permit,
             )
             .await?
         }
@@ -234,7 +235,7 @@ pub async fn export_day(
     Ok((get_content_type(Format::Parquet), disposition, response).into_response())
 }
 
-/// Streams the rows of `selection`. A page is taken only when the client has accepted the previous one,
+/// Streams the rows of `selection`. A chunk is taken only when the client has accepted the previous one,
 /// so its verdicts are fresh.
 async fn stream_rows(
     gateway: Arc<Gateway>,
@@ -246,14 +247,17 @@ async fn stream_rows(
     stream_body(request, move |body| {
         let (_permit, mut attestation) = (permit, selection.attestation.clone());
         let ranges = (selection.sensors.iter()).flat_map(|sensor| selection.list_ranges(*sensor));
-        let mut pages = gateway.replica.read_ranges(ranges, options.get_detail());
+        let mut chunks = gateway.replica.read_chunks(ranges, options.get_detail());
         let mut writer = options.create_writer(&selection, BufWriter::new(body.clone()))?;
-        while let Some(mut page) = body.wait_for(pages.read_page(&mut attestation))?? {
-            body.report_attestation(&attestation)?;
-            for series in &mut page.series {
-                (series.readings).retain(|reading| options.verdicts.contains(reading.verdict));
+        while let Some(mut chunk) = body.wait_for(chunks.read_chunk(&mut attestation))?? {
+            if chunk.starts_page {
+                body.report_attestation(&attestation)?;
             }
-            page.write_rows(&mut writer)?;
+            (chunk.readings).retain(|reading| options.verdicts.contains(reading.verdict));
+            writer.write_readings(&chunk.registry, chunk.sensor, &chunk.readings)?;
+            if chunk.ends_page {
+                writer.flush()?;
+            }
         }
         body.report_attestation(&attestation)?;
         let (fields, mut output) = finish_rows(&gateway, writer, &attestation)?;
@@ -269,6 +273,7 @@ async fn read_limited_rows(
     options: &RowOptions,
     (limit, cursor): (usize, Option<(SensorId, ReadingKey)>),
     parameters: &Parameters,
+    permit: ReadPermit,
 ) -> ApiResult {
     let (mut writer, mut attestation) = (
         options.create_writer(selection, Vec::new())?,
@@ -324,5 +329,5 @@ async fn read_limited_rows(
             HeaderValue::try_from(link).map_err(ApiError::internal)?,
         );
     }
-    Ok(attestation.create_response((fields, body)))
+    Ok(attestation.create_response((fields, send_buffered_body(vec![body], permit))))
 }

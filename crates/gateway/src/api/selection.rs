@@ -326,6 +326,30 @@ impl RowSelection {
         (self.series).list_ranges(&self.catalog.registry, sensor, &self.range_ms)
     }
 
+    /// Returns those of the named `sites` whose devices meet the other conditions. A site's total or
+    /// exhibit needs all of its devices, so it is an error if only some of them do.
+    pub fn select_whole_sites(&self, sites: Vec<String>) -> ApiResult<Vec<String>> {
+        let mut selected_sites = Vec::new();
+        for site in sites {
+            let index = self.catalog.find_site(&site);
+            let devices = (index.iter()).flat_map(|index| &self.catalog.sites[*index].sensors);
+            let (selected, excluded): (Vec<SensorId>, Vec<_>) = devices
+                .filter(|id| !self.catalog.select_spans(&self.series, **id).is_empty())
+                .partition(|id| self.sensors.binary_search(id).is_ok());
+            match (selected.is_empty(), excluded.first()) {
+                (true, Some(_)) => {}
+                (false, Some(id)) => {
+                    return Err(ApiError::invalid(format!(
+                        "attribute, bbox or cell excludes sensor {:?} and not the other devices of site {site:?}; expected all or none",
+                        self.catalog.get_sensor(*id).name
+                    )));
+                }
+                (_, None) => selected_sites.push(site),
+            }
+        }
+        Ok(selected_sites)
+    }
+
     fn count_expected_readings(&self) -> u64 {
         let definitions = self
             .sensors

@@ -53,6 +53,7 @@ pub async fn get_totals(
     sites.sort();
     sites.dedup();
     let selection = RowSelection::resolve(&gateway, &mut parameters).await?;
+    let sites = selection.select_whole_sites(sites)?;
     let variable = (selection.series.variables.first().cloned())
         .ok_or_else(|| ApiError::invalid("variable is required"))?;
     let options = take_totals_options(&mut parameters, variable)?;

@@ -8,6 +8,7 @@
 mod basis;
 mod cell;
 mod change_history;
+mod chunks;
 mod database;
 mod feed;
 mod history;

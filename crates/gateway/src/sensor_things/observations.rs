@@ -206,6 +206,7 @@ impl Resolver<'_> {
             .iter()
             .map(|datastream| datastream.sensor)
             .collect();
+        sensors.sort_unstable();
         sensors.dedup();
         let mut pages =
             (self.gateway.replica).read_sensors(&sensors, &range_ms, get_detail(filter));

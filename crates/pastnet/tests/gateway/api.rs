@@ -322,3 +322,37 @@ fn a_cell_without_a_quorum_does_not_hide_another_cells_declarations() {
     let response = send_request(&cluster, "/api/v1/readings?site=site-0");
     assert_eq!(response.status, 421, "{}", response.body);
 }
+
+#[test]
+fn streamed_rows_show_a_declaration_within_a_page() {
+    let cluster = Cluster::initialize(7, 1, &["--testimony-interval", "500ms"]);
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    let values = "value\n".to_owned() + &"1.5\n".repeat(50_000);
+    std::fs::write(cluster.get_path("values.csv"), values).unwrap();
+    cluster.run_ok(&["replay", "--sensor", "sensor-0", "values.csv"]);
+    wait_until_verified(&cluster);
+    let (rows, _) = cluster.query_rows(&["--all"]);
+    let address = cluster.open_deployment().get_gateway_address();
+    let mut stream = std::io::BufReader::new(TcpStream::connect(address).unwrap());
+    let target = "/api/v1/readings?sensor=sensor-0&format=jsonl";
+    write!(stream.get_mut(), "GET {target} HTTP/1.1\r\nHost: {address}\r\n\r\n").unwrap();
+    let read_line = |stream: &mut std::io::BufReader<TcpStream>| {
+        let mut line = String::new();
+        std::io::BufRead::read_line(stream, &mut line).unwrap();
+        line.trim().to_owned()
+    };
+    while !read_line(&mut stream).is_empty() {}
+    let at = rows[0]["timestamp"].as_str().unwrap();
+    cluster.run_ok(&["declare", "--sensor", "sensor-0", "--at", at, "--reason", "opened", "--yes"]);
+    wait_for_new_proofs(&cluster);
+
+    let mut body = Vec::new();
+    while let size_bytes @ 1.. = u64::from_str_radix(&read_line(&mut stream), 16).unwrap() {
+        (stream.by_ref().take(size_bytes).read_to_end(&mut body)).unwrap();
+        read_line(&mut stream);
+    }
+    let actual = parse_json_lines(&body);
+    assert!(list_members(&actual, "/index") == list_members(&rows, "/index"));
+    // The buffers between the gateway and this test hold under half of the rows.
+    assert_eq!(actual[45_000]["verdict"], "tainted");
+}

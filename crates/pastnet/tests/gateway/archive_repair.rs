@@ -177,3 +177,23 @@ fn wait_until_verified_sensor(cluster: &Cluster, name: &str) {
         is_complete && rows.iter().all(|row| row["verdict"] == "verified")
     });
 }
+
+#[test]
+fn running_gateway_serves_and_archives_a_cell_after_the_recovery_of_all_members() {
+    let (cluster, ..) = start_archived_cluster();
+    let names = Vec::from_iter((0..7).map(|number| format!("station-{number}")));
+    names.iter().for_each(|name| cluster.kill_station(name));
+    let recovery = format!("recover-cell --reason flood --yes --lost {}", names.join(" "));
+    let output = run_words(&cluster, &recovery);
+    assert!(output.status.success(), "{output:?}");
+    wait_for_success(&cluster, "restore");
+    let seal_count = list_archived_files(&cluster, "seal").len();
+    cluster.run_ok(&["add", "--sensors", "1", "--sample-period", "200ms"]);
+    wait_until("the gateway serves the cell", || {
+        send_request(&cluster, "/api/v1/readings?sensor=a").status == 200
+    });
+    wait_until("the gateway archives a new seal", || {
+        cluster.run_fleet("1s");
+        list_archived_files(&cluster, "seal").len() > seal_count
+    });
+}

@@ -39,3 +39,15 @@ fn named_sensor_that_a_filter_excludes_needs_the_quorum_of_its_cell() {
         assert_eq!(changes["cells_without_quorum"], json!([cell.0.to_string()]));
     }
 }
+
+#[test]
+fn totals_apply_every_condition_to_whole_sites() {
+    let cluster = start_cluster_with(
+        "id,site,variables,units,owner,parallel meter\na,weir,flow,l/s,ranch,\nb,pump,flow,l/s,city,yes\nc,pump,flow,l/s,mill,yes\n",
+    );
+    let target = "/api/v1/totals?site=weir&site=pump&variable=flow&format=jsonl&attribute=owner";
+    let rows = fetch_ok(&cluster, &format!("{target}:ranch")).parse_rows();
+    assert_eq!(list_members(&rows, "/site"), ["weir"]);
+    let response = send_request(&cluster, &format!("{target}:city"));
+    assert_eq!(response.status, 400, "{}", response.body);
+}

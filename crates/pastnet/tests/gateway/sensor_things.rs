@@ -205,3 +205,13 @@ fn sensor_things_queries_filter_order_and_page() {
         404
     );
 }
+
+#[test]
+fn count_is_exact_when_the_order_interleaves_the_datastreams_of_two_sensors() {
+    let cluster = start_cluster_with(
+        "id,site,variables,units\nwell,a,stage;temperature,m;degC\nwell:0b,b,stage,m\n",
+    );
+    let target = "/sta/v1.1/Observations?$count=true&$top=10000&$orderby=Datastream/id";
+    let page = fetch_ok(&cluster, target).parse_json();
+    assert_eq!(page["@iot.count"], page["value"].as_array().unwrap().len());
+}
