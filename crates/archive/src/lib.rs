@@ -93,8 +93,9 @@ impl Archive {
         let stored_names =
             HashSet::<String>::from_iter(self.store.list_objects(REGISTRY_DIRECTORY).await?);
         let records = Vec::from_iter(
-            (registry.list_records().cloned())
-                .filter(|record| stored_names.contains(&format_record_name(record))),
+            (registry.list_records())
+                .filter(|record| stored_names.contains(&format_record_name(record)))
+                .cloned(),
         );
         let repair_record = |record: pastnet_evidence::Record| async move {
             let path = format!("{REGISTRY_DIRECTORY}/{}", format_record_name(&record));

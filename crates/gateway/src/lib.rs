@@ -18,6 +18,7 @@ mod metrics;
 mod parameters;
 mod replica;
 mod scan;
+mod segment_transfer;
 mod sensor_things;
 mod server;
 mod state;

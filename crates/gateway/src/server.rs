@@ -330,7 +330,12 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let router = Router::new().route("/", get(send_endless_body));
-        tokio::spawn(accept_connections(listener, None, router, Duration::from_millis(100)));
+        tokio::spawn(accept_connections(
+            listener,
+            None,
+            router,
+            Duration::from_millis(100),
+        ));
         (client.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")).unwrap();
         let on_drop = receiver.recv().await.unwrap();
         (timeout(Duration::from_secs(60), on_drop).await)

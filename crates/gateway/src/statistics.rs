@@ -241,7 +241,10 @@ mod tests {
         let texts = ["0.10000000000000001", "0.1", "0.100000000000000011"];
         let readings = [0, 1, 2].map(|index| (index as u64, Some(texts[index]), Verdict::Verified));
         let extremes = compute_statistics(&[&readings]).get_extremes().unwrap();
-        assert_eq!(extremes.map(|value| value.to_string()), [texts[1], texts[2]]);
+        assert_eq!(
+            extremes.map(|value| value.to_string()),
+            [texts[1], texts[2]]
+        );
     }
 
     #[test]

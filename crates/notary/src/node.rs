@@ -278,6 +278,7 @@ impl Node {
             | Request::ListStatements(StatementQuery { cell, .. })
             | Request::ListSegments { cell, .. }
             | Request::ListUnsealable { cell, .. }
+            | Request::ListUncertified { cell }
             | Request::PutSegment { cell, .. }
             | Request::GetSegment { cell, .. } => cell,
         };

@@ -36,6 +36,8 @@ pub const TARGET_RESPONSE_BYTES: usize = 4 << 20;
 pub const MAX_LEASE_MS: u64 = 30_000;
 /// The most sensors that a [`Selection`] may name.
 pub const MAX_SELECTION_SENSORS: usize = 1024;
+/// The length of the aligned intervals in which a [`Response::Uncertified`] groups the readings.
+pub const UNCERTIFIED_RANGE_MS: u64 = 60_000;
 
 /// The readings of `sensor` with `from_ms <= timestamp_ms < to_ms`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,6 +54,12 @@ impl SensorRange {
             from_ms,
             to_ms,
         }
+    }
+
+    /// Returns the range of `length_ms` that includes `timestamp_ms` and starts at a multiple of that length.
+    pub fn align(sensor: SensorId, timestamp_ms: u64, length_ms: u64) -> Self {
+        let from_ms = timestamp_ms - timestamp_ms % length_ms;
+        Self::new(sensor, from_ms, from_ms.saturating_add(length_ms))
     }
 
     /// Returns the shortest range with all of `timestamps_ms`, unless there are none.
@@ -224,6 +232,10 @@ pub enum Request {
         selection: Selection,
         skipped_count: usize,
     },
+    /// Asks where the station has uncertified readings in memory, of the sensors with a declaration.
+    ListUncertified {
+        cell: CellId,
+    },
 }
 
 impl Request {
@@ -304,6 +316,8 @@ pub enum Response {
     /// Replaces [`Self::RecordIds`] while a slot of the station is stale. The station may have lost
     /// a record that it acknowledged, so its list counts for no quorum.
     IncompleteRecordIds(Vec<Hash>),
+    /// For each interval of [`UNCERTIFIED_RANGE_MS`] with such readings, their range and their digest.
+    Uncertified(Vec<(SensorRange, u32)>),
 }
 
 /// Why a station does not serve a request.

@@ -641,8 +641,12 @@ pub async fn get_changes(
             );
             let get_resume = |cursor: &CellCursor| cursor.batch.map(|(_, resume)| resume);
             let previous_resume = get_resume(cell_cursor);
-            let limits = (max_count, has_mixed_batch && complete_cells.contains(&cell.id));
-            let as_of_ms = feed.add_cell_rows((&snapshot, cell.id), sensors, cell_cursor, limits)?;
+            let limits = (
+                max_count,
+                has_mixed_batch && complete_cells.contains(&cell.id),
+            );
+            let as_of_ms =
+                feed.add_cell_rows((&snapshot, cell.id), sensors, cell_cursor, limits)?;
             cursor.complete_cells.extend(as_of_ms.map(|_| cell.id));
             feed.add_lost_rows(&snapshot, sensors, max_count)?;
             has_batch |= get_resume(cell_cursor) != previous_resume;

@@ -1,28 +1,25 @@
 //! Copies segments from a cell's stations, trusting none of them, and returns those that the cell has lost.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use pastnet_archive::SensorReader;
 use pastnet_client::{SegmentDelivery, get_station_name};
-use pastnet_evidence::read::{Request, Response, SegmentId};
+use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{
     Registry, SignatureVerifier, SlotSet, Statement, StatementKind, VerifiedExcerpt,
     get_leaf_sensor, list_leaf_entries, verify_excerpts,
 };
 use pastnet_protocol::{CellId, StationId};
-use pastnet_storage::{MAX_SEGMENT_BYTES, Segment, SegmentReader};
+use pastnet_storage::{Segment, SegmentReader};
 use tokio::time::timeout;
 
 use super::Archiver;
 use super::signatures::{filter_signatures, list_member_stations};
+use crate::segment_transfer::{download_segment_file, list_station_segments};
 
-/// The most ids in one page of an honest station's list.
-const MAX_PAGE_IDS: usize = 4096;
-/// 30 years of hourly seals.
-const MAX_LIST_PAGES: usize = 64;
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 /// After this many failed downloads, a station is not asked again in the pass.
 const MAX_STATION_FAILURES: usize = 3;
@@ -31,11 +28,9 @@ impl Archiver {
     pub(super) async fn copy_segments(&self, cell: CellId, from_ms: u64) -> Result<()> {
         let registry = self.gateway.client.get_registry();
         let members = registry.get_members(cell).unwrap_or_default();
-        let listings = join_all(
-            members
-                .iter()
-                .map(|member| self.list_station_segments(member.station, cell, from_ms)),
-        )
+        let listings = join_all(members.iter().map(|member| {
+            list_station_segments(&self.gateway.client, member.station, cell, from_ms)
+        }))
         .await;
         let answering: Vec<StationId> = (members.iter().zip(&listings))
             .filter_map(|(member, ids)| ids.is_ok().then_some(member.station))
@@ -180,37 +175,6 @@ impl Archiver {
         Ok(SegmentReader::from_bytes(&self.archive.read_segment(cell, id).await?)?.statement())
     }
 
-    async fn list_station_segments(
-        &self,
-        station: StationId,
-        cell: CellId,
-        mut from_ms: u64,
-    ) -> Result<BTreeSet<SegmentId>> {
-        let mut ids = BTreeSet::new();
-        for _ in 0..MAX_LIST_PAGES {
-            let request = Request::ListSegments {
-                cell,
-                from_ms,
-                to_ms: u64::MAX,
-            };
-            let Response::Segments { segments, has_more } =
-                self.gateway.client.request(station, &request).await?
-            else {
-                bail!("the station refused to list its segments");
-            };
-            from_ms = segments.last().map_or(from_ms, |id| id.first_ms);
-            ids.extend(segments);
-            ensure!(
-                ids.len() <= MAX_LIST_PAGES * MAX_PAGE_IDS,
-                "the station lists too many segments"
-            );
-            if !has_more {
-                return Ok(ids);
-            }
-        }
-        bail!("the station's list has more than {MAX_LIST_PAGES} pages")
-    }
-
     /// Returns the first valid copy that has all its testimony, or else the one with the most.
     async fn download_from_any(
         &self,
@@ -251,27 +215,7 @@ impl Archiver {
         cell: CellId,
         id: SegmentId,
     ) -> Result<(Segment, usize)> {
-        let mut file = Vec::new();
-        loop {
-            let request = Request::GetSegment {
-                cell,
-                id,
-                offset: file.len() as u64,
-            };
-            let Response::SegmentChunk { bytes, size_bytes } =
-                self.gateway.client.request(station, &request).await?
-            else {
-                bail!("the station refused");
-            };
-            ensure!(
-                !bytes.is_empty() && size_bytes <= MAX_SEGMENT_BYTES as u64,
-                "the chunk is empty or the segment is too large"
-            );
-            file.extend(bytes);
-            if file.len() as u64 >= size_bytes {
-                break;
-            }
-        }
+        let file = download_segment_file(&self.gateway.client, station, cell, id).await?;
         let registry = self.gateway.client.get_registry();
         tokio::task::spawn_blocking(move || verify_segment(&registry, cell, id, &file)).await?
     }

@@ -60,6 +60,8 @@ pub(super) struct CellState {
     pub lagging: BTreeMap<SensorId, Vec<LaggingRange>>,
     /// The sensors whose basis has a record that `q` slots have yet to name. No answer rests on their series.
     pub unacknowledged_sensors: BTreeSet<SensorId>,
+    /// For each sensor with a declaration, the as-of time of the last search for its forks, or 0.
+    pub fork_checks_ms: BTreeMap<SensorId, u64>,
     /// Whether the follower is writing back a record, which may be in no basis.
     pub is_writing_back: bool,
     /// The readings that stations have sent since the start, as often as they have.
@@ -313,6 +315,9 @@ impl Cell {
             let changed_from_ms = series.set_basis(now_ms, basis, has_declarations);
             if !series.is_basis_acknowledged() {
                 state.unacknowledged_sensors.insert(sensor);
+            }
+            if has_declarations {
+                state.fork_checks_ms.entry(sensor).or_default();
             }
             if let Some(from_ms) = changed_from_ms {
                 // A recovery can lose readings that the replica has.

@@ -79,6 +79,11 @@ impl Snapshot<'_> {
                 as_of_ms = as_of_ms.min(proof.map_or(0, |proof| proof.as_of_ms));
             }
         }
+        for (sensor, checked_ms) in &state.fork_checks_ms {
+            if sensors.binary_search(sensor).is_ok() {
+                as_of_ms = as_of_ms.min(*checked_ms);
+            }
+        }
         Mark {
             process_id: *PROCESS_ID,
             logged_until_ms: self.logged_until_ms,

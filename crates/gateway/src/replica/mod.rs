@@ -11,6 +11,7 @@ mod change_history;
 mod chunks;
 mod database;
 mod feed;
+mod forks;
 mod history;
 mod import;
 mod read;

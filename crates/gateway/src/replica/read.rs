@@ -142,7 +142,13 @@ impl PageReader {
                 .ranges
                 .pop_front_if(|range| range.sensor.cell() == cell)
         {
-            if has_quorum && self.detail.needs_stations(&snapshot.registry, range.sensor) {
+            let fork_check_ms = match self.detail {
+                Detail::Values => None,
+                _ => (snapshot.cell.lock_state().fork_checks_ms.get(&range.sensor)).copied(),
+            };
+            let needs_stations = fork_check_ms == Some(0)
+                || self.detail.needs_stations(&snapshot.registry, range.sensor);
+            if has_quorum && needs_stations {
                 self.start_remote_read(snapshot, range, range.to_ms);
                 break;
             }
@@ -173,7 +179,7 @@ impl PageReader {
                 (self.ranges).push_front(create_range(range.sensor, &(resume_ms..range.to_ms)));
             }
             reading_count += loaded.readings.len();
-            as_of_ms = as_of_ms.min(loaded.as_of_ms);
+            as_of_ms = (as_of_ms.min(loaded.as_of_ms)).min(fork_check_ms.unwrap_or(u64::MAX));
             series.extend((range.from_ms < loaded.until_ms).then_some(Series {
                 sensor: range.sensor,
                 from_ms: range.from_ms,

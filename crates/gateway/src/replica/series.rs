@@ -148,6 +148,15 @@ impl Series {
         (open_ranges.iter().filter(|open| open.is_awaited())).map(|open| &open.range_ms)
     }
 
+    /// Returns whether one open range that is not suspended includes all of `range_ms`.
+    pub fn is_open(&self, range_ms: &Range<u64>) -> bool {
+        self.open_ranges.iter().any(|open| {
+            !matches!(open.content, Content::Suspended)
+                && open.range_ms.start <= range_ms.start
+                && range_ms.end <= open.range_ms.end
+        })
+    }
+
     fn log_change(&mut self, now_ms: u64, range_ms: Range<u64>, has_removal: bool) {
         self.found_latest = None;
         if !range_ms.is_empty() {

@@ -61,6 +61,7 @@ pub async fn start_cell(
     };
     drop(registry);
     followers.spawn(follow_cell(cell.clone(), open_ranges, options));
+    tokio::spawn(super::forks::find_forks(cell.clone()));
     super::import::import_history(cell, import, imports).await;
 }
 

@@ -19,7 +19,10 @@ impl Notary {
         io.store.commit_testimony()?;
         let (segments, cell) = (io.store.segments(), context.membership.cell.0);
         let response = match request {
-            Request::Summary { .. } | Request::Poll(_) | Request::ListUnsealable { .. }
+            Request::Summary { .. }
+            | Request::Poll(_)
+            | Request::ListUnsealable { .. }
+            | Request::ListUncertified { .. }
                 if !context.is_caught_up =>
             {
                 Ok(Response::Refused(Refusal::CatchingUp))
@@ -48,6 +51,9 @@ impl Notary {
                 }),
             Request::ListUnsealable { to_ms, .. } => {
                 Ok(Response::Unsealable(list_unsealable(io, to_ms)))
+            }
+            Request::ListUncertified { .. } => {
+                Ok(Response::Uncertified(read::list_uncertified(io)))
             }
             Request::ListStatements(query) => list_statements(io, &query),
             Request::PutSegment { id, bytes, .. } => {

@@ -329,13 +329,24 @@ fn streamed_rows_show_a_declaration_within_a_page() {
     cluster.run_ok(&["up", "--timeout", "120s"]);
     let values = "value\n".to_owned() + &"1.5\n".repeat(50_000);
     std::fs::write(cluster.get_path("values.csv"), values).unwrap();
-    cluster.run_ok(&["replay", "--sensor", "sensor-0", "values.csv"]);
+    cluster.run_ok(&[
+        "replay",
+        "--sensor",
+        "sensor-0",
+        "values.csv",
+        "--column",
+        "value",
+    ]);
     wait_until_verified(&cluster);
     let (rows, _) = cluster.query_rows(&["--all"]);
     let address = cluster.open_deployment().get_gateway_address();
     let mut stream = std::io::BufReader::new(TcpStream::connect(address).unwrap());
     let target = "/api/v1/readings?sensor=sensor-0&format=jsonl";
-    write!(stream.get_mut(), "GET {target} HTTP/1.1\r\nHost: {address}\r\n\r\n").unwrap();
+    write!(
+        stream.get_mut(),
+        "GET {target} HTTP/1.1\r\nHost: {address}\r\n\r\n"
+    )
+    .unwrap();
     let read_line = |stream: &mut std::io::BufReader<TcpStream>| {
         let mut line = String::new();
         std::io::BufRead::read_line(stream, &mut line).unwrap();
@@ -343,7 +354,9 @@ fn streamed_rows_show_a_declaration_within_a_page() {
     };
     while !read_line(&mut stream).is_empty() {}
     let at = rows[0]["timestamp"].as_str().unwrap();
-    cluster.run_ok(&["declare", "--sensor", "sensor-0", "--at", at, "--reason", "opened", "--yes"]);
+    cluster.run_ok(&[
+        "declare", "--sensor", "sensor-0", "--at", at, "--reason", "opened", "--yes",
+    ]);
     wait_for_new_proofs(&cluster);
 
     let mut body = Vec::new();

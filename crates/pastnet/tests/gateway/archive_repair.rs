@@ -183,7 +183,10 @@ fn running_gateway_serves_and_archives_a_cell_after_the_recovery_of_all_members(
     let (cluster, ..) = start_archived_cluster();
     let names = Vec::from_iter((0..7).map(|number| format!("station-{number}")));
     names.iter().for_each(|name| cluster.kill_station(name));
-    let recovery = format!("recover-cell --reason flood --yes --lost {}", names.join(" "));
+    let recovery = format!(
+        "recover-cell --reason flood --yes --lost {}",
+        names.join(" ")
+    );
     let output = run_words(&cluster, &recovery);
     assert!(output.status.success(), "{output:?}");
     wait_for_success(&cluster, "restore");

@@ -1,6 +1,10 @@
 //! A client of the change feed that follows `docs/api.md` ends with exactly the rows of `query`.
 
 use std::collections::BTreeMap;
+use std::net::UdpSocket;
+
+use pastnet_protocol::{FrameMode, LinkKey};
+use pastnet_sim::forgery::{OwnedBlock, OwnedReading, encode_frames};
 
 use super::common::{BackgroundProcess, Signal, wait_for};
 use super::replica::{compare_rows, declare_subject, query_all_rows, start_basin};
@@ -490,4 +494,65 @@ fn a_removal_spares_the_rows_of_another_sensor_with_the_same_name() {
     cluster.run_ok(&Vec::from_iter(annotate.split(' ')));
     std::thread::sleep(PROOF_EXPIRY);
     copy.assert_rows(&cluster, &expected);
+}
+
+#[test]
+fn a_copy_gets_the_uncertified_readings_of_a_declared_sensor_in_a_closed_range() {
+    let (cluster, mut copy) = (start_verified_basin(), FeedCopy::default());
+    let (rows, _) = cluster.query_rows(&["--sensor", "sensor-0"]);
+    let deployment = cluster.open_deployment();
+    let registry = deployment.load_registry().unwrap();
+    let sensor = registry.find_sensor("sensor-0").unwrap();
+    let issuer = deployment.load_issuer().unwrap();
+    let state = issuer.issue_state(&registry, sensor, 0).unwrap();
+    let (layout, socket) = (
+        state.config().layout(),
+        UdpSocket::bind("127.0.0.1:0").unwrap(),
+    );
+    // Sends another reading with `index` and no valid witness, until `query` has it.
+    let send_fork = |index: u32| {
+        let timestamp = rows[index as usize]["timestamp"].as_str().unwrap();
+        let timestamp_ms = timestamp
+            .parse::<jiff::Timestamp>()
+            .unwrap()
+            .as_millisecond();
+        let witness_bytes = layout.get_due_slots(index).len() * usize::from(layout.witness_length);
+        let blocks = [OwnedBlock {
+            reading: OwnedReading::forge(index, timestamp_ms as u64 + 1, 0),
+            witnesses: vec![7; witness_bytes],
+        }];
+        wait_until("the stations hold the fork", || {
+            for origin in [3, 4] {
+                let key = LinkKey(state.get_slot_keys(origin).link_key);
+                let frames = encode_frames(sensor, 0, origin, &key, FrameMode::Unicast, &blocks);
+                let address = registry.list_stations().next().unwrap().radio_address;
+                socket.send_to(&frames[0], address).unwrap();
+            }
+            let (rows, _) = cluster.query_rows(&["--sensor", "sensor-0", "--all-rows"]);
+            (rows.iter()).any(|row| row["index"] == index && row["value"].is_null())
+        });
+    };
+    let mut wait_for_copy = |fork_count: usize| {
+        wait_for("the copy to have the forks", || {
+            let (mut expected, mut actual) =
+                (query_all_rows(&cluster, &[])?, copy.update(&cluster)?);
+            let forks = expected.iter().filter(|row| row["value"].is_null());
+            assert_eq!(forks.count(), fork_count);
+            for rows in [&mut expected, &mut actual] {
+                rows.sort_by_key(Value::to_string);
+            }
+            compare_rows("changes", &actual, &expected)
+        });
+    };
+    wait_for_copy(0);
+    // Default output omits this one until the declaration.
+    send_fork(3);
+    cluster.run_ok(&[
+        "declare", "--sensor", "sensor-0", "--at", "now", "--reason", "cloned", "--yes",
+    ]);
+    wait_for_copy(1);
+    stop_gateway(&cluster, Signal::TERM);
+    send_fork(5);
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    wait_for_copy(2);
 }

@@ -1,9 +1,9 @@
-//! Which cells must attest a selection.
+//! What a selection includes, and which cells must attest it.
 
 use serde_json::json;
 
 use crate::common::{Cluster, wait_until};
-use crate::{fetch_ok, send_request};
+use crate::{fetch_ok, list_members, send_request, start_cluster_with};
 
 #[test]
 fn named_sensor_that_a_filter_excludes_needs_the_quorum_of_its_cell() {
