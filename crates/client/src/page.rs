@@ -87,6 +87,8 @@ pub struct Page {
     pub has_quorum: bool,
     /// The time as of which a quorum attests the page's completeness, or 0 without a quorum.
     pub as_of_ms: u64,
+    /// Whether `as_of_ms` precedes the page's end only because a station of the quorum has a wrong clock.
+    pub is_as_of_lagging: bool,
     pub series: Vec<Series>,
     /// Present if the query had `keep_evidence` and the page has a quorum.
     pub evidence: Option<PageEvidence>,
@@ -139,6 +141,19 @@ impl Page {
         let sensors = Vec::from_iter(self.series.iter().map(|series| series.sensor));
         let list_ids = |registry: &Registry| registry.list_relevant_record_ids(self.cell, &sensors);
         Arc::ptr_eq(&self.registry, registry) || list_ids(&self.registry) == list_ids(registry)
+    }
+
+    /// Fails if a wrong clock would cut a total of this page short.
+    pub fn check_as_of_time(&self) -> Result<(), String> {
+        match self.is_as_of_lagging {
+            true => Err(format!(
+                "the quorum of cell {} attests its readings only until {}, because it needs a station with an \
+                 unconfirmed clock; see `pastnet status`",
+                self.cell.0,
+                crate::rows::format_timestamp(self.as_of_ms)
+            )),
+            false => Ok(()),
+        }
     }
 
     /// Writes the rows of all series, and passes them on to the writer's output.

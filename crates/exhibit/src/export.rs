@@ -56,6 +56,9 @@ pub async fn export_exhibit(
         };
         let mut pages = client.read(query);
         while let Some(page) = read_quorum_page(client, &mut pages).await? {
+            if request.totals.is_some() {
+                page.check_as_of_time().map_err(anyhow::Error::msg)?;
+            }
             for (range, summaries, excerpts) in split_page(page) {
                 let page = exporter.create_page(range, summaries, excerpts).await?;
                 exporter.writer.write_page(page)?;

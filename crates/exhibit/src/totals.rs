@@ -57,6 +57,7 @@ async fn integrate_site(
     for range in integrator.list_ranges() {
         let mut pages = client.read(Query::new(vec![range.sensor], range.from_ms, range.to_ms));
         while let Some(page) = read_quorum_page(client, &mut pages).await? {
+            page.check_as_of_time().map_err(anyhow::Error::msg)?;
             if !page.has_same_records(&registry) {
                 return Ok(None);
             }

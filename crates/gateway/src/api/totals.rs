@@ -6,6 +6,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use pastnet_client::Series;
 use pastnet_client::rows::Format;
+use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_exhibit::MAX_TOTAL_ATTEMPTS;
 use pastnet_verify::UtcOffsets;
 use pastnet_verify::totals::{
@@ -24,6 +25,9 @@ use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, RangeParameters};
 use crate::replica::Detail;
 use crate::state::Gateway;
+
+/// With right clocks and a fast link, the as-of time of a proof is never older.
+const MAX_REPLICA_LAG_MS: u64 = 10_000;
 
 /// The volume that passed each site
 ///
@@ -88,17 +92,29 @@ async fn compute_site_totals(
     request: &TotalsRequest,
     attestation: &mut Attestation,
 ) -> ApiResult<SiteTotals> {
+    let mut detail = Detail::Values;
     'attempts: for _ in 0..MAX_TOTAL_ATTEMPTS {
         let registry = gateway.client.get_registry();
         let mut integrator =
             SiteIntegrator::new(&registry, site, request).map_err(ApiError::internal)?;
         let mut pages = gateway
             .replica
-            .read_ranges(integrator.list_ranges(), Detail::Values);
+            .read_ranges(integrator.list_ranges(), detail);
         while let Some(page) = pages.read_page(attestation).await? {
             if !page.has_same_records(&registry) {
                 continue 'attempts;
             }
+            // The follower takes the first quorum, whatever its clocks. A read from the stations waits for right ones.
+            let end_ms = page.series.iter().map(|series| series.to_ms).max();
+            let expected_ms = get_wall_time_ms().saturating_sub(MAX_REPLICA_LAG_MS);
+            if detail == Detail::Values
+                && page.has_quorum
+                && Some(page.as_of_ms) < end_ms.min(Some(expected_ms))
+            {
+                detail = Detail::AllRows;
+                continue 'attempts;
+            }
+            page.check_as_of_time().map_err(ApiError::no_quorum)?;
             let add_series = |series: &Series| {
                 integrator.add_page(series.get_range(), page.as_of_ms, &series.readings)
             };

@@ -192,6 +192,7 @@ impl PageReader {
             registry: snapshot.registry.clone(),
             has_quorum,
             as_of_ms,
+            is_as_of_lagging: false,
             series,
             evidence: None,
         }

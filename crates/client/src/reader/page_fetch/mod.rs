@@ -274,6 +274,7 @@ impl PageFetch {
 
     pub(super) fn into_page(self, session: &Session) -> Page {
         let has_quorum = self.error.is_none();
+        let is_as_of_lagging = has_quorum && self.is_as_of_lagging(session);
         let (sensors, counted_slots) = self
             .evaluation
             .map(|evaluation| (evaluation.sensors, evaluation.counted_slots))
@@ -313,6 +314,7 @@ impl PageFetch {
             registry: Arc::clone(&session.view.0),
             has_quorum,
             as_of_ms,
+            is_as_of_lagging,
             series,
             evidence,
         }
