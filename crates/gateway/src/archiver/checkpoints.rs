@@ -67,12 +67,7 @@ impl Archiver {
         seals.sort_by_key(|id| id.last_ms);
         let mut stations = list_member_stations(&self.gateway, cell);
         for seal in seals {
-            let mut file = self.archive.read_segment(cell, &seal).await?;
-            if (SegmentReader::from_bytes(&file).and_then(|reader| reader.verify_checksums()))
-                .is_err()
-            {
-                file = self.repair_segment(cell, seal).await?.to_bytes();
-            }
+            let file = self.read_intact_segment(cell, seal).await?;
             // Every station has its copy by now, and the checkpoint records that this step is done.
             (self.merge_signatures(cell, seal, &file, &mut stations)).await?;
             let leaves = list_leaf_ranges(&file)?;

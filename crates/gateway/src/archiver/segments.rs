@@ -143,6 +143,15 @@ impl Archiver {
         Ok(SegmentReader::from_bytes(&bytes).is_ok_and(has_quorum))
     }
 
+    /// Returns the archived file of the segment `id`, after repairing it if a checksum is wrong.
+    pub(super) async fn read_intact_segment(&self, cell: CellId, id: SegmentId) -> Result<Vec<u8>> {
+        let file = self.archive.read_segment(cell, &id).await?;
+        if (SegmentReader::from_bytes(&file).and_then(|reader| reader.verify_checksums())).is_ok() {
+            return Ok(file);
+        }
+        Ok(self.repair_segment(cell, id).await?.to_bytes())
+    }
+
     /// Returns the archived segment `id`. If that is invalid, replaces it by a member's copy first.
     pub(super) async fn repair_segment(&self, cell: CellId, id: SegmentId) -> Result<Segment> {
         let (file, registry) = (

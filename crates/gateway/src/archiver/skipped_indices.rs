@@ -3,17 +3,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, ensure};
 use pastnet_archive::CheckpointId;
 use pastnet_client::Query;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::read::{SegmentId, SensorRange};
-use pastnet_evidence::{Hash, get_leaf_sensor, is_certified, list_leaf_entries};
+use pastnet_evidence::{Hash, Reading, get_leaf_sensor, is_certified, list_leaf_entries};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_storage::SegmentReader;
 use pastnet_verify::CERTIFICATION_DELAY_MS;
 
 use super::{Archiver, RECENT_SEAL_INTERVALS};
+use crate::attestation::Attestation;
+use crate::replica::Detail;
+use crate::scan::LimitedScan;
 
 /// By how much the stations' clocks can lag the gateway's.
 const CLOCK_MARGIN_MS: u64 = 5_000;
@@ -46,35 +49,71 @@ pub(super) struct SkippedIndexTracker {
     pending_reads: Vec<PendingRead>,
 }
 
-impl SkippedIndexTracker {
-    fn add_seal(&mut self, seal_root: Hash, leaves: &[Vec<u8>]) {
+/// A certified reading that does not continue the previous one of its sensor.
+#[derive(Debug, PartialEq)]
+struct RunStart {
+    sensor: SensorId,
+    index: u32,
+    timestamp_ms: u64,
+    received_s: u32,
+    /// The index and the timestamp of the certified reading before it, if the tracker knows them. It
+    /// does not for a delayed reading, nor for a sensor's first one since the gateway's start.
+    previous: Option<(u32, u64)>,
+}
+
+impl PendingRead {
+    /// Returns the read that `starts` need, which are in the order of their sensors.
+    fn from_run_starts(seal_root: Hash, starts: &[RunStart]) -> Option<Self> {
         let (mut ranges, mut latest_received_s) = (Vec::<SensorRange>::new(), 0);
+        for start in starts {
+            if let Some((index, previous_ms)) = start.previous
+                && start.index.saturating_sub(index) > 1
+                && previous_ms < start.timestamp_ms
+            {
+                // One range for each sensor bounds the number of queries.
+                let earlier = ranges.pop_if(|range| range.sensor == start.sensor);
+                let from_ms = earlier.map_or(previous_ms, |range| range.from_ms.min(previous_ms));
+                let to_ms = start.timestamp_ms.saturating_add(1);
+                ranges.push(SensorRange::new(start.sensor, from_ms, to_ms));
+                latest_received_s = latest_received_s.max(start.received_s);
+            }
+        }
+        (!ranges.is_empty()).then(|| Self {
+            seal_root,
+            ranges,
+            min_as_of_ms: u64::from(latest_received_s) * 1000 + CERTIFICATION_DELAY_MS,
+        })
+    }
+}
+
+impl SkippedIndexTracker {
+    fn add_seal(&mut self, leaves: &[Vec<u8>]) -> Vec<RunStart> {
+        let mut starts = Vec::new();
         for leaf in leaves {
             let Some(sensor) = get_leaf_sensor(leaf) else {
                 continue;
             };
-            let certified = list_leaf_entries(leaf).filter(|entry| is_certified(entry.1));
-            for (reading, received_s) in certified {
-                let current = (reading.index, reading.timestamp_ms);
-                let last = self.last_readings.entry(sensor).or_insert(current);
-                if reading.index.saturating_sub(last.0) > 1 && last.1 < reading.timestamp_ms {
-                    // One range for each sensor bounds the number of queries.
-                    let earlier = ranges.pop_if(|range| range.sensor == sensor);
-                    let from_ms = earlier.map_or(last.1, |range| range.from_ms.min(last.1));
-                    let to_ms = reading.timestamp_ms.saturating_add(1);
-                    ranges.push(SensorRange::new(sensor, from_ms, to_ms));
-                    latest_received_s = latest_received_s.max(received_s);
+            let (mut previous_index, mut last) = (None, self.last_readings.get(&sensor).copied());
+            for (reading, received_s) in
+                list_leaf_entries(leaf).filter(|entry| is_certified(entry.1))
+            {
+                let previous = last.filter(|(index, _)| *index < reading.index);
+                let known_indices = [previous_index, previous.map(|(index, _)| index)];
+                if !known_indices.contains(&reading.index.checked_sub(1)) && reading.index > 0 {
+                    starts.push(RunStart {
+                        sensor,
+                        index: reading.index,
+                        timestamp_ms: reading.timestamp_ms,
+                        received_s,
+                        previous,
+                    });
                 }
-                *last = current.max(*last);
+                previous_index = Some(reading.index);
+                last = last.max(Some((reading.index, reading.timestamp_ms)));
             }
+            self.last_readings.extend(last.map(|last| (sensor, last)));
         }
-        if !ranges.is_empty() {
-            self.pending_reads.push(PendingRead {
-                seal_root,
-                ranges,
-                min_as_of_ms: u64::from(latest_received_s) * 1000 + CERTIFICATION_DELAY_MS,
-            });
-        }
+        starts
     }
 }
 
@@ -106,12 +145,17 @@ impl Archiver {
     ) -> Result<()> {
         (tracker.scanned_roots).retain(|root| seals.iter().any(|seal| seal.root == *root));
         for seal in seals {
-            // A seal that cannot be read is not retried: its readings then count as skipped.
-            if tracker.scanned_roots.insert(seal.root) {
-                let file = self.archive.read_segment(cell, seal).await?;
-                let leaves = SegmentReader::from_bytes(&file)?.read_all_leaves()?;
-                tracker.add_seal(seal.root, &leaves);
+            if tracker.scanned_roots.contains(&seal.root) {
+                continue;
             }
+            let file = self.read_intact_segment(cell, *seal).await?;
+            let leaves = SegmentReader::from_bytes(&file)?.read_all_leaves()?;
+            let mut starts = tracker.add_seal(&leaves);
+            for start in starts.iter_mut().filter(|start| start.previous.is_none()) {
+                start.previous = self.find_previous_reading(start).await?;
+            }
+            (tracker.pending_reads).extend(PendingRead::from_run_starts(seal.root, &starts));
+            tracker.scanned_roots.insert(seal.root);
         }
         let pending_reads = &mut tracker.pending_reads;
         pending_reads.retain(|read| !checkpoints.iter().any(|id| read.is_stored_as(id)));
@@ -124,6 +168,30 @@ impl Archiver {
             pending_reads.remove(index);
         }
         Ok(())
+    }
+
+    /// Returns the index and the timestamp of the last certified reading before `start`.
+    async fn find_previous_reading(&self, start: &RunStart) -> Result<Option<(u32, u64)>> {
+        let registry = self.gateway.client.get_registry();
+        let Some(definition) = registry.get_sensor(start.sensor) else {
+            return Ok(None);
+        };
+        let scan = LimitedScan {
+            sensor: start.sensor,
+            definition,
+            range_ms: 0..start.timestamp_ms.saturating_add(1),
+            is_descending: true,
+            count: 1,
+            detail: Detail::Values,
+        };
+        let mut attestation = Attestation::default();
+        let is_earlier = |reading: &Reading| reading.is_certified() && reading.index < start.index;
+        let readings = (scan
+            .collect_readings(&self.gateway.replica, &mut attestation, is_earlier)
+            .await)
+            .map_err(|error| anyhow!(error.message))?;
+        ensure!(attestation.has_quorum(), "the cell has no quorum");
+        Ok((readings.first()).map(|reading| (reading.index, reading.timestamp_ms)))
     }
 }
 
@@ -150,9 +218,14 @@ mod tests {
     #[test]
     fn only_a_skipped_index_is_read_again() {
         let mut tracker = SkippedIndexTracker::default();
-        tracker.add_seal([1; 32], &[create_leaf(0, &[4, 5]), create_leaf(1, &[0])]);
-        tracker.add_seal([2; 32], &[create_leaf(0, &[7, 9]), create_leaf(1, &[1])]);
-        tracker.add_seal([3; 32], &[create_leaf(0, &[6, 10])]);
+        let mut add_seal = |number, leaves: &[Vec<u8>]| {
+            PendingRead::from_run_starts([number; 32], &tracker.add_seal(leaves))
+        };
+        let reads = [
+            add_seal(1, &[create_leaf(0, &[4, 5]), create_leaf(1, &[0])]),
+            add_seal(2, &[create_leaf(0, &[7, 9]), create_leaf(1, &[1])]),
+            add_seal(3, &[create_leaf(0, &[6, 10])]),
+        ];
         let expected = PendingRead {
             seal_root: [2; 32],
             ranges: vec![SensorRange::new(SensorId(0), 105_000, 109_001)],
@@ -166,6 +239,21 @@ mod tests {
         };
         assert!(expected.is_stored_as(&create_id(170_000)));
         assert!(!expected.is_stored_as(&create_id(169_999)));
-        assert_eq!(tracker.pending_reads, [expected]);
+        assert_eq!(reads, [None, Some(expected), None]);
+    }
+
+    #[test]
+    fn predecessor_of_a_first_or_delayed_reading_is_looked_up() {
+        let mut tracker = SkippedIndexTracker::default();
+        let mut list_unknown_indices = |indices: &[u32]| {
+            let starts = tracker.add_seal(&[create_leaf(0, indices)]).into_iter();
+            Vec::from_iter(
+                starts
+                    .filter(|start| start.previous.is_none())
+                    .map(|start| start.index),
+            )
+        };
+        assert_eq!(list_unknown_indices(&[2, 3, 9]), [2]);
+        assert_eq!(list_unknown_indices(&[5, 6, 10]), [5]);
     }
 }
