@@ -631,5 +631,17 @@ fn stations_with_a_wrong_clock_do_not_lower_the_as_of_time() {
         let result = cell.read_all();
         assert_eq!(result.error, None);
         assert!(result.pages[0].as_of_ms >= START_MS, "{honest_latency_ms}");
+        assert_eq!(result.pages[0].check_as_of_time(), Ok(()));
     }
+}
+
+#[test]
+fn page_whose_quorum_needs_a_wrong_clock_is_refused_for_totals() {
+    let mut cell = MockCell::new(0);
+    for station in &mut cell.stations[..3] {
+        station.clock_lag_ms = 600_000;
+    }
+    let result = cell.read_all();
+    assert_eq!(result.error, None);
+    assert!(result.pages[0].check_as_of_time().is_err());
 }

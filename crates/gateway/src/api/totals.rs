@@ -26,8 +26,8 @@ use crate::parameters::{Parameters, RangeParameters};
 use crate::replica::Detail;
 use crate::state::Gateway;
 
-/// With right clocks and a fast link, the as-of time of a proof is never older.
-const MAX_REPLICA_LAG_MS: u64 = 10_000;
+/// With right clocks, the as-of time of a page is never older, even under the longest lease.
+const MAX_REPLICA_LAG_MS: u64 = 60_000;
 
 /// The volume that passed each site
 ///

@@ -556,3 +556,62 @@ fn a_copy_gets_the_uncertified_readings_of_a_declared_sensor_in_a_closed_range()
     cluster.run_ok(&["up", "--timeout", "120s"]);
     wait_for_copy(2);
 }
+
+#[test]
+fn a_complete_cell_waits_for_the_batches_of_the_others_behind_a_load_balancer() {
+    let cluster = Cluster::initialize(14, 6, &["--testimony-interval", "500ms"]);
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    // Each sensor fills its cell's share of a response, so the cells need two and three responses.
+    let values = "value\n".to_owned() + &"1.5\n".repeat(50_000);
+    std::fs::write(cluster.get_path("values.csv"), values).unwrap();
+    for (cell, sensor_count) in registry.list_cells().into_iter().zip([2, 3]) {
+        let sensors = Vec::from_iter(registry.list_cell_sensors(cell));
+        for (_, sensor) in &sensors[sensors.len() - sensor_count..] {
+            cluster.run_ok(&[
+                "replay",
+                "--sensor",
+                &sensor.name,
+                "values.csv",
+                "--column",
+                "value",
+            ]);
+        }
+    }
+    wait_until("no reading is pending", || {
+        cluster.query_rows(&["--all", "--verdict", "pending"]) == (Vec::new(), true)
+    });
+    let (second_address, _second_gateway) = start_second_gateway(&cluster);
+    let addresses = [
+        second_address,
+        cluster.open_deployment().get_gateway_address(),
+    ];
+    // The response without its rows.
+    let fetch_head = |address: SocketAddr, cursor: &str| {
+        let response = send_request_to(address, &format!("/api/v1/changes?cursor={cursor}"));
+        let (head, _) = response.body.split_once(",\"rows\":[")?;
+        serde_json::from_str::<Value>(&format!("{head}}}")).ok()
+    };
+    for address in addresses {
+        let mut cursor = String::new();
+        wait_until("the gateway has read everything", || {
+            fetch_head(address, &cursor).is_some_and(|head| {
+                cursor = head["cursor"].as_str().unwrap().into();
+                head["has_more"] == false && head["cells_without_quorum"] == serde_json::json!([])
+            })
+        });
+    }
+    // A proof can expire on a loaded machine, which delays its cell by a response.
+    for _ in 0..5 {
+        let mut head = serde_json::json!({"cursor": ""});
+        for address in addresses.into_iter().cycle().take(3) {
+            head = wait_for("a quorum", || {
+                fetch_head(address, head["cursor"].as_str().unwrap()).ok_or(String::new())
+            });
+        }
+        if head["has_more"] == false {
+            return;
+        }
+    }
+    panic!("has_more is true after the third response of each of 5 clients");
+}
