@@ -20,7 +20,6 @@ compromise=$(date -u -d "-$((days / 3)) days" +%FT%TZ)
 for number in 7 27 47; do
     "$pastnet" declare --sensor sensor-$number --at "$compromise" --reason stolen --yes >/dev/null 2>&1
 done
-# A checkpoint confirms only earlier records, and no later seal causes another.
 "$pastnet" up >/dev/null 2>&1
 range=(--from "$(date -u -d "-$((days - 1)) days" +%F)" --to "$(date -u -d '-1 day' +%F)")
 

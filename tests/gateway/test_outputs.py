@@ -361,6 +361,18 @@ class SeriesHistory(History):
         return [self.start_derived_copy, *steps, *additions]
 
 
+def create_table() -> dict[str, Row]:
+    columns = ["id", "site", "variables", "units", "parallel meter"]
+    devices = [
+        ["keeper", "north", "flow", "cfs", "yes"],
+        ["device-1", "north", "stage;flow", "m;l/s", "yes"],
+        ["device-2", "south", "flow", "gpm", "yes"],
+        ["device-3", "south", "stage;spill", "ft;cfs", "yes"],
+        ["device-4", "east", "flow", "m3 s-1", "no"],
+    ]
+    return {device[0]: dict(zip(columns, device, strict=True)) for device in devices}
+
+
 def write_table(directory: Path, table: dict[str, Row]) -> None:
     with (directory / "sensors.csv").open("w") as file:
         writer = csv.DictWriter(file, list(table["keeper"]))
@@ -534,15 +546,7 @@ def compare_outputs(history: History) -> list[Row]:
 def test_every_output_agrees_with_query(
     tmp_path: Path, history_class: type[History], seed: str
 ) -> None:
-    columns = ["id", "site", "variables", "units", "parallel meter"]
-    devices = [
-        ["keeper", "north", "flow", "cfs", "yes"],
-        ["device-1", "north", "stage;flow", "m;l/s", "yes"],
-        ["device-2", "south", "flow", "gpm", "yes"],
-        ["device-3", "south", "stage;spill", "ft;cfs", "yes"],
-        ["device-4", "east", "flow", "m3 s-1", "no"],
-    ]
-    table = {device[0]: dict(zip(columns, device, strict=True)) for device in devices}
+    table = create_table()
     write_table(tmp_path, table)
     options = ["--sensors-file", "sensors.csv", "--sample-period", "500ms", "--seal-interval", "4s"]
     with create_cluster(tmp_path, "--stations", "7", *options) as cluster:

@@ -32,7 +32,8 @@ def main():
         start_s3_server(cluster.get_path("bucket"), slow_path, 5 if is_control else 33)
     )
     arguments = ["total", "--site=weir", "--variable=discharge", "--root", cluster.fingerprint]
-    arguments += ["--to", format_time(start_s + 4), "--archive"]
+    arguments += ["--to", format_time(start_s + 4), "--as-of", format_time(start_s + 4)]
+    arguments += ["--archive"]
     expected = cluster.run_command(*arguments, directory).stdout
     result = cluster.run_command(*arguments, f"s3://bucket/{prefix}", check=False)
     check_condition(

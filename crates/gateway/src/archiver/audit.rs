@@ -351,3 +351,53 @@ fn needs_trusted_summaries(
         (registry.list_recoveries(cell)).any(|recovery| recovery.at_ms >= id.as_of_ms);
     is_untrusted && !precedes_recovery && declared_count + usize::from(quorum.k) < quorum.size()
 }
+
+#[cfg(test)]
+mod tests {
+    use pastnet_archive::CheckpointPage;
+    use pastnet_evidence::read::{Selection, Summary, SummaryBody};
+    use pastnet_evidence::test_support::{CELL, START_MS, TestCell};
+
+    use super::*;
+
+    #[test]
+    fn checkpoint_needs_trusted_summaries_only_if_a_quorum_can_give_them() {
+        let mut cell = TestCell::new(1);
+        let body = SummaryBody {
+            nonce: [0; 16],
+            selection: Selection {
+                cell: CELL,
+                sensors: Vec::new(),
+            },
+            as_of_ms: START_MS,
+            complete: Default::default(),
+            record_ids: Vec::new(),
+            listings: Vec::new(),
+        };
+        let summaries = cell.signers[..5].iter().map(|signer| Summary {
+            signature: signer.sign(&body.digest(&cell.registry.fingerprint())),
+            body: body.clone(),
+        });
+        let checkpoint = Checkpoint {
+            pages: vec![CheckpointPage {
+                ranges: Vec::new(),
+                summaries: summaries.collect(),
+                testimony: Vec::new().into(),
+            }],
+        };
+        let id = CheckpointId {
+            first_ms: 0,
+            last_ms: START_MS - 1,
+            seal_root: Hash::default(),
+            as_of_ms: START_MS,
+        };
+        let is_needed =
+            |cell: &TestCell| needs_trusted_summaries(&cell.registry, CELL, &id, &checkpoint);
+        cell.declare_stations(0..2, START_MS, None);
+        assert!(!is_needed(&cell));
+        cell.replace_station(2, 7, START_MS, &[]);
+        assert!(is_needed(&cell));
+        cell.declare_stations(5..6, START_MS, None);
+        assert!(!is_needed(&cell));
+    }
+}
