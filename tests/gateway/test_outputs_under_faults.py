@@ -11,7 +11,9 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -186,8 +188,9 @@ def test_two_gateways_agree_with_query(tmp_path: Path, seed: str) -> None:
     options = ["--sensors-file", "sensors.csv", "--sample-period", "500ms", "--seal-interval", "4s"]
     with create_cluster(tmp_path, "--stations", "7", *options) as cluster:
         cluster.run_command("up", "--timeout", "120s")
-        for sensor in BULK_SENSORS:
-            cluster.run_command("replay", "values.csv", "--sensor", sensor, "--column", "value")
+        replay = partial(cluster.run_command, "replay", "values.csv", "--column=value", "--sensor")
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(replay, BULK_SENSORS))
         history = FaultHistory(cluster, table, int(seed), f"127.0.0.1:{find_free_ports(1)[0]}")
         try:
             history.run_round()

@@ -559,25 +559,34 @@ fn a_copy_gets_the_uncertified_readings_of_a_declared_sensor_in_a_closed_range()
 
 #[test]
 fn a_complete_cell_waits_for_the_batches_of_the_others_behind_a_load_balancer() {
-    let cluster = Cluster::initialize(14, 6, &["--testimony-interval", "500ms"]);
+    let cluster = Cluster::initialize(
+        14,
+        6,
+        &["--testimony-interval", "500ms", "--seal-interval", "4s"],
+    );
     cluster.run_ok(&["up", "--timeout", "120s"]);
     let registry = cluster.open_deployment().load_registry().unwrap();
     // Each sensor fills its cell's share of a response, so the cells need two and three responses.
     let values = "value\n".to_owned() + &"1.5\n".repeat(50_000);
     std::fs::write(cluster.get_path("values.csv"), values).unwrap();
+    let mut replays = Vec::new();
     for (cell, sensor_count) in registry.list_cells().into_iter().zip([2, 3]) {
         let sensors = Vec::from_iter(registry.list_cell_sensors(cell));
         for (_, sensor) in &sensors[sensors.len() - sensor_count..] {
-            cluster.run_ok(&[
+            let replay = [
                 "replay",
                 "--sensor",
                 &sensor.name,
                 "values.csv",
                 "--column",
                 "value",
-            ]);
+            ];
+            replays.push(cluster.spawn_command(&replay));
         }
     }
+    replays
+        .iter_mut()
+        .for_each(BackgroundProcess::wait_for_success);
     wait_until("no reading is pending", || {
         cluster.query_rows(&["--all", "--verdict", "pending"]) == (Vec::new(), true)
     });
