@@ -30,7 +30,7 @@ from exhibit_encoding import (
 from exhibit_series import Channel, SeriesEntry, get_members, list_channels
 
 ROOT_KINDS = {"parameters", "stations", "cells", "replacement", "recovery", "operator"}
-ROOT_KINDS |= {"revocation", "rekeys", "root_list", "delivery_limit", "migration"}
+ROOT_KINDS |= {"revocation", "rekeys", "root_list", "delivery_limit", "migration", "record_list"}
 OPERATOR_KINDS = {"reader", "sensor_range", "declaration", "withdrawal", "sites", "amendment"}
 OPERATOR_KINDS |= {"end_of_service", "activation", "address_change", "time_zone", "series"}
 
@@ -54,7 +54,8 @@ CAUSES = ("fork", "tamper")
 # The members of a header that hold an id, a key or a digest, or a list of them.
 DIGEST_MEMBERS = {"key", "signing_root", "record", "declaration", "supersedes"}
 DIGEST_LIST_MEMBERS = {"records", "retained_records", "listed_records"}
-DIGEST_LIST_MEMBERS |= {"roots", "listed_roots", "root_list_ids"}
+DIGEST_LIST_MEMBERS |= {"roots", "listed_roots", "root_list_ids", "record_list_ids"}
+VERSION_6_MEMBERS = ("record_list_ids", "exempt_cells", "exempt_stations")
 
 
 def normalize_digests(value: JsonValue) -> JsonValue:
@@ -114,6 +115,8 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
         version = 4
     if kind == "series":
         version = 5
+    if kind == "record_list" or (kind == "revocation" and any(map(value.get, VERSION_6_MEMBERS))):
+        version = 6
     require(document["version"] == version, "a record has an unknown version")
     digests, entries = [], []
     for text in texts:
@@ -169,6 +172,24 @@ def get_scope(record: Record) -> Json | str:
     subject = record.value.get("subject") or record.value.get("device") or record.value
     sensors = [subject["sensor"]] if "sensor" in subject else subject.get("sensors")
     return {"Cell": sensors[0] >> 20} if sensors else "Global"
+
+
+def is_exempt(record: Record, revocation: Json) -> bool:
+    """Returns whether record stays effective, even if revocation does not retain it."""
+    match record.kind:
+        case "declaration" if station := record.value["subject"].get("station"):
+            return station["station"] in revocation.get("exempt_stations", [])
+        case "declaration" | "end_of_service" | "amendment" | "series":
+            scope = get_scope(record)
+        case "withdrawal" | "activation":
+            scope = record.value["scope"]
+        case "sensor_range":
+            scope = {"Cell": record.value["first_sensor"] >> 20}
+        case "sites":
+            scope = {"Cell": record.value["cell"]}
+        case _:
+            return False
+    return any(scope == {"Cell": cell} for cell in revocation.get("exempt_cells", []))
 
 
 def list_slot_holders(record: Record) -> list[int]:
@@ -242,14 +263,7 @@ class Registry:
         self.effective = sorted(self.records.values())
         self.check_authority()
         self.series_entries = self.parse_series_entries()
-        retained = {
-            item["key"]: item["retained_records"] for item in self.list_values("revocation")
-        }
-        self.effective = [
-            record
-            for record in self.effective
-            if record.signer not in retained or record.id in retained[record.signer]
-        ]
+        self.remove_revoked_records()
         self.is_migrated = bool(self.list_records("migration"))
         self.listed_ids = {
             item for record in self.effective for item in list_listed_records(*record[4:6])
@@ -285,14 +299,33 @@ class Registry:
     def list_values(self, kind: str) -> list[Any]:
         return [record.value for record in self.list_records(kind)]
 
+    def remove_revoked_records(self) -> None:
+        """Applies the latest revocation of each key."""
+        lists = {item.id: item.value["records"] for item in self.list_records("record_list")}
+        revocations, retained = {}, {}
+        for item in self.list_values("revocation"):
+            list_ids = item.get("record_list_ids", [])
+            require(lists.keys() >= set(list_ids), "a revocation lacks one of its lists")
+            revocations[item["key"]] = item
+            retained[item["key"]] = set(item["retained_records"])
+            retained[item["key"]].update(*(lists[list_id] for list_id in list_ids))
+        self.effective = [
+            record
+            for record in self.effective
+            if record.signer not in revocations
+            or record.id in retained[record.signer]
+            or is_exempt(record, revocations[record.signer])
+        ]
+
     def remove_ineffective_records(self, cell_records: list[Record]) -> None:
         """Applies the rules for activations, and for each copy of a record that a cell made."""
         kept_ids = set(self.listed_ids)
         if self.is_migrated:
-            withdrawals = (item for item in self.records.values() if item.kind == "withdrawal")
-            kept_ids.update(item.value["declaration"] for item in withdrawals)
+            kept_ids.update(self.withdrawn_ids)
         kept_ids.update(record.id for record in cell_records if self.verify_proof(record))
-        void_records = [record for record in cell_records if record.id not in kept_ids]
+        withdrawals = (item for item in self.records.values() if item.kind == "withdrawal")
+        visible_ids = kept_ids.union(item.value["declaration"] for item in withdrawals)
+        void_records = [record for record in cell_records if record.id not in visible_ids]
         # A summary that names one of them shows that another copy exists.
         self.known_ids -= {
             record.id for record in void_records if self.is_migrated or record.kind == "attestation"
@@ -538,6 +571,16 @@ class Registry:
         spans = self.list_spans(sensor, True, is_version_4)
         return spans[bisect_right(spans, timestamp_ms, key=lambda span: span.from_ms) - 1]
 
+    def is_cancelled(self, sensor: int) -> bool:
+        """Returns whether the latest root-signed entry of sensor is a disclosed null."""
+        entries = [
+            record.entries[offset]
+            for record in self.list_records("sensor_range")
+            if record.is_root
+            and 0 <= (offset := sensor - record.value["first_sensor"]) < len(record.entries)
+        ]
+        return entries[-1:] == [None]
+
     def list_devices(self, site: str) -> list[int]:
         """Returns the devices of site, from the oldest to the newest."""
         described = {
@@ -553,6 +596,7 @@ class Registry:
                 cells = {sensor >> 20 for sensor in described.intersection(listed)}
                 if name == site and record.value["cell"] in cells:
                     devices.update(listed)
+        devices = {sensor for sensor in devices if not self.is_cancelled(sensor)}
         require(devices, f"the records have no site {site!r}")
         return sorted(devices, key=lambda item: (self.find_sensor(item).installed_at_ms, item))
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use pastnet_client::Client;
 use pastnet_deployment::{
     ChangeBuilder, Inventory, PlanReport, StationAddresses, create_placement_rng,
 };
@@ -112,14 +111,12 @@ impl Session {
         })])?;
         require_distinct_addresses(&builder)?;
         let change = builder.finish();
-        // The station must learn its new addresses while the client still knows the old ones.
         let request = Request::PutRecords {
             records: change.records.clone(),
         };
-        let old_client = Client::open(&self.deployment)?;
         self.commit_change(change)?;
         if !matches!(
-            self.runtime.block_on(old_client.request(id, &request)),
+            self.runtime.block_on(self.client.request(id, &request)),
             Ok(Response::Stored)
         ) {
             tracing::warn!(

@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use pastnet_deployment::{derive_public_key, generate_seed, list_series_sites, write_key_file};
 use pastnet_evidence::{NamedKey, Record, RecordBody, RecordKey, Registry, Scope, Station};
+use pastnet_protocol::CellId;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
@@ -117,13 +118,31 @@ impl Session {
         Ok(entry.clone())
     }
 
-    /// Revokes `key`. Of its known records, those for which `is_retained` returns true
-    /// stay effective, so the caller refreshes all scopes first. Needs the root key.
+    /// Fetches the records of every cell that has a quorum, and returns the other cells. Fails if none has one.
+    pub fn refresh_reachable_cells(&self) -> Result<Vec<CellId>> {
+        let Err(error) = self.refresh_all_scopes() else {
+            return Ok(Vec::new());
+        };
+        let mut results = self.runtime.block_on(self.client.try_refresh_all_cells());
+        if results.values().all(Result::is_err) {
+            return Err(error);
+        }
+        results.retain(|_, result| result.is_err());
+        for error in results.values().filter_map(|result| result.as_ref().err()) {
+            tracing::warn!("{error}");
+        }
+        Ok(results.into_keys().collect())
+    }
+
+    /// Revokes `key`. Of its known records, those for which `is_retained` returns true stay effective,
+    /// and so do all those of `unreachable_cells`, the result of [`Self::refresh_reachable_cells`].
+    /// If there is such a cell, the change stays queued for it. Needs the root key.
     pub fn revoke_key(
         &self,
         key: &KeyEntry,
         is_retained: impl Fn(&Record) -> bool,
         reason: &str,
+        unreachable_cells: &[CellId],
     ) -> Result<()> {
         let registry = self.get_registry();
         let has_key = |station: &&Station| station.transport_key == key.public_key;
@@ -135,7 +154,8 @@ impl Session {
             );
         }
         let mut builder = self.start_change(self.deployment.load_root_key()?)?;
-        builder.revoke_key(key.public_key, is_retained, reason)?;
+        builder.revoke_key_partially(key.public_key, is_retained, reason, unreachable_cells)?;
+        builder.cancel_void_devices(unreachable_cells)?;
         for entry in builder.withdraw_voided_series(&registry, reason)? {
             tracing::warn!(
                 "withdrawing the copies of a void record of {:?} at site {:?}: {:?}",
@@ -152,7 +172,16 @@ impl Session {
         );
         let change = builder.finish();
         let sites = list_changed_sites(&change.records, &registry);
+        let records = change.records.clone();
         self.commit_change(change)?;
+        if !unreachable_cells.is_empty() {
+            let mut cells = registry.list_cells();
+            cells.retain(|cell| !unreachable_cells.contains(cell));
+            return (self
+                .runtime
+                .block_on(self.client.write_cell_records(records, &cells)))
+            .context("the revocation is stored locally but not acknowledged; repeat the command");
+        }
         // The revoked key's records decide how long the copies take and whether they fail.
         let publication = self.publish_required_changes(|_| false, &[]);
         let has_copies = self.commit_missing_copies();

@@ -60,6 +60,13 @@ impl Session {
         let mut records =
             self.publish_operator_change(|builder| builder.add_device_entries(entries, device))?;
         records.retain(|record| (record.get_series_entry()).is_some_and(|it| entries.contains(it)));
+        let registry = self.get_registry();
+        ensure!(
+            !records
+                .iter()
+                .any(|record| registry.is_rating_overruled(record)),
+            "the rating has no effect, because the root key has signed one meanwhile; `pastnet withdraw` it"
+        );
         Ok(records)
     }
 

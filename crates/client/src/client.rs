@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{ReaderStore, Record, Registry};
-use pastnet_protocol::StationId;
+use pastnet_protocol::{CellId, StationId};
 use pastnet_transport::{Endpoint, RequestClient, TransportKey};
 
 use crate::driver::Driver;
@@ -104,6 +104,10 @@ impl Client {
     /// call is harmless.
     pub async fn write_records(&self, records: Vec<Record>) -> Result<(), ClientError> {
         let writer = RegistryWriter::with_options(self.get_registry(), records, self.options);
+        self.run_writer(writer).await
+    }
+
+    async fn run_writer(&self, writer: RegistryWriter) -> Result<(), ClientError> {
         let driver = Driver::start(self.clone(), writer)
             .run_until(|writer| writer.poll_result().is_some())
             .await;
@@ -116,6 +120,16 @@ impl Client {
             tokio::time::timeout(WRITE_LINGER, driver.run_until(RegistryWriter::is_finished)).await,
         );
         Ok(())
+    }
+
+    /// Like [`Self::write_records`], but needs a quorum of `cells` only.
+    pub async fn write_cell_records(
+        &self,
+        records: Vec<Record>,
+        cells: &[CellId],
+    ) -> Result<(), ClientError> {
+        let writer = RegistryWriter::with_options(self.get_registry(), records, self.options);
+        self.run_writer(writer.with_required_cells(cells)).await
     }
 
     /// Runs `operation` over this client's connections until `is_done` holds, and returns it.
@@ -175,8 +189,10 @@ impl Client {
         let definition = registry
             .get_station(station)
             .ok_or(ClientError::UnknownStation(station))?;
+        let mut addresses = definition.backhaul_addresses.clone();
+        addresses.extend(registry.list_backhaul_fallbacks(definition));
         let endpoint = Endpoint {
-            addresses: definition.backhaul_addresses.clone(),
+            addresses,
             public_key: definition.transport_key,
         };
         let timeout = Duration::from_millis(self.options.request_timeout_ms);

@@ -9,7 +9,7 @@ use pastnet_evidence::{Hash, Record, RecordBody, Registry, Scope};
 use pastnet_protocol::{CellId, StationId};
 
 use crate::registry::list_member_stations;
-use crate::{Client, ClientError, RegistryWriter};
+use crate::{Client, ClientError};
 
 /// Returns whether `record` of `archived` adds a cell or a station under an id that `registry` uses for
 /// another. Releases before 0.5 archived queued additions, which could then be discarded.
@@ -76,14 +76,7 @@ impl Client {
         let records = scopes.flat_map(|scope| registry.list_scope_records(scope));
         let records = Vec::from_iter(records.filter(is_missing).cloned());
         if !records.is_empty() {
-            let writer =
-                RegistryWriter::with_options(registry, records.clone(), *self.get_options());
-            let writer = (self.clone())
-                .run_operation(writer.with_required_cell(cell), |it| {
-                    it.poll_result().is_some()
-                })
-                .await;
-            writer.poll_result().expect("the operation has ended")?;
+            self.write_cell_records(records.clone(), &[cell]).await?;
         }
         Ok(records)
     }

@@ -83,7 +83,7 @@ fn summary_of_a_revoked_station_does_not_count() {
     let revocation = RecordBody::Revocation(Revocation {
         key: station.transport_key,
         reason: "replacement".to_owned(),
-        retained_records: Vec::new(),
+        ..Revocation::default()
     });
     let revocation = cell.keys.add_root_record(revocation);
     cell.store_record(1..7, &revocation);

@@ -366,10 +366,14 @@ impl ChangeBuilder {
         let mut cells = BTreeMap::<CellId, (u32, Vec<Sensor>)>::new();
         let sites = Vec::from_iter(sensors.iter().map(|sensor| sensor.site.clone()));
         let mut ids = Vec::with_capacity(sensors.len());
+        let mut counts = BTreeMap::<CellId, usize>::new();
+        (assignments.iter()).for_each(|(cell, _)| *counts.entry(*cell).or_default() += 1);
         for (sensor, (cell, stations)) in sensors.into_iter().zip(assignments) {
             let (first_number, cell_sensors) = cells.entry(cell).or_insert_with(|| {
                 (
-                    self.change.registry.get_next_sensor_number(cell),
+                    self.change
+                        .registry
+                        .find_unused_sensor_numbers(cell, counts[&cell]),
                     Vec::new(),
                 )
             });

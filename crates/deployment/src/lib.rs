@@ -20,6 +20,7 @@ mod provision;
 mod registry_file;
 mod rekeys;
 mod renumbering;
+mod revocation;
 mod safety;
 mod series;
 mod site_series;

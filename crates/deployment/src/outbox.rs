@@ -28,7 +28,7 @@ impl UnpublishedChange {
 
     /// Returns whether the change defines new sensors.
     pub fn adds_sensors(&self) -> bool {
-        self.has_new_record(|body| matches!(body, RecordBody::Sensors(_)))
+        self.has_new_record(|body| matches!(body, RecordBody::Sensors(batch) if batch.sensors.iter().any(Option::is_some)))
     }
 
     /// Returns whether the change only adds or amends stations, cells and sensors. Another machine may

@@ -337,6 +337,14 @@ impl ChangeBuilder {
     }
 
     fn sign_entry(&mut self, entry: &SeriesEntry, mut sensors: Vec<SensorId>) -> Result<()> {
+        let registry = self.get_registry();
+        ensure!(
+            registry.is_root_key(&self.key.get_public_key())
+                || !(sensors.iter()).any(|sensor| registry.supersedes_root_rating(entry, *sensor)),
+            "only the root key may supersede the root key's rating of site {:?}; pass its file as \
+             PASTNET_OPERATOR_KEY",
+            entry.site
+        );
         sensors.sort_unstable();
         let cells = sensors.chunk_by(|left, right| left.cell() == right.cell());
         let create_body = |sensors: &[SensorId]| {

@@ -1,11 +1,11 @@
-//! Builds the records that revoke keys, replace a station and recover a cell.
+//! Builds the records that replace a station and recover a cell.
 
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{
-    Record, RecordBody, Recovery, Registry, Replacement, Revocation, RootList, SigningHistory,
-    SlotChange, Station, get_exposure_limit, get_key_period, list_station_cells,
+    Record, RecordBody, Recovery, Registry, Replacement, RootList, SigningHistory, SlotChange,
+    Station, get_exposure_limit, get_key_period, list_station_cells,
 };
 use pastnet_protocol::{CellId, StationId};
 use rand::CryptoRng;
@@ -73,28 +73,6 @@ pub fn get_settled_time_ms(registry: &Registry, cell: CellId) -> u64 {
 }
 
 impl ChangeBuilder {
-    /// Revokes an operator, reader or transport key. Its known records for which
-    /// `is_retained` returns true stay effective. Needs the root key.
-    pub fn revoke_key(
-        &mut self,
-        key: [u8; 32],
-        is_retained: impl Fn(&Record) -> bool,
-        reason: &str,
-    ) -> Result<()> {
-        let registry = self.get_registry();
-        let retained_records = registry
-            .list_records()
-            .filter(|record| *record.get_signer() == key && is_retained(record))
-            .filter(|record| registry.is_record_effective(record))
-            .map(|record| record.id())
-            .collect();
-        self.add_records(vec![RecordBody::Revocation(Revocation {
-            key,
-            reason: reason.to_owned(),
-            retained_records,
-        })])
-    }
-
     /// Excludes `station` from the backhaul, unless it is excluded already. Needs the root key.
     ///
     /// Publish this before collecting a [`SigningHistory`]: only members that hold the revocation

@@ -364,6 +364,7 @@ impl TestCell {
             key: self.operator_key.get_public_key(),
             reason: "key stolen".to_owned(),
             retained_records: retained_records.iter().map(|record| record.id()).collect(),
+            ..Revocation::default()
         }))
     }
 

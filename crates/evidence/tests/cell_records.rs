@@ -152,7 +152,7 @@ fn revoked_member_completes_no_new_record() {
             .unwrap()
             .transport_key,
         reason: String::new(),
-        retained_records: Vec::new(),
+        ..Revocation::default()
     }));
     let records = [
         held,
@@ -300,4 +300,21 @@ fn withdrawal_ends_every_claim_from_before_it() {
     assert_eq!(cell.registry.list_unreviewed_sensors(), [SENSOR]);
     cell.declare_sensor(AT_MS);
     assert_eq!(cell.registry.list_unreviewed_sensors(), []);
+}
+
+#[test]
+fn void_withdrawal_puts_no_declaration_of_retired_keys_in_force() {
+    let mut cell = TEST_CELL.clone();
+    let forged = cell.add_fork_declaration(0..3, 0, AT_MS);
+    cell.withdraw_declaration(&forged);
+    (0..3).for_each(|slot| replace_station(&mut cell, slot, &[]));
+    cell.revoke_operator(&[]);
+    assert_eq!(cell.registry.get_compromise_time_ms(SENSOR), None);
+
+    // Another registry accepts all that this one lists, and a genuine copy still takes effect.
+    let records = cell.registry.list_records().cloned().collect();
+    let mut registry = Registry::from_records(cell.registry.fingerprint(), records).unwrap();
+    let genuine = sign_declaration(3..6, 0, AT_MS);
+    registry.insert_all(vec![genuine]).unwrap();
+    assert_eq!(registry.get_compromise_time_ms(SENSOR), Some(AT_MS));
 }

@@ -343,7 +343,7 @@ fn address_change_lapses_with_its_signer() {
     cell.add_root_record(RecordBody::Revocation(Revocation {
         key: cell.operator_key.get_public_key(),
         reason: String::new(),
-        retained_records: Vec::new(),
+        ..Revocation::default()
     }));
     assert_eq!(get_addresses(&cell.registry), ["127.0.0.1:0"]);
 }

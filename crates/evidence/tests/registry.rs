@@ -50,7 +50,7 @@ fn operator_cannot_change_whose_signatures_count() {
         RecordBody::Revocation(Revocation {
             key: [1; 32],
             reason: String::new(),
-            retained_records: Vec::new(),
+            ..Revocation::default()
         }),
         RecordBody::Replacement(Replacement {
             cell: CELL,
@@ -406,4 +406,38 @@ fn insert_stops_checking_after_many_rejections() {
         let (inserted, error) = cell.registry.insert_valid(records);
         assert!(inserted.len() == expected_count && error.is_some());
     }
+}
+
+#[test]
+fn void_definitions_take_only_their_own_numbers() {
+    let mut cell = TEST_CELL.clone();
+    for number in [8, 10, SensorId::MAX_PER_CELL - 1] {
+        cell.add_operator_record(define_sensor(SensorId::new(CELL, number), "void"));
+    }
+    cell.revoke_operator(&[]);
+    assert_eq!(cell.registry.get_next_sensor_number(CELL), 9);
+    assert_eq!(cell.registry.find_unused_sensor_numbers(CELL, 2), 11);
+}
+
+#[test]
+fn no_number_of_later_address_changes_displaces_an_earlier_fallback() {
+    let (mut cell, station) = (TEST_CELL.clone(), StationId(3));
+    let original = cell.registry.get_station(station).unwrap().get_addresses();
+    for port in 1..100 {
+        let addresses = Some(StationAddresses {
+            backhaul: vec![format!("host:{port}")],
+            ..original.clone()
+        });
+        let body = RecordBody::AddressChange(AddressChange { station, addresses });
+        let issued_at_ms = [START_MS + 1000 - port, u64::MAX - port][port as usize % 2];
+        let fingerprint = cell.registry.fingerprint();
+        let record = cell
+            .operator_key
+            .sign_record(&fingerprint, issued_at_ms, body);
+        cell.registry.insert_all(vec![record.unwrap()]).unwrap();
+    }
+    let definition = cell.registry.get_station(station).unwrap();
+    let fallbacks = cell.registry.list_backhaul_fallbacks(definition);
+    assert_eq!(fallbacks[..2], ["127.0.0.1:0", "host:2"]);
+    assert_eq!(fallbacks.len(), 16);
 }

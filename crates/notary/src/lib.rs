@@ -21,6 +21,7 @@ mod notary;
 pub mod packed;
 mod read;
 mod recent;
+mod record_quota;
 mod registry_store;
 mod relay;
 mod replacement;

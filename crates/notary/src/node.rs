@@ -241,11 +241,11 @@ impl Node {
             }
             Request::PutRecords { records } => {
                 let rejection = store.store_client_records(&records)?;
-                let is_declaration =
-                    |record: &Record| matches!(record.get_body(), RecordBody::Declaration(_));
+                let declarations = (records.iter())
+                    .filter(|record| matches!(record.get_body(), RecordBody::Declaration(_)));
+                let ids = Vec::from_iter(declarations.map(Record::id));
                 if rejection.is_none()
-                    && records.iter().any(is_declaration)
-                    && (self.leases).has_outdated_lease(now, store.registry().len())
+                    && (self.leases).has_lease_without(now, store.registry().len(), &ids)
                 {
                     return Ok(Response::Refused(Refusal::Leased));
                 }

@@ -13,6 +13,7 @@ use pastnet_storage::{FileSystem, Log};
 
 use crate::keys::{KeyStore, create_key_file_error};
 use crate::marks::{MarkStore, skip_lost_sequences};
+use crate::record_quota::check_record_quota;
 use crate::{FatalError, NodeConfig, Result};
 
 const LOG_DIRECTORY: &str = "registry";
@@ -78,15 +79,22 @@ impl RegistryStore {
         Ok(error.map(|error| error.to_string()))
     }
 
-    /// Like [`Self::store_records`], but also rejects the records that would have no effect.
+    /// Like [`Self::store_records`], but also rejects the records that would have no effect or exceed a quota.
     pub fn store_client_records(&mut self, records: &[Record]) -> Result<Option<String>> {
         let registry = &self.registry;
+        if let Err(rejection) = check_record_quota(registry, records) {
+            return Ok(Some(rejection));
+        }
         let is_admitted = |record: &&Record| {
             let is_held = registry.get_record(&record.id()).is_some();
             // Peers pass on each `Activation` from before an upgrade, but no client may add one.
             let is_activation = matches!(record.get_body(), RecordBody::Activation(_));
+            // A revoked key's records are effective in an exempt cell, which is to gain no more of them.
+            let is_signer_trusted = !registry.is_key_revoked(record.get_signer())
+                || registry.is_record_retained(record);
             is_held
                 || registry.is_record_effective(record)
+                    && is_signer_trusted
                     && (!is_activation || registry.is_migrated())
         };
         let rejection =

@@ -1,26 +1,42 @@
-//! `key revoke` against the certificates that a stolen operator key can sign.
+//! `key revoke` against the records that a stolen operator key can sign.
 
 mod common;
 
-use common::Cluster;
-use pastnet_client::Client;
-use pastnet_deployment::{derive_public_key, read_key_file};
-use pastnet_evidence::{NamedKey, RecordBody};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 
-/// Publishes reader certificates under the deployment's operator key, without the checks of `key issue`.
-fn certify_readers(cluster: &Cluster, keys: &[(&str, [u8; 32])]) {
+use common::Cluster;
+use pastnet_client::{Client, ClientError};
+use pastnet_deployment::{derive_public_key, read_key_file};
+use pastnet_evidence::{
+    AddressChange, Declaration, NamedKey, RecordBody, RecordKey, StationAddresses, Subject,
+};
+use pastnet_protocol::{CellId, SensorId};
+
+/// Publishes `bodies` under the key in the file `key_path`, without the checks of any command.
+fn publish_bodies(
+    cluster: &Cluster,
+    key_path: &str,
+    bodies: impl IntoIterator<Item = (u64, RecordBody)>,
+) -> Result<(), ClientError> {
     let deployment = cluster.open_deployment();
-    let signing_key = deployment.load_operator_key().unwrap();
+    let signing_key = RecordKey::from_seed(&read_key_file(&cluster.get_path(key_path)).unwrap());
     let fingerprint = deployment.load_registry().unwrap().fingerprint();
-    let sign_certificate = |&(name, key): &(&str, [u8; 32])| {
-        let name = name.to_owned();
-        let body = RecordBody::Reader(NamedKey { name, key });
-        signing_key.sign_record(&fingerprint, 1, body).unwrap()
-    };
-    let records = keys.iter().map(sign_certificate).collect();
+    let records = bodies.into_iter().map(|(issued_at_ms, body)| {
+        (signing_key.sign_record(&fingerprint, issued_at_ms, body)).unwrap()
+    });
     let client = Client::open(&deployment).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(client.write_records(records)).unwrap();
+    runtime.block_on(client.write_records(records.collect()))
+}
+
+/// Publishes reader certificates under the deployment's operator key.
+fn certify_readers(cluster: &Cluster, keys: &[(&str, [u8; 32])]) {
+    let create_body = |&(name, key): &(&str, [u8; 32])| {
+        let name = name.to_owned();
+        (1, RecordBody::Reader(NamedKey { name, key }))
+    };
+    let key_path = "deployment/operator/operator.key";
+    publish_bodies(cluster, key_path, keys.iter().map(create_body)).unwrap();
 }
 
 fn issue_key(cluster: &Cluster, role: &str, name: &str) -> [u8; 32] {
@@ -87,4 +103,117 @@ fn revocation_that_voids_the_certificate_of_the_own_reader_key_is_refused() {
     std::fs::copy(cluster.get_path("third"), &reader_path).unwrap();
     cluster.run_ok(&arguments);
     cluster.run_ok(&["query", "--all"]);
+}
+
+#[test]
+fn stations_that_a_stolen_key_has_moved_restart_and_store_its_revocation() {
+    let cluster = Cluster::start(7, 1, &["--sample-period", "500ms"]);
+    issue_key(&cluster, "operator", "stolen");
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let ip = registry.list_stations().next().unwrap().radio_address.ip();
+    // No station can bind these, and no handshake completes there.
+    let listener = TcpListener::bind((ip, 0)).unwrap();
+    let socket = UdpSocket::bind((ip, 0)).unwrap();
+    let occupied_address: SocketAddr = listener.local_addr().unwrap();
+    let changes = registry.list_stations().map(|station| {
+        let addresses = StationAddresses {
+            radio: socket.local_addr().unwrap(),
+            backhaul: match station.id.0 % 3 {
+                0 => vec![occupied_address.to_string()],
+                1 => Vec::new(),
+                _ => vec![station.metrics_address.to_string()],
+            },
+            metrics: occupied_address,
+        };
+        let change = AddressChange {
+            station: station.id,
+            addresses: Some(addresses),
+        };
+        (u64::MAX, RecordBody::AddressChange(change))
+    });
+    publish_bodies(&cluster, "stolen", changes).unwrap();
+    cluster.run_ok(&["down"]);
+    let _stations = Vec::from_iter(registry.list_stations().map(|station| {
+        let directory = format!("deployment/stations/{}", station.name);
+        cluster.spawn_command(&["station", "--directory", &directory])
+    }));
+    let arguments = list_arguments("stolen", &["--void-from", "2020-01-01T00:00:00Z"]);
+    common::wait_until("the restarted stations answer", || {
+        cluster.run_command(&["log"]).status.success()
+    });
+    cluster.run_ok(&arguments);
+    cluster.assert_all_verified(&cluster.run_fleet("2s"));
+}
+
+#[test]
+fn key_is_revoked_in_the_other_cells_while_one_has_no_quorum() {
+    let cluster = Cluster::start(14, 4, &[]);
+    issue_key(&cluster, "operator", "stolen");
+    let thief = cluster.create_second_machine();
+    std::fs::copy(cluster.get_path("stolen"), thief.get_path("stolen")).unwrap();
+    let declare_sensor = |cell, at_ms| {
+        let body = RecordBody::Declaration(Declaration {
+            subject: Subject::Sensors(vec![SensorId::new(CellId(cell), 0)]),
+            at_ms,
+            reason: "test".to_owned(),
+        });
+        publish_bodies(&thief, "stolen", [(1, body)])
+    };
+    declare_sensor(1, 5).unwrap();
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    for member in registry.get_members(CellId(1)).unwrap() {
+        cluster.kill_station(&registry.get_station(member.station).unwrap().name);
+    }
+    let arguments = list_arguments("stolen", &[]);
+    let error = cluster.run_failing(&arguments);
+    assert!(error.contains("revoked in every cell but 1"), "{error}");
+    assert!(declare_sensor(0, 4).is_err());
+
+    cluster.start_stations();
+    cluster.run_ok(&["publish"]);
+    assert!(cluster.run_ok(&["key", "list"]).contains("partial"));
+    assert!(declare_sensor(1, 4).is_err());
+    cluster.run_ok(&arguments);
+    assert!(!cluster.run_ok(&["key", "list"]).contains("partial"));
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let times_ms =
+        [0, 1].map(|cell| registry.get_compromise_time_ms(SensorId::new(CellId(cell), 0)));
+    assert_eq!(times_ms, [None, Some(5)]);
+}
+
+fn write_site_table(cluster: &Cluster, sensor: &str) {
+    let text = format!("id,site,variables,units\n{sensor},weir,discharge,m3/s\n");
+    std::fs::write(cluster.get_path("sensors.csv"), text).unwrap();
+}
+
+#[test]
+fn site_has_exhibits_after_a_listed_device_is_voided() {
+    let cluster = Cluster::start(7, 1, &[]);
+    issue_key(&cluster, "operator", "stolen");
+    let addition = ["add", "--sensors-file", "sensors.csv"];
+    write_site_table(&cluster, "bogus");
+    let mut command = cluster.build_command(&addition);
+    let status = command.env("PASTNET_OPERATOR_KEY", "stolen").status();
+    assert!(status.unwrap().success());
+    write_site_table(&cluster, "genuine");
+    cluster.run_ok(&addition);
+    cluster.run_ok(&list_arguments(
+        "stolen",
+        &["--void-from", "2020-01-01T00:00:00Z"],
+    ));
+    cluster.run_ok(&["exhibit", "--site", "weir", "--output", "exhibit"]);
+}
+
+#[test]
+fn queued_device_of_a_site_is_installed_from_its_publication() {
+    let cluster = Cluster::start(7, 1, &[]);
+    write_site_table(&cluster, "north");
+    cluster.run_ok(&["add", "--sensors-file", "sensors.csv"]);
+    write_site_table(&cluster, "south");
+    cluster.run_ok(&["add", "--offline", "--sensors-file", "sensors.csv"]);
+    let queued_ms = pastnet_deployment::time::get_wall_time_ms();
+    cluster.run_ok(&["publish"]);
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let sensor = registry.get_sensor(registry.find_sensor("south").unwrap());
+    assert!(sensor.unwrap().installed_at_ms >= queued_ms);
 }

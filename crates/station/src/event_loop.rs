@@ -1,7 +1,6 @@
 //! The single-threaded event loop of a station.
 
 use std::io::ErrorKind;
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -19,6 +18,7 @@ use pastnet_transport::{Backhaul, Directory, Endpoint, FIRST_BACKHAUL_TOKEN, Tra
 use crate::Clock;
 use crate::http::{HttpResponse, HttpServer};
 use crate::huge_pages::HugePageSwitch;
+use crate::listening::{ListenAddresses, bind_first_address};
 use crate::prometheus::encode_metrics;
 use crate::radio::Radio;
 use crate::report::{ProcessUsage, REPORT_PATH, StationReport};
@@ -39,9 +39,7 @@ const DRAIN_TIME: Duration = Duration::from_millis(300);
 pub struct RuntimeConfig {
     pub station: StationId,
     pub transport_key: TransportKey,
-    pub radio_address: SocketAddr,
-    pub backhaul_address: SocketAddr,
-    pub metrics_address: SocketAddr,
+    pub addresses: ListenAddresses,
     /// See [`pastnet_notary::Tuning::batch_window_ms`].
     pub batch_window_ms: u64,
     pub lora: Option<LoraSettings>,
@@ -68,26 +66,31 @@ pub struct Runtime<L, C> {
 }
 
 impl<L: StationLogic, C: Clock> Runtime<L, C> {
-    /// Binds the three listening sockets.
+    /// Binds the listening sockets.
     pub fn bind(config: RuntimeConfig, logic: L, clock: C) -> Result<Self> {
         let poll = Poll::new().context("cannot create the event queue")?;
         let registry = poll.registry();
-        let mut radio = Radio::bind(
-            config.radio_address,
-            config.batch_window_ms,
-            registry,
-            RADIO_TOKEN,
-        )
-        .with_context(|| format!("cannot bind the radio address {}", config.radio_address))?;
+        let addresses = config.addresses;
+        let mut radio = bind_first_address("radio", &mut addresses.radio.into_iter(), |address| {
+            Radio::bind(address, config.batch_window_ms, registry, RADIO_TOKEN)
+        })?;
         radio.forwarders =
             Forwarders::new(config.lora).context("[lora] in station.toml is invalid")?;
-        let address = config.backhaul_address;
-        let backhaul = Backhaul::bind(address, config.station.0, config.transport_key, registry)
-            .with_context(|| format!("cannot bind the backhaul address {address}"))?;
-        let http = HttpServer::bind(config.metrics_address, registry, FIRST_HTTP_TOKEN)
-            .with_context(|| {
-                format!("cannot bind the metrics address {}", config.metrics_address)
-            })?;
+        let mut candidates = addresses.backhaul.into_iter();
+        let mut backhaul = bind_first_address("backhaul", &mut candidates, |address| {
+            Backhaul::bind(
+                address,
+                config.station.0,
+                config.transport_key.clone(),
+                registry,
+            )
+        })?;
+        while bind_first_address("backhaul", &mut candidates, |it| backhaul.add_listener(it))
+            .is_ok()
+        {}
+        let http = bind_first_address("metrics", &mut addresses.metrics.into_iter(), |address| {
+            HttpServer::bind(address, registry, FIRST_HTTP_TOKEN)
+        })?;
         Ok(Self {
             logic,
             clock,
@@ -352,6 +355,8 @@ fn build_directory(registry: &Registry) -> Directory {
                     public_key,
                 },
             );
+            directory
+                .set_fallback_addresses(station.id.0, registry.list_backhaul_fallbacks(station));
         }
     }
     for record in registry.list_scope_records(Scope::Global) {

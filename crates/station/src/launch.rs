@@ -1,7 +1,6 @@
 //! Starts a station from its directory.
 
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -12,6 +11,7 @@ use pastnet_transport::TransportKey;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::allocator::use_system_allocator;
+use crate::listening::ListenAddresses;
 use crate::lock::ProcessLock;
 use crate::setup::lock_memory;
 use crate::{Clock, Runtime, RuntimeConfig, SystemClock, raise_descriptor_limit};
@@ -87,44 +87,15 @@ pub fn run_station_with<L: StationLogic>(
     let config = RuntimeConfig {
         station: directory.station,
         transport_key,
-        radio_address: directory.listen.radio.unwrap_or(station.radio_address),
-        backhaul_address: directory
-            .listen
-            .backhaul
-            .or_else(|| choose_listen_address(&station.backhaul_addresses))
-            .context("set `backhaul` under [listen] in station.toml")?,
-        metrics_address: directory.listen.metrics.unwrap_or(station.metrics_address),
+        addresses: ListenAddresses::new(logic.get_registry(), station, directory)?,
         batch_window_ms: tuning.batch_window_ms,
         lora: directory.lora,
     };
-    let runtime = Runtime::bind(config.clone(), logic, clock)?;
-    tracing::info!(
-        station = directory.name,
-        radio = %config.radio_address,
-        backhaul = %config.backhaul_address,
-        metrics = %config.metrics_address,
-        "listening"
-    );
+    let runtime = Runtime::bind(config, logic, clock)?;
+    tracing::info!(station = directory.name, "listening");
     runtime.run(&is_stopping)?;
     tracing::info!(station = directory.name, "stopped");
     Ok(())
-}
-
-/// Returns a station's only IP address, or else the port of its first address on all interfaces.
-fn choose_listen_address(addresses: &[String]) -> Option<SocketAddr> {
-    if let [address] = addresses
-        && let Ok(address) = address.parse()
-    {
-        return Some(address);
-    }
-    let port = addresses.first()?.rsplit_once(':')?.1.parse().ok()?;
-    Some(
-        if addresses.iter().any(|address| address.starts_with('[')) {
-            (Ipv6Addr::UNSPECIFIED, port).into()
-        } else {
-            (Ipv4Addr::UNSPECIFIED, port).into()
-        },
-    )
 }
 
 fn load_tuning(directory: &StationDirectory) -> Result<Tuning> {

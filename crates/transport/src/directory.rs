@@ -30,6 +30,7 @@ pub enum Identity {
 pub struct Directory {
     identities: HashMap<PublicKey, Identity>,
     endpoints: HashMap<PeerId, Endpoint>,
+    fallback_addresses: HashMap<PeerId, Vec<String>>,
 }
 
 impl Directory {
@@ -38,6 +39,11 @@ impl Directory {
         self.identities
             .insert(endpoint.public_key, Identity::Station(peer));
         self.endpoints.insert(peer, endpoint);
+    }
+
+    /// Sets the addresses of which one is dialed too, in turn, after each failed attempt to reach `peer`.
+    pub fn set_fallback_addresses(&mut self, peer: PeerId, addresses: Vec<String>) {
+        self.fallback_addresses.insert(peer, addresses);
     }
 
     /// Accepts a reader key. A key that belongs to a station keeps that role.
@@ -49,6 +55,18 @@ impl Directory {
 
     pub(crate) fn find_identity(&self, public_key: &PublicKey) -> Option<Identity> {
         self.identities.get(public_key).copied()
+    }
+
+    /// Returns the endpoint of `peer` for the attempt that follows `failure_count` failed ones.
+    pub(crate) fn get_dial_endpoint(&self, peer: PeerId, failure_count: u32) -> Option<Endpoint> {
+        let mut endpoint = self.get_endpoint(peer)?.clone();
+        if let Some(fallbacks) = self.fallback_addresses.get(&peer)
+            && let Some(retry_count) = (failure_count as usize).checked_sub(1)
+            && let Some(index) = retry_count.checked_rem(fallbacks.len())
+        {
+            endpoint.addresses.push(fallbacks[index].clone());
+        }
+        Some(endpoint)
     }
 
     pub(crate) fn get_endpoint(&self, peer: PeerId) -> Option<&Endpoint> {

@@ -43,6 +43,10 @@ pub(crate) struct RecordFetch {
     missing_ids: BTreeSet<Hash>,
     /// A response is cut at a size limit, so a record can arrive before one that it depends on.
     held_records: Vec<Record>,
+    /// The ids of the held records that exceeded [`MAX_HELD_BYTES`]. The next pass requests them again.
+    deferred_ids: BTreeSet<Hash>,
+    /// The number of listed records that the registry lacked at the start of this pass.
+    pass_id_count: usize,
     /// The length of `missing_ids` after the previous response. The first response may lack all of them:
     /// it can answer a request for records that another station has delivered meanwhile.
     previous_missing_count: Option<usize>,
@@ -50,22 +54,31 @@ pub(crate) struct RecordFetch {
 
 impl RecordFetch {
     pub(crate) fn new(registry: &Registry, listed_ids: &[Hash]) -> Self {
-        let missing_ids = listed_ids
-            .iter()
-            .filter(|id| registry.get_record(id).is_none());
+        let missing_ids = BTreeSet::from_iter(registry.list_missing_ids(listed_ids).copied());
         Self {
-            missing_ids: missing_ids.copied().collect(),
+            pass_id_count: missing_ids.len(),
+            missing_ids,
             ..Self::default()
         }
     }
 
     /// Returns whether the registry holds every listed record, from any source.
     pub(crate) fn is_complete(&mut self, registry: &Registry) -> bool {
-        self.missing_ids
-            .retain(|id| registry.get_record(id).is_none());
+        for ids in [&mut self.missing_ids, &mut self.deferred_ids] {
+            ids.retain(|id| registry.get_record(id).is_none());
+        }
         self.held_records
             .retain(|record| registry.get_record(&record.id()).is_none());
-        self.missing_ids.is_empty() && self.held_records.is_empty()
+        let remaining_count = self.deferred_ids.len() + self.held_records.len();
+        // A pass that has inserted nothing is the last.
+        if self.missing_ids.is_empty()
+            && remaining_count < self.pass_id_count
+            && !self.deferred_ids.is_empty()
+        {
+            self.missing_ids = std::mem::take(&mut self.deferred_ids);
+            (self.pass_id_count, self.previous_missing_count) = (remaining_count, None);
+        }
+        self.missing_ids.is_empty() && remaining_count == 0
     }
 
     pub(crate) fn create_request(&self) -> Request {
@@ -88,16 +101,19 @@ impl RecordFetch {
         records.retain(|record| self.missing_ids.remove(&record.id()));
         self.held_records.append(&mut records);
         view.insert_records(&mut self.held_records);
-        let held_bytes: usize = self
-            .held_records
-            .iter()
+        let held_records = self.held_records.iter();
+        if held_records
             .map(|record| record.get_content().len())
-            .sum();
+            .sum::<usize>()
+            > MAX_HELD_BYTES
+        {
+            (self.deferred_ids).extend(self.held_records.drain(..).map(|record| record.id()));
+        }
         let is_complete = self.is_complete(&view.0);
         let missing_count = self.missing_ids.len();
         let has_progress =
             self.previous_missing_count.replace(missing_count) != Some(missing_count);
-        if is_complete || has_progress && missing_count > 0 && held_bytes <= MAX_HELD_BYTES {
+        if is_complete || has_progress && missing_count > 0 {
             return Ok(());
         }
         Err(Failure::Rejected(
@@ -109,8 +125,42 @@ impl RecordFetch {
 #[cfg(test)]
 mod tests {
     use pastnet_evidence::test_support::{START_MS, TestCell};
+    use pastnet_evidence::{RecordBody, Withdrawal};
 
     use super::*;
+
+    /// Returns the result of a fetch from a station that lists `records`, and sends one at a time.
+    fn fetch_records(view: &mut RegistryView, records: &[Record]) -> Result<(), Failure> {
+        let mut fetch = RecordFetch::new(&view.0, &Vec::from_iter(records.iter().map(Record::id)));
+        while !fetch.is_complete(&view.0) {
+            let Request::GetRecords { ids } = fetch.create_request() else {
+                panic!("expected GetRecords");
+            };
+            let record = records.iter().find(|record| record.id() == ids[0]);
+            fetch.handle_records(view, Vec::from_iter(record.cloned()))?;
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn records_beyond_the_held_limit_are_fetched_again_after_their_parent() {
+        let mut cell = TestCell::new(1);
+        let mut view = RegistryView(Arc::new(cell.registry.clone()));
+        let mut declarations = (START_MS..).map(|at_ms| cell.declare_sensor(at_ms));
+        let parent = declarations.find(|record| record.id()[0] == 0xff).unwrap();
+        let withdrawals = (3_000_000..).map(|reason_length| {
+            cell.add_operator_record(RecordBody::Withdrawal(Withdrawal {
+                declaration: parent.id(),
+                scope: parent.scope(),
+                reason: "x".repeat(reason_length),
+            }))
+        });
+        let mut records = Vec::from_iter(withdrawals.filter(|it| it.id() < parent.id()).take(7));
+        assert!(fetch_records(&mut view, &records).is_err());
+        records.push(parent);
+        assert!(fetch_records(&mut view, &records).is_ok());
+        assert!((records.iter()).all(|record| view.0.get_record(&record.id()).is_some()));
+    }
 
     #[test]
     fn only_a_repeated_response_without_progress_is_a_failure() {

@@ -66,10 +66,11 @@ impl RegistryWriter {
         writer
     }
 
-    /// Returns this operation for records that need a quorum of `cell` only. The others still receive them.
-    pub fn with_required_cell(self, cell: CellId) -> Self {
+    /// Returns this operation for records that need a quorum of `cells` only. The others still receive them.
+    pub fn with_required_cells(self, cells: &[CellId]) -> Self {
+        let list_members = |cell: &CellId| (*cell, list_member_stations(&self.registry, *cell));
         Self {
-            member_lists: [(cell, list_member_stations(&self.registry, cell))].into(),
+            member_lists: cells.iter().map(list_members).collect(),
             is_any_cell_enough: false,
             ..self
         }

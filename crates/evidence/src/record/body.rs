@@ -46,6 +46,7 @@ pub enum RecordBody {
     Rekeys(Rekeys),
     RootList(RootList),
     Migration(Migration),
+    RecordList(RecordList),
     /// Only a cell makes one.
     #[serde(skip_deserializing)]
     Attestation(Attestation),
@@ -194,7 +195,7 @@ pub struct NamedKey {
 }
 
 /// Ends the authority of an operator, reader or station transport key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocation {
     #[serde(with = "hex")]
     pub key: [u8; 32],
@@ -203,6 +204,41 @@ pub struct Revocation {
     /// can separate the genuine records from the others.
     #[serde(with = "hex_list")]
     pub retained_records: Vec<Hash>,
+    /// The ids of the [`RecordList`] records that continue `retained_records`. A registry accepts the
+    /// revocation only after them.
+    #[serde(with = "hex_list", default, skip_serializing_if = "Vec::is_empty")]
+    pub record_list_ids: Vec<Hash>,
+    /// The cells that gave no quorum, so that their acknowledged records could not be listed. All
+    /// records of their scopes stay effective.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exempt_cells: Vec<CellId>,
+    /// The stations that have served only in `exempt_cells`. Their declarations stay effective.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exempt_stations: Vec<StationId>,
+}
+
+impl Revocation {
+    /// Returns whether a record with `body` stays effective, even if it is not retained.
+    pub fn is_exempt(&self, body: &RecordBody) -> bool {
+        match (body.get_scope(), body) {
+            (Scope::Cell(cell), _) => self.exempt_cells.contains(&cell),
+            (
+                _,
+                RecordBody::Declaration(Declaration {
+                    subject: Subject::Station { station, .. },
+                    ..
+                }),
+            ) => self.exempt_stations.contains(station),
+            _ => false,
+        }
+    }
+}
+
+/// Holds ids that do not fit into the record of their [`Revocation`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordList {
+    #[serde(with = "hex_list")]
+    pub records: Vec<Hash>,
 }
 
 /// Whose keys a [`Declaration`] states to be compromised.
@@ -350,6 +386,7 @@ impl RecordBody {
             Self::Rekeys(_) => "rekeys",
             Self::RootList(_) => "root_list",
             Self::Migration(_) => "migration",
+            Self::RecordList(_) => "record_list",
             Self::Attestation(_) => "attestation",
         }
     }
@@ -357,6 +394,14 @@ impl RecordBody {
     /// Returns the least format version that can express this body.
     pub(super) fn get_version(&self) -> u8 {
         match self {
+            Self::RecordList(_) => 6,
+            Self::Revocation(revocation)
+                if !revocation.record_list_ids.is_empty()
+                    || !revocation.exempt_cells.is_empty()
+                    || !revocation.exempt_stations.is_empty() =>
+            {
+                6
+            }
             Self::Series(_) => 5,
             Self::DeliveryLimit(limit) if limit.keeps_overdue => 4,
             Self::Migration(_) | Self::Attestation(_) => 3,

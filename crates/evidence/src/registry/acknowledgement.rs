@@ -41,6 +41,8 @@ impl Registry {
             records.extend(self.list_unacknowledged_declarations(sensor, summary_record_ids));
             records.extend(self.list_unacknowledged_series_records(sensor, summary_record_ids));
         }
+        let lists = Vec::from_iter(records.iter().flat_map(|it| self.list_record_lists(it)));
+        records.splice(..0, lists);
         let mut seen_ids = HashSet::new();
         records.retain(|record| {
             let id = record.id();

@@ -46,6 +46,11 @@ impl Registry {
                 hex::encode(record.get_signer())
             ));
         }
+        if let RecordBody::Revocation(revocation) = record.get_body()
+            && self.list_record_lists(record).count() < revocation.record_list_ids.len()
+        {
+            return defer("the lists of its retained records".to_owned());
+        }
         let parent = self.get_parent(record);
         if let (Some(id), None) = (record.get_body().get_parent_id(), parent) {
             return defer(format!("record {}", hex::encode(id)));
@@ -80,19 +85,14 @@ impl Registry {
         self.index.get_latest(Topic::Operator(*key))
     }
 
+    /// Returns whether the root key has certified `key` as an operator key, revoked or not.
+    pub fn is_operator_key(&self, key: &[u8; 32]) -> bool {
+        self.get_certificate(key).is_some()
+    }
+
     /// Returns whether `key` is the deployment's root public key.
     pub fn is_root_key(&self, key: &[u8; 32]) -> bool {
         RootFingerprint::from_public_key(key) == self.fingerprint
-    }
-
-    /// Returns whether the root key has revoked `key`.
-    pub fn is_key_revoked(&self, key: &[u8; 32]) -> bool {
-        self.get_revocation(key).is_some()
-    }
-
-    /// Returns the latest revocation of `key`, which decides what stays effective.
-    pub fn get_revocation(&self, key: &[u8; 32]) -> Option<&Record> {
-        self.index.get_latest(Topic::Revocation(*key))
     }
 
     /// Returns the latest issue time of the records that a new one with `body` must follow in order to apply.
@@ -117,8 +117,8 @@ impl Registry {
             .max()
     }
 
-    /// Returns false if `record`'s signer is revoked and its latest revocation does not retain
-    /// the record, if it rests on retired keys, or if it is an activation that no migration lists. A station should refuse such a record from a client.
+    /// Returns false if `record`'s signer is revoked and its latest revocation neither retains nor
+    /// exempts the record, if it rests on retired keys, or if it is an activation that no migration lists. A station should refuse such a record from a client.
     pub fn is_record_effective(&self, record: &Record) -> bool {
         if let Some(record) = EndorsedRecord::new(self, record) {
             return record.is_effective();
@@ -129,12 +129,9 @@ impl Registry {
         {
             return false;
         }
-        match (self.get_revocation(record.get_signer())).map(Record::get_body) {
-            Some(RecordBody::Revocation(revocation)) => {
-                revocation.retained_records.contains(&record.id())
-            }
-            _ => true,
-        }
+        (self.get_revocation_body(record.get_signer())).is_none_or(|revocation| {
+            self.is_record_retained(record) || revocation.is_exempt(record.get_body())
+        })
     }
 
     /// Returns whether `record` is effective and has no effective withdrawal.
@@ -224,6 +221,7 @@ impl Registry {
             (record.get_body().needs_stored_time() || self.awaits_sensor_attestation(record))
                 && self.is_record_in_force(record)
                 && self.get_stored_time_ms(record, cell).is_none()
+                && !self.is_rating_overruled(record)
         })
     }
 

@@ -6,7 +6,7 @@ use pastnet_protocol::{CellId, SensorId};
 
 use super::Registry;
 use crate::record::EntrySubject;
-use crate::{Error, Hash, Record, Result};
+use crate::{Error, Hash, Record, RecordBody, Result};
 
 /// The sensors whose rows are to be proved, and their cells.
 pub(super) struct Disclosure {
@@ -45,7 +45,17 @@ impl Disclosure {
             let sensors = self.sensors.iter().filter(|sensor| sensor.cell() == *cell);
             registry.list_relevant_record_ids(*cell, &Vec::from_iter(sensors.copied()))
         });
-        let mut records = BTreeMap::new();
+        let cancelled_devices = BTreeSet::from_iter(
+            (self
+                .sensors
+                .iter()
+                .flat_map(|sensor| registry.list_device_lists(*sensor)))
+            .flat_map(|site| &site.devices)
+            .filter(|device| registry.get_cancellation(**device).is_some()),
+        );
+        let cancellations =
+            (cancelled_devices.iter()).filter_map(|id| registry.get_cancellation(**id));
+        let mut records = BTreeMap::from_iter(cancellations.map(|it| (it.id(), it.clone())));
         for id in listed_ids.into_iter().chain(relevant_ids) {
             if let Some(record) = registry
                 .get_superseding_record(&id)
@@ -59,8 +69,16 @@ impl Disclosure {
                 );
             }
         }
+        let is_cancellation = |record: &Record, index: usize| {
+            matches!(record.get_body(), RecordBody::Sensors(batch)
+                if registry.is_root_key(record.get_signer())
+                    && batch.sensors[index].is_none()
+                    && cancelled_devices.contains(&SensorId(batch.first_sensor.0 + index as u32)))
+        };
         let withhold_entries = |record: &Record| {
-            record.withhold_entries(|index| !self.needs_entry(registry, record, index))
+            record.withhold_entries(|index| {
+                !self.needs_entry(registry, record, index) && !is_cancellation(record, index)
+            })
         };
         records.values().map(withhold_entries).collect()
     }

@@ -94,9 +94,10 @@ impl<'a> EndorsedRecord<'a> {
 
     /// Returns whether another record has fixed that the cell made this one.
     fn is_listed(&self) -> bool {
-        let (id, index) = (self.record.id(), &self.registry.index);
-        index.get_latest(Topic::Listing(id)).is_some()
-            || self.registry.is_migrated() && index.get_latest(Topic::Withdrawal(id)).is_some()
+        let (id, registry) = (self.record.id(), self.registry);
+        let mut withdrawals = registry.list_withdrawals(&id).iter();
+        registry.index.get_latest(Topic::Listing(id)).is_some()
+            || registry.is_migrated() && withdrawals.any(|it| registry.is_record_effective(it))
     }
 
     /// Returns whether the rule of release 0.2 applies, which its exhibits keep.
@@ -127,8 +128,14 @@ impl<'a> EndorsedRecord<'a> {
     }
 
     /// Returns whether this copy rests on retired keys. The registry then acts as if it lacked the
-    /// id, so that a copy with other endorsements can replace it.
+    /// id, so that a copy with other endorsements can replace it. One that a void withdrawal names
+    /// stays visible without effect, because no other registry accepts that withdrawal without it.
     pub fn is_void(&self) -> bool {
+        self.is_replaceable() && self.registry.list_withdrawals(&self.record.id()).is_empty()
+    }
+
+    /// Returns whether a copy with other endorsements can replace this one.
+    pub fn is_replaceable(&self) -> bool {
         !self.is_unmigrated() && !self.is_effective()
     }
 

@@ -58,7 +58,12 @@ pub(super) fn is_common(body: &RecordBody) -> bool {
     use RecordBody::*;
     matches!(
         body,
-        Parameters(_) | DeliveryLimit(_) | Operator(_) | Revocation(_) | Migration(_)
+        Parameters(_)
+            | DeliveryLimit(_)
+            | Operator(_)
+            | Revocation(_)
+            | RecordList(_)
+            | Migration(_)
     )
 }
 

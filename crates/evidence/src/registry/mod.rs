@@ -1,15 +1,17 @@
 //! The grow-only set of signed records. All derived state is a function of the set, whatever the
-//! order in which the records arrived.
+//! order in which the records arrived. The only exception is [`Registry::list_fallback_addresses`].
 //!
-//! [`Registry`] has its methods here and in `authority`, `stations` and `sensors`. The other modules
-//! each hold one type of derived state.
+//! [`Registry`] has its methods here and in `authority`, `revocations`, `addresses`, `stations` and
+//! `sensors`. The other modules each hold one type of derived state.
 
 mod acknowledgement;
+mod addresses;
 mod authority;
 mod disclosure;
 mod endorsed_record;
 mod index;
 mod membership;
+mod revocations;
 mod sensor_history;
 mod sensor_table;
 mod sensors;
@@ -18,7 +20,7 @@ mod station_table;
 mod stations;
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use pastnet_protocol::{CellId, SensorId};
@@ -57,6 +59,8 @@ pub struct Registry {
     parameters_record: Option<Record>,
     /// The issue time of the first migration.
     migration_ms: Option<u64>,
+    /// The ids that the latest revocation of each key retains.
+    retained_ids: HashMap<[u8; 32], Arc<HashSet<Hash>>>,
     stations: StationTable,
     memberships: BTreeMap<CellId, Arc<Membership>>,
     sensor_tables: BTreeMap<CellId, Arc<SensorTable>>,
@@ -66,10 +70,11 @@ pub struct Registry {
 /// Returns a key that sorts each record after the records that it can depend on.
 fn get_dependency_rank(record: &Record) -> u8 {
     match record.get_body() {
-        body if index::is_common(body) => 0,
-        RecordBody::Declaration(_) | RecordBody::Attestation(_) => 2,
-        RecordBody::Withdrawal(_) | RecordBody::Activation(_) => 3,
-        _ => 1,
+        RecordBody::RecordList(_) => 0,
+        body if index::is_common(body) => 1,
+        RecordBody::Declaration(_) | RecordBody::Attestation(_) => 3,
+        RecordBody::Withdrawal(_) | RecordBody::Activation(_) => 4,
+        _ => 2,
     }
 }
 
@@ -90,6 +95,7 @@ impl Registry {
             parameters: Parameters::default(),
             parameters_record: None,
             migration_ms: None,
+            retained_ids: HashMap::new(),
             stations: StationTable::default(),
             memberships: BTreeMap::new(),
             sensor_tables: BTreeMap::new(),
@@ -118,7 +124,7 @@ impl Registry {
         let (mut first_error, mut rejection_count) = (None, 0);
         records.retain(|record| {
             let is_held = (self.records.get(&record.id()))
-                .is_some_and(|held| !self.is_copy_void(held) || self.is_copy_void(record));
+                .is_some_and(|held| !self.is_better_copy(record, held));
             if rejection_count == MAX_REJECTIONS_PER_INSERT || is_held {
                 return false;
             }
@@ -131,6 +137,13 @@ impl Registry {
                 .is_ok()
         });
         (records, first_error)
+    }
+
+    /// Returns whether `record` is to replace `held`, which has its id.
+    fn is_better_copy(&self, record: &Record, held: &Record) -> bool {
+        let is_replaceable =
+            |copy| EndorsedRecord::new(self, copy).is_some_and(|it| it.is_replaceable());
+        is_replaceable(held) && !is_replaceable(record)
     }
 
     fn is_copy_void(&self, record: &Record) -> bool {
@@ -155,12 +168,16 @@ impl Registry {
                 self.migration_ms = Some(issued_at_ms.min(self.migration_ms.unwrap_or(u64::MAX)));
             }
             RecordBody::Revocation(revocation) => {
+                self.update_retained_ids(&revocation.key);
                 self.rebuild_sensor_tables(|_, record| *record.get_signer() == revocation.key);
                 for station in Vec::from_iter(self.list_stations().map(|station| station.id)) {
                     self.update_addresses(station);
                 }
             }
-            RecordBody::AddressChange(change) => self.update_addresses(change.station),
+            RecordBody::AddressChange(change) => {
+                self.stations.add_address_change(change.station, record);
+                self.update_addresses(change.station);
+            }
             RecordBody::Stations(stations) => {
                 self.stations.add_record(record, stations);
                 self.resolve_station_collisions();
@@ -358,9 +375,10 @@ impl Registry {
     }
 
     /// Returns the records that another registry needs in order to accept `record`: its signer's
-    /// certificate, and its parent with that record's dependencies.
+    /// certificate, a revocation's lists, and its parent with that record's dependencies.
     pub fn list_dependencies(&self, record: &Record) -> Vec<Record> {
         let mut records = Vec::from_iter(self.get_certificate(record.get_signer()).cloned());
+        records.extend(self.list_record_lists(record).cloned());
         if let Some(parent) = self.get_parent(record) {
             records.extend(self.list_dependencies(parent));
             records.push(parent.clone());

@@ -78,13 +78,49 @@ impl SensorTable {
         self.definitions.len() as u32
     }
 
-    /// Returns the first number that no record has used.
-    pub fn get_next_number(&self) -> u32 {
-        let ends = self
+    /// Returns the first of `count` consecutive numbers that no record has used, above every sensor
+    /// that has an effective entry. A void record therefore takes only its own numbers.
+    pub fn find_unused_numbers(&self, count: usize) -> u32 {
+        let is_sensor = |number: &usize| {
+            self.get_sensor(*number).is_some()
+                || matches!(self.definitions[*number], SensorDefinition::Ambiguous(_))
+        };
+        let mut first_number = (0..self.definitions.len())
+            .rfind(is_sensor)
+            .map_or(0, |it| it + 1);
+        let ranges = self
             .records
             .iter()
-            .map(|record| get_batch(record).get_numbers().end);
-        ends.max().unwrap_or(0) as u32
+            .map(|record| get_batch(record).get_numbers());
+        let mut ranges = Vec::from_iter(ranges.filter(|range| range.end > first_number));
+        ranges.sort_unstable_by_key(|range| range.start);
+        for range in ranges {
+            if range.start < first_number + count {
+                first_number = first_number.max(range.end);
+            }
+        }
+        first_number as u32
+    }
+
+    /// Returns whether some record covers `number`, and none that is effective.
+    pub fn is_void(&self, number: usize) -> bool {
+        matches!(
+            self.definitions.get(number),
+            None | Some(SensorDefinition::Missing)
+        ) && (self.records.iter()).any(|record| get_batch(record).get_numbers().contains(&number))
+    }
+
+    /// Returns the record of the root key that defines `number`, if its entry is a disclosed `null`.
+    pub fn get_cancellation(&self, number: usize) -> Option<&Record> {
+        let SensorDefinition::Defined(Authority::Root, index) = *self.definitions.get(number)?
+        else {
+            return None;
+        };
+        let record = &self.records[index as usize];
+        let entry_index = number - get_batch(record).get_numbers().start;
+        (self.get_entry(index, number).is_none()
+            && !record.list_withheld_entries().contains(&entry_index))
+        .then_some(record)
     }
 
     /// Returns the authority of the definition of `number`, if it has one.

@@ -95,9 +95,41 @@ impl Registry {
             .map_or(0, |table| table.get_defined_count())
     }
 
-    /// Returns the first sensor number of `cell` that no record, effective or not, has used.
+    /// Returns the number that one new sensor of `cell` gets. It exceeds that of every sensor.
     pub fn get_next_sensor_number(&self, cell: CellId) -> u32 {
-        (self.sensor_tables.get(&cell)).map_or(0, |table| table.get_next_number())
+        self.find_unused_sensor_numbers(cell, 1)
+    }
+
+    /// Returns the first of `count` consecutive numbers of `cell`, above those of its sensors, that no
+    /// record has used. A voided sensor's device may still hold the keys of its number.
+    pub fn find_unused_sensor_numbers(&self, cell: CellId, count: usize) -> u32 {
+        (self.sensor_tables.get(&cell)).map_or(0, |table| table.find_unused_numbers(count))
+    }
+
+    /// Returns the record by which the root key states that no sensor has the id `sensor`.
+    pub(super) fn get_cancellation(&self, sensor: SensorId) -> Option<&Record> {
+        (self.sensor_tables.get(&sensor.cell())?).get_cancellation(sensor.number() as usize)
+    }
+
+    /// Returns the ids that an effective device list names, and whose definitions are all void.
+    pub fn list_void_devices(&self) -> BTreeSet<SensorId> {
+        let sites = self
+            .list_records()
+            .flat_map(|record| match record.get_body() {
+                RecordBody::Sites(list) if self.is_record_effective(record) => {
+                    list.sites.as_slice()
+                }
+                _ => &[],
+            });
+        let is_void = |id: &SensorId| {
+            (self.sensor_tables.get(&id.cell()))
+                .is_some_and(|table| table.is_void(id.number() as usize))
+        };
+        sites
+            .flat_map(|site| &site.devices)
+            .copied()
+            .filter(is_void)
+            .collect()
     }
 
     /// Iterates over the sensors of `cell`, by id.
@@ -228,7 +260,8 @@ impl Registry {
     }
 
     /// Returns, ascending, the sensors that a description puts at `site`, and all others that
-    /// their device lists name for it. In an exhibit the latter can lack a definition.
+    /// their device lists name for it, unless the root key has cancelled them. In an exhibit the
+    /// latter can lack a definition.
     pub fn list_site_devices(&self, site: &str) -> Vec<SensorId> {
         let mut devices = BTreeSet::new();
         for sensor in self.list_site_sensors(site) {
@@ -238,6 +271,7 @@ impl Registry {
                 .filter(|list| list.name == site);
             devices.extend(lists.flat_map(|list| &list.devices));
         }
+        devices.retain(|device| self.get_cancellation(*device).is_none());
         devices.into_iter().collect()
     }
 

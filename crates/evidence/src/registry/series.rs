@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use pastnet_protocol::SensorId;
 
 use super::Registry;
-use crate::{Hash, Record, SeriesEffect, SeriesEntry};
+use crate::{Hash, Record, RecordBody, SeriesEffect, SeriesEntry};
 
 /// An effective series record that its cell has attested.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -18,6 +18,44 @@ pub struct StoredSeriesRecord<'a> {
 }
 
 impl Registry {
+    /// Returns whether `record` is an operator's rating that would supersede one of the root key, and
+    /// has no stored time. Its cell does not attest it, so it has no effect.
+    pub fn is_rating_overruled(&self, record: &Record) -> bool {
+        let (RecordBody::Series(series), Some(entry)) =
+            (record.get_body(), record.get_series_entry())
+        else {
+            return false;
+        };
+        !self.is_root_key(record.get_signer())
+            && series.sensors.iter().any(|sensor| {
+                self.get_stored_time_ms(record, sensor.cell()).is_none()
+                    && self.supersedes_root_rating(entry, *sensor)
+            })
+    }
+
+    /// Returns whether `entry` is a rating that starts within one that the root key has issued for
+    /// `sensor`. A root-signed copy of an operator's rating, as a correction makes it, does not count.
+    pub fn supersedes_root_rating(&self, entry: &SeriesEntry, sensor: SensorId) -> bool {
+        let SeriesEffect::Rating(rating) = &entry.effect else {
+            return false;
+        };
+        let (root_records, others): (Vec<_>, Vec<_>) =
+            (self.list_series_records(sensor).into_iter())
+                .partition(|stored| self.is_root_key(stored.record.get_signer()));
+        let in_force = root_records
+            .iter()
+            .filter(|stored| stored.withdrawal.is_none());
+        in_force.map(|stored| stored.entry).any(|root| {
+            let is_original = |other: &StoredSeriesRecord<'_>| {
+                (other.entry.from_ms, &other.entry.effect) == (root.from_ms, &root.effect)
+            };
+            matches!(&root.effect, SeriesEffect::Rating(other) if other.variable == rating.variable)
+                && root.site == entry.site
+                && (root.from_ms..root.to_ms.unwrap_or(u64::MAX)).contains(&entry.from_ms)
+                && !others.iter().any(is_original)
+        })
+    }
+
     /// Returns the attested series records of `sensor`, the attestations that date them and the revocations
     /// of their signers, as far as fewer than `q` of `summary_record_ids` name them. A later reader could
     /// miss those, so this one writes them back. The ids of an honest summary ascend.

@@ -45,6 +45,8 @@ pub(super) struct StationTable {
     slot_holders: BTreeMap<StationId, Vec<StationDefinition>>,
     /// Every station that any definition gave the key.
     transport_keys: HashMap<[u8; 32], BTreeSet<StationId>>,
+    /// All address changes, in the order of their insertion.
+    address_changes: BTreeMap<StationId, Vec<Record>>,
 }
 
 impl StationTable {
@@ -115,6 +117,23 @@ impl StationTable {
     pub fn list_records(&self, station: StationId) -> impl Iterator<Item = &Record> {
         self.list_valid_definitions(station)
             .map(|definition| &definition.record)
+    }
+
+    /// Iterates over the root-signed versions of the definition of `station`, latest first.
+    pub fn list_versions(&self, station: StationId) -> impl Iterator<Item = &Station> {
+        let root = self.get_station(station).map(|it| it.signing_root);
+        let candidates = self.candidates.get(&station).into_iter().flatten().rev();
+        (candidates.map(StationDefinition::get_original))
+            .filter(move |version| Some(version.signing_root) == root)
+    }
+
+    pub fn add_address_change(&mut self, station: StationId, record: &Record) {
+        (self.address_changes.entry(station).or_default()).push(record.clone());
+    }
+
+    /// Returns the address changes of `station`, effective or not, in the order of their insertion.
+    pub fn list_address_changes(&self, station: StationId) -> &[Record] {
+        (self.address_changes.get(&station)).map_or(&[], Vec::as_slice)
     }
 
     /// Applies `change`, the latest effective address change of `station`, unless its definition is later.

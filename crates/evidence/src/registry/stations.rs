@@ -21,18 +21,6 @@ pub enum TransportPeer {
 }
 
 impl Registry {
-    /// Derives the addresses of `station` again.
-    pub(super) fn update_addresses(&mut self, station: StationId) {
-        let mut changes = self
-            .index
-            .list_records(Topic::AddressChange(station))
-            .iter();
-        let latest = changes
-            .rfind(|record| self.is_record_effective(record))
-            .cloned();
-        self.stations.set_addresses(station, latest);
-    }
-
     /// Selects again among the definitions of each id that has several signing roots. A tenure takes
     /// precedence over a slot that another record overrides, and then the earlier one.
     pub(super) fn resolve_station_collisions(&mut self) {

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::*;
+use pastnet_protocol::CellId;
 
 use super::CaseWriter;
 use super::builder::*;
@@ -51,6 +52,57 @@ pub fn add_cases(cases: &mut CaseWriter<'_>) {
     add_attestation_cases(cases);
     add_declaration_cases(cases);
     add_raised_limit_cases(cases);
+    add_revocation_cases(cases);
+}
+
+/// Whether a declaration by a revoked key stays in force.
+fn add_revocation_cases(cases: &mut CaseWriter<'_>) {
+    for (name, expected) in [
+        ("retained-by-a-list", (0, "24 tainted")),
+        ("omitted-record-list", (1, "lists")),
+        ("exempt-cell", (0, "24 tainted")),
+        ("other-exempt-cell", (0, "72 verified")),
+    ] {
+        cases.add_case(name, expected, |directory, mut history| {
+            let records = vec![history.cell.declare_sensor(AT_MS).id()];
+            let list = history
+                .cell
+                .add_root_record(RecordBody::RecordList(RecordList { records }));
+            let mut revocation = Revocation {
+                key: history.cell.operator_key.get_public_key(),
+                ..Revocation::default()
+            };
+            match name {
+                "exempt-cell" => revocation.exempt_cells.push(CELL),
+                "other-exempt-cell" => revocation.exempt_cells.push(CellId(CELL.0 + 1)),
+                _ => revocation.record_list_ids.push(list.id()),
+            }
+            history
+                .cell
+                .add_root_record(RecordBody::Revocation(revocation));
+            history.write(directory);
+            if name == "omitted-record-list" {
+                edit_lines(directory, "registry.txt", |lines| {
+                    lines.retain(|line| !line.contains(r#""record_list":"#))
+                });
+            }
+            None
+        });
+    }
+    // A retired key completes the declaration, and a revoked one withdraws it.
+    cases.add_case(
+        "void-withdrawal-of-forgery",
+        (0, "72 verified"),
+        |directory, mut history| {
+            history.cell.migrate_registry(&[]);
+            let record = history.declare_fork(create_earlier_cell(), 4..7, AT_MS);
+            history.cell.withdraw_declaration(&record);
+            replace_station(&mut history.cell, &[]);
+            history.cell.revoke_operator(&[]);
+            history.write(directory);
+            None
+        },
+    );
 }
 
 /// The second day's readings arrive at its end, 1 s after a raise of the limit of one minute.

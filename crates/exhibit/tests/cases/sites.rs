@@ -5,7 +5,10 @@ use std::path::Path;
 use jiff::tz::TimeZone;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::test_support::*;
-use pastnet_evidence::{FieldValue, RecordBody, Sensor, SensorBatch, Site, SiteList, Variable};
+use pastnet_evidence::{
+    FieldValue, RecordBody, Sensor, SensorBatch, Site, SiteList, Variable, decode_records,
+    encode_records,
+};
 use pastnet_protocol::{Decimal, SensorId};
 use pastnet_verify::format::EvidencePage;
 use pastnet_verify::totals::{Interval, TotalsRequest};
@@ -158,6 +161,45 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
             season.pages.truncate(1);
         },
         &|_| {},
+    );
+
+    let cancel_device = |season: &mut Season| {
+        let first_sensor = SensorId::new(CELL, 100);
+        let site = Site {
+            devices: vec![OLD_SENSOR, NEW_SENSOR, first_sensor],
+            name: "weir".to_owned(),
+        };
+        let (sites, sensors) = (vec![site], vec![None]);
+        (season.cell).add_operator_record(RecordBody::Sites(SiteList { cell: CELL, sites }));
+        season
+            .cell
+            .add_root_record(RecordBody::Sensors(SensorBatch {
+                first_sensor,
+                sensors,
+            }));
+    };
+    add_case(
+        "cancelled-device",
+        (0, "284400.000000 m3"),
+        &cancel_device,
+        &|_| {},
+    );
+    // A withheld entry may define a device.
+    add_case(
+        "withheld-cancellation",
+        (1, "leaves out device"),
+        &cancel_device,
+        &|directory| {
+            edit_lines(directory, "registry.txt", |lines| {
+                let line = lines
+                    .iter_mut()
+                    .find(|line| line.contains(r#""value":null}"#))
+                    .unwrap();
+                let records = decode_records(format!("{line}\n").as_bytes()).unwrap();
+                let withheld = encode_records([&records[0].withhold_entries(|_| true).unwrap()]);
+                *line = String::from_utf8(withheld).unwrap().trim_end().to_owned();
+            })
+        },
     );
 
     let mut add_tampered =

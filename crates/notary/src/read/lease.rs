@@ -3,8 +3,10 @@
 //! A station that grants a lease acknowledges no new declaration until the lease ends. Every write
 //! quorum shares an honest station with the reader's, so no declaration is acknowledged meanwhile.
 
+use std::collections::BTreeMap;
 use std::io;
 
+use pastnet_evidence::Hash;
 use pastnet_evidence::read::MAX_LEASE_MS;
 use pastnet_storage::FileSystem;
 use pastnet_storage::key_files::{read_time_file, write_time_file};
@@ -21,6 +23,8 @@ pub struct Leases {
     /// The end of the leases that were granted before the registry had `record_count` records.
     hold_until_ms: u64,
     record_count: usize,
+    /// For each held declaration that had to wait, the end of the leases that may lack it.
+    declaration_holds_ms: BTreeMap<Hash, u64>,
     stored_wall_ms: u64,
 }
 
@@ -54,8 +58,18 @@ impl Leases {
         Ok(())
     }
 
+    /// Returns true while a lease is left that may lack one of the declarations `ids`, which are among
+    /// the registry's `record_count` records. Later records do not prolong that.
+    pub fn has_lease_without(&mut self, now: Now, record_count: usize, ids: &[Hash]) -> bool {
+        let is_outdated = self.has_outdated_lease(now, record_count);
+        let holds_ms = &mut self.declaration_holds_ms;
+        holds_ms.retain(|_, until_ms| is_outdated && now.monotonic_ms < *until_ms + MAX_LEASE_MS);
+        let get_hold_ms = |id: &Hash| *holds_ms.entry(*id).or_insert(self.hold_until_ms);
+        is_outdated && ids.iter().map(get_hold_ms).max() > Some(now.monotonic_ms)
+    }
+
     /// Returns true while a lease on a registry with fewer than `record_count` records is left.
-    pub fn has_outdated_lease(&mut self, now: Now, record_count: usize) -> bool {
+    fn has_outdated_lease(&mut self, now: Now, record_count: usize) -> bool {
         self.update_record_count(record_count);
         now.monotonic_ms < self.hold_until_ms
     }
@@ -78,6 +92,19 @@ mod tests {
             monotonic_ms: elapsed_ms,
             wall_ms: 1_000_000 + elapsed_ms,
         }
+    }
+
+    #[test]
+    fn later_records_and_leases_do_not_prolong_the_wait_of_a_declaration() {
+        let data = MemoryFileSystem::new(0);
+        let mut leases = Leases::open(&data, create_now(0)).unwrap();
+        for second in 0..=10 {
+            let now = create_now(second as u64 * 1000);
+            leases.grant_lease(&data, now, second, 10_000).unwrap();
+            let is_leased = leases.has_lease_without(now, second + 1, &[[1; 32]]);
+            assert_eq!(is_leased, second < 10);
+        }
+        assert!(leases.has_lease_without(create_now(10_000), 11, &[[1; 32], [2; 32]]));
     }
 
     #[test]

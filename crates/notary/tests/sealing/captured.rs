@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use pastnet_evidence::read::{Request, Response, Selection, SensorRange};
-use pastnet_evidence::{Excerpt, LeafWriter, NamedKey, RecordBody, Revocation};
+use pastnet_evidence::{Excerpt, LeafWriter, NamedKey, Record, RecordBody, Revocation};
 use pastnet_notary::StationLogic;
 use pastnet_notary::message::{Evidence, FetchedEvidence, SetKind, encode_value};
 use pastnet_protocol::{ReadingRef, SensorId};
@@ -124,6 +124,31 @@ fn unusable_excerpt_does_not_void_a_write_back() {
 }
 
 #[test]
+fn records_beyond_the_quota_of_an_operator_key_are_refused_and_its_revocation_is_not() {
+    let mut cell = start_cell();
+    let (fingerprint, now_ms) = (cell.provisioned.registry.fingerprint(), cell.now_ms);
+    let root_key = cell.provisioned.root_key.clone();
+    let operator_key = cell.provisioned.operator_key.clone();
+    let mut put_records = |records: &[Record]| {
+        let records = records.to_vec();
+        cell.send_request(HONEST, &Request::PutRecords { records })
+    };
+    let records = Vec::from_iter((0..100_001).map(|issued_at_ms| {
+        let body = RecordBody::TimeZone("UTC".to_owned());
+        (operator_key.sign_record(&fingerprint, issued_at_ms, body)).unwrap()
+    }));
+    assert_eq!(put_records(&records[..50_000]), Response::Stored);
+    let refusal = format!("{:?}", put_records(&records[50_000..]));
+    assert!(refusal.contains("100000 records"), "{refusal}");
+    let body = RecordBody::Revocation(Revocation {
+        key: operator_key.get_public_key(),
+        ..Revocation::default()
+    });
+    let revocation = root_key.sign_record(&fingerprint, now_ms, body).unwrap();
+    assert_eq!(put_records(&[revocation]), Response::Stored);
+}
+
+#[test]
 fn record_of_a_revoked_operator_is_not_stored() {
     let mut cell = start_cell();
     let fingerprint = cell.provisioned.registry.fingerprint();
@@ -131,7 +156,7 @@ fn record_of_a_revoked_operator_is_not_stored() {
     let revocation = RecordBody::Revocation(Revocation {
         key: operator_key.get_public_key(),
         reason: "stolen".to_owned(),
-        retained_records: Vec::new(),
+        ..Revocation::default()
     });
     let reader = RecordBody::Reader(NamedKey {
         name: "thief".to_owned(),

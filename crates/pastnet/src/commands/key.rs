@@ -94,7 +94,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             void_ids,
             yes,
         } => {
-            session.refresh_all_scopes()?;
+            let mut unreachable_cells = session.refresh_reachable_cells()?;
             let key = session.find_key(&name)?;
             let void_from = resolve_time(void_from, session.get_registry().get_time_zone())?;
             let is_retained = |record: &Record| {
@@ -103,9 +103,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             };
             let registry = session.get_registry();
             let mut records: Vec<&Record> = registry.list_records().collect();
-            records.retain(|record| {
-                *record.get_signer() == key.public_key && registry.is_record_effective(record)
-            });
+            records.retain(|record| *record.get_signer() == key.public_key);
             records.sort_by_key(|record| record.get_issued_at_ms());
             for prefix in &void_ids {
                 let match_count = records
@@ -114,20 +112,30 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                     .count();
                 anyhow::ensure!(
                     match_count == 1,
-                    "--void {prefix:?} matches {match_count} of the key's effective records; expected exactly one"
+                    "--void {prefix:?} matches {match_count} of the key's records; expected exactly one"
                 );
             }
             eprintln!(
                 "The key's records follow. A thief can backdate one, so check each that stays."
             );
             for record in records {
-                eprintln!("{}", describe_outcome(record, is_retained(record)));
+                let is_retained = is_retained(record) && registry.is_record_effective(record);
+                eprintln!("{}", describe_outcome(record, is_retained));
             }
             require_confirmation(&format!("Revoke the key {name} permanently?"), yes)?;
             if !yes {
-                session.refresh_all_scopes()?;
+                unreachable_cells = session.refresh_reachable_cells()?;
             }
-            session.revoke_key(&key, is_retained, &reason)?;
+            session.revoke_key(&key, is_retained, &reason, &unreachable_cells)?;
+            if !unreachable_cells.is_empty() {
+                let cells = Vec::from_iter(unreachable_cells.iter().map(ToString::to_string));
+                anyhow::bail!(
+                    "the key {name} is revoked in every cell but {}, which gave no quorum. Its records \
+                     there stay in force, also those listed as void. Repeat this command with the same \
+                     options as soon as every cell has a quorum",
+                    cells.join(", ")
+                );
+            }
             println!("Revoked the key {name}.");
             (session.refresh_all_scopes())
                 .context("cannot check what the key has signed meanwhile; see `pastnet log`")?;
@@ -135,13 +143,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Action::List => {
             session.refresh_all_cells(&[])?;
-            for key in list_keys(&session.get_registry()) {
+            let registry = session.get_registry();
+            for key in list_keys(&registry) {
                 let role = if key.role == KeyRole::Operator {
                     "operator"
                 } else {
                     "reader"
                 };
-                let state = if key.is_valid { "valid" } else { "revoked" };
+                let state = match registry.get_revocation_body(&key.public_key) {
+                    Some(revocation) if !revocation.exempt_cells.is_empty() => "partial",
+                    _ if key.is_valid => "valid",
+                    _ => "revoked",
+                };
                 println!(
                     "{:<24} {role:<9} {state:<8} {}",
                     key.name.escape_debug().to_string(),

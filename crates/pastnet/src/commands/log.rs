@@ -358,6 +358,7 @@ pub(super) fn describe_record(registry: &Registry, record: &Record) -> String {
             describe_changes(replacement.cell, std::slice::from_ref(&replacement.change))
         }
         RecordBody::Recovery(recovery) => describe_changes(recovery.cell, &recovery.changes),
+        RecordBody::RecordList(list) => format!("{} retained record(s)", list.records.len()),
         RecordBody::RootList(list) => format!("cell {}, {} root(s)", list.cell, list.roots.len()),
         RecordBody::Rekeys(rekeys) => {
             format!(

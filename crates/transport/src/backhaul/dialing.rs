@@ -118,12 +118,11 @@ impl Backhaul {
     }
 
     fn dial_peer(&mut self, peer_id: PeerId, now: Instant) -> io::Result<()> {
-        let endpoint = lock_directory(&self.directory)
-            .get_endpoint(peer_id)
-            .filter(|_| peer_id != self.local_id)
-            .cloned()
-            .ok_or_else(|| io::Error::other("the peer is unknown, retired or revoked"));
         let peer = self.peers.entry(peer_id).or_default();
+        let endpoint = lock_directory(&self.directory)
+            .get_dial_endpoint(peer_id, peer.failure_count)
+            .filter(|_| peer_id != self.local_id)
+            .ok_or_else(|| io::Error::other("the peer is unknown, retired or revoked"));
         let endpoint = endpoint.inspect_err(|_| peer.untried_addresses.clear())?;
         if peer.untried_addresses.is_empty() && !peer.start_attempt(endpoint.addresses)? {
             peer.next_dial_at = Some(now + RESOLVER_POLL_INTERVAL);

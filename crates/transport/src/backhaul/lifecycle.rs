@@ -62,7 +62,11 @@ impl Backhaul {
             if !self.is_listener_ready {
                 return;
             }
-            let result = self.listener.accept().and_then(|(socket, _)| {
+            let is_idle = |error: &io::Error| error.kind() == ErrorKind::WouldBlock;
+            let accepted = (self.listeners.iter().map(|listener| listener.accept()))
+                .find(|result| !result.as_ref().is_err_and(is_idle))
+                .unwrap_or(Err(ErrorKind::WouldBlock.into()));
+            let result = accepted.and_then(|(socket, _)| {
                 self.enforce_connection_limit(LinkState::Accepting);
                 let tls = ServerConnection::new(self.server_config.clone());
                 self.insert_link(
@@ -74,7 +78,7 @@ impl Backhaul {
             if let Err(error) = result {
                 // Maintenance retries, so that a lack of file descriptors causes no busy loop.
                 self.is_listener_ready = false;
-                if error.kind() != ErrorKind::WouldBlock {
+                if !is_idle(&error) {
                     self.has_accept_failed = true;
                     tracing::warn!(%error, "cannot accept a backhaul connection");
                 }

@@ -126,7 +126,8 @@ pub struct Backhaul {
     directory: Arc<RwLock<Directory>>,
     poll_registry: mio::Registry,
     deferred_queue: DeferredQueue,
-    listener: TcpListener,
+    /// Never empty. All have one token.
+    listeners: Vec<TcpListener>,
     is_listener_ready: bool,
     /// Whether connections may be waiting that no further event will announce.
     has_accept_failed: bool,
@@ -157,8 +158,6 @@ impl Backhaul {
         key: TransportKey,
         poll_registry: &mio::Registry,
     ) -> io::Result<Self> {
-        let mut listener = TcpListener::from_std(bind_listener(address)?);
-        poll_registry.register(&mut listener, FIRST_BACKHAUL_TOKEN, Interest::READABLE)?;
         let directory = Arc::new(RwLock::new(Directory::default()));
         let shared_directory = directory.clone();
         let server_config = key.build_server_config(move |public_key| {
@@ -166,14 +165,14 @@ impl Backhaul {
                 .find_identity(public_key)
                 .is_some()
         });
-        Ok(Self {
+        let mut backhaul = Self {
             local_id,
             key,
             server_config,
             directory,
             poll_registry: poll_registry.try_clone()?,
             deferred_queue: DeferredQueue::new(poll_registry)?,
-            listener,
+            listeners: Vec::new(),
             is_listener_ready: false,
             has_accept_failed: false,
             links: FxHashMap::default(),
@@ -189,12 +188,22 @@ impl Backhaul {
             scratch: vec![0; READ_QUANTUM_BYTES].into(),
             next_maintenance_at: Instant::now() + MAINTENANCE_INTERVAL,
             counters: BackhaulCounters::default(),
-        })
+        };
+        backhaul.add_listener(address)?;
+        Ok(backhaul)
     }
 
-    /// Returns the listener's address.
+    /// Accepts connections on `address` too.
+    pub fn add_listener(&mut self, address: SocketAddr) -> io::Result<()> {
+        let mut listener = TcpListener::from_std(bind_listener(address)?);
+        (self.poll_registry).register(&mut listener, FIRST_BACKHAUL_TOKEN, Interest::READABLE)?;
+        self.listeners.push(listener);
+        Ok(())
+    }
+
+    /// Returns the first listener's address.
     pub fn get_local_address(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
+        self.listeners[0].local_addr()
     }
 
     /// Records the readiness of a token from [`FIRST_BACKHAUL_TOKEN`] upwards.

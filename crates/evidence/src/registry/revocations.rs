@@ -1,0 +1,66 @@
+//! Which keys are revoked, and which of their records their revocations retain.
+
+use std::sync::Arc;
+
+use super::Registry;
+use super::index::Topic;
+use crate::{Hash, Record, RecordBody, Revocation};
+
+impl Registry {
+    /// Returns whether the root key has revoked `key`.
+    pub fn is_key_revoked(&self, key: &[u8; 32]) -> bool {
+        self.get_revocation(key).is_some()
+    }
+
+    /// Returns the latest revocation of `key`, which decides what stays effective.
+    pub fn get_revocation(&self, key: &[u8; 32]) -> Option<&Record> {
+        self.index.get_latest(Topic::Revocation(*key))
+    }
+
+    /// Returns what [`Self::get_revocation`] states.
+    pub fn get_revocation_body(&self, key: &[u8; 32]) -> Option<&Revocation> {
+        match self.get_revocation(key)?.get_body() {
+            RecordBody::Revocation(revocation) => Some(revocation),
+            _ => None,
+        }
+    }
+
+    /// Iterates over the held lists that `record` names, if it is a revocation.
+    pub(super) fn list_record_lists<'a>(
+        &'a self,
+        record: &'a Record,
+    ) -> impl Iterator<Item = &'a Record> {
+        let ids = match record.get_body() {
+            RecordBody::Revocation(revocation) => revocation.record_list_ids.as_slice(),
+            _ => &[],
+        };
+        (ids.iter().filter_map(|id| self.get_record(id)))
+            .filter(|list| matches!(list.get_body(), RecordBody::RecordList(_)))
+    }
+
+    /// Derives again which ids the latest revocation of `key` retains.
+    pub(super) fn update_retained_ids(&mut self, key: &[u8; 32]) {
+        let records = (self.get_revocation(key).into_iter())
+            .flat_map(|revocation| self.list_record_lists(revocation).chain([revocation]));
+        let ids = records.flat_map(|record| match record.get_body() {
+            RecordBody::Revocation(revocation) => revocation.retained_records.as_slice(),
+            RecordBody::RecordList(list) => &list.records,
+            _ => &[],
+        });
+        let ids = Arc::new(ids.copied().collect());
+        self.retained_ids.insert(*key, ids);
+    }
+
+    /// Iterates, in any order, over the ids that the latest revocation of `key` retains, held or not.
+    pub fn list_retained_ids(&self, key: &[u8; 32]) -> impl Iterator<Item = &Hash> {
+        self.retained_ids
+            .get(key)
+            .into_iter()
+            .flat_map(|ids| ids.iter())
+    }
+
+    /// Returns whether the latest revocation of its signer names `record`.
+    pub fn is_record_retained(&self, record: &Record) -> bool {
+        (self.retained_ids.get(record.get_signer())).is_some_and(|ids| ids.contains(&record.id()))
+    }
+}

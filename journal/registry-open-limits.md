@@ -1,0 +1,29 @@
+# Faults of the registry that stay open
+
+These are arguments from reading. Nothing here was run.
+
+## A withheld attestation (J11, L13)
+
+Two captured members and one that is down leave four honest endorsements, so the captured ones can complete the only attestation and reveal it late. A reader
+cannot tell that state from one in which no attestation exists. While it lasts, the reader must either answer as if there were none, which the revelation contradicts, or answer
+`pending` for every reading that the record could affect. A thief chooses the record's own dates, so the second takes `verified` from old readings, and lets an operator key
+suspend a sensor's history. Applying the latest attestation without the limit of one key period would let stations that are captured years later move the time.
+
+A fix needs each summary to state the first time that its slot endorsed for each such record, so that only later readings are `pending`. That changes summaries, the verdict function and both verifiers.
+It was not attempted.
+
+## What a captured station or a reader can delay (L30)
+
+- A replacement must list every statement of the retired station that a quorum holds, or verified readings lose a signature. A genuine statement cannot be told from a superfluous one.
+- An as-of time must hold if `k` of a quorum's summaries lie, so a lower one cannot be ignored. Another exhibit, without that station, has the true time.
+- A lease is what keeps a slow reader's verdict right, and every reader may be slow. The delay is now [at most one lease](bug-lease-prolonged-by-records.md).
+
+## Dates in the future
+
+A signed date cannot change, and ignoring it would need a clock in the offline verifier. A record that supersedes another is dated after it. `key revoke --void-from` voids a thief's future
+records with the others. A withdrawal that an earlier release dated in the future still suspends the detection of a sensor's clones until then, unless its key is revoked with `--void`.
+
+## Two definitions of one cell or relay id
+
+Two machines that both hold the root key can each publish one to a different part of a partition. Both cells may then have acked readings under the same sensor ids, so either choice loses one cell's.
+`publish` reports a displaced relay, which has no evidence to lose.
