@@ -566,7 +566,7 @@ fn a_complete_cell_waits_for_the_batches_of_the_others_behind_a_load_balancer() 
     );
     cluster.run_ok(&["up", "--timeout", "120s"]);
     let registry = cluster.open_deployment().load_registry().unwrap();
-    // Each sensor fills its cell's share of a response, so the cells need two and three responses.
+    // Each sensor fills its cell's share of a response, and one more ends the batch: three and four in all.
     let values = "value\n".to_owned() + &"1.5\n".repeat(50_000);
     std::fs::write(cluster.get_path("values.csv"), values).unwrap();
     let mut replays = Vec::new();
@@ -613,7 +613,7 @@ fn a_complete_cell_waits_for_the_batches_of_the_others_behind_a_load_balancer() 
     // A proof can expire on a loaded machine, which delays its cell by a response.
     for _ in 0..5 {
         let mut head = serde_json::json!({"cursor": ""});
-        for address in addresses.into_iter().cycle().take(3) {
+        for address in addresses.into_iter().cycle().take(4) {
             head = wait_for("a quorum", || {
                 fetch_head(address, head["cursor"].as_str().unwrap()).ok_or(String::new())
             });
@@ -622,5 +622,5 @@ fn a_complete_cell_waits_for_the_batches_of_the_others_behind_a_load_balancer() 
             return;
         }
     }
-    panic!("has_more is true after the third response of each of 5 clients");
+    panic!("has_more is true after the fourth response of each of 5 clients");
 }
