@@ -60,7 +60,11 @@ impl Session {
         let key = self.deployment.load_operator_key()?;
         // `new_name` and the site's other devices can be in any cell.
         self.try_refresh_all_cells();
-        let sensor = self.find_sensors(&[name.to_owned()])?[0];
+        let [sensor] = self.find_sensors(&[name.to_owned()])?[..] else {
+            anyhow::bail!(
+                "several sensors have the id {name:?}; `pastnet retire` it, and `pastnet add` the new device"
+            );
+        };
         let registry = self.get_registry();
         if let Some(successor) = registry.get_successor(sensor)
             && registry.find_sensor(new_name) == Some(successor)

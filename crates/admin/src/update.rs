@@ -359,17 +359,28 @@ impl Session {
         });
         let mut errors = Vec::new();
         inventory.sensors.retain(|spec| {
-            let Some(id) = registry.find_sensor(&spec.name) else {
-                return true;
-            };
-            errors.extend(
-                update
-                    .compare_sensor(&registry, id, spec, &inventory.sensor_columns)
-                    .err(),
-            );
-            update.compare_audible_stations(&registry, &coverage, id, spec);
-            update.existing_sensors.push(id);
-            false
+            let ids = registry.list_named_sensors(&spec.name);
+            let difference_count = update.differences.len();
+            for &id in &ids {
+                errors.extend(
+                    update
+                        .compare_sensor(&registry, id, spec, &inventory.sensor_columns)
+                        .err(),
+                );
+                update.compare_audible_stations(&registry, &coverage, id, spec);
+            }
+            let get_site = |id: &SensorId| registry.get_sensor(*id).map(|sensor| &sensor.site);
+            if update.differences.len() > difference_count
+                && ids.iter().any(|id| get_site(id) != get_site(&ids[0]))
+            {
+                errors.push(format!(
+                    "sensors at different sites have the id {:?}; remove the row, `pastnet retire` the id, \
+                     and add the devices under new ids",
+                    spec.name
+                ));
+            }
+            update.existing_sensors.extend(&ids);
+            ids.is_empty()
         });
         ensure!(errors.is_empty(), "{}", errors.join("\n"));
         update.existing_count = row_count - inventory.stations.len() - inventory.sensors.len();

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{Record, Registry, encode_records};
-use pastnet_storage::{FileSystem, OsFileSystem};
+use pastnet_storage::{FileSystem, OsFileSystem, copy_directory};
 
 use crate::change::Change;
 use crate::deployment::{COVERAGE_FILE, Deployment, assign_local_addresses, write_stations};
@@ -14,7 +14,7 @@ use crate::registry_file::REGISTRY_FILE;
 use crate::spec::StationSpec;
 use crate::transaction::{DISCARDED_FILE, Transaction, rename_durably};
 use pastnet_storage::StationDirectory;
-use pastnet_storage::config_files::{list_directory, read_file};
+use pastnet_storage::config_files::list_directory;
 
 const RETIRED_DIRECTORY: &str = "retired";
 
@@ -209,17 +209,4 @@ fn restrict_directory(directory: &Path) -> Result<()> {
     use std::os::unix::fs::PermissionsExt;
     fs::set_permissions(directory, fs::Permissions::from_mode(0o700))
         .with_context(|| format!("cannot make {} private", directory.display()))
-}
-
-fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
-    let output = OsFileSystem::open(destination)?;
-    for name in list_directory(source)? {
-        let path = source.join(&name);
-        if path.is_dir() {
-            copy_directory(&path, &destination.join(&name))?;
-        } else {
-            output.replace_file(&name, &zeroize::Zeroizing::new(read_file(&path)?))?;
-        }
-    }
-    Ok(())
 }

@@ -88,6 +88,11 @@ fn queued_sensor_is_skipped_if_another_cell_has_its_name() {
     // A write that reached a minority can still duplicate the name.
     put_records(&laptop, queued.cell(), &queued_records);
     assert_eq!(count_sensors(), 2);
+    let error = office.run_failing(&["replace-sensor", "--id=device", "--new-id=next"]);
+    assert!(error.contains("several sensors have the id"), "{error}");
+    fs::write(office.get_path("units.csv"), "id,units\ndevice,l/s\n").unwrap();
+    let error = office.run_failing(&["add", "--sensors-file=units.csv", "--update", "--yes"]);
+    assert!(error.contains("sensors at different sites"), "{error}");
     let declare = "declare --sensor device --at 2020-01-01T00:00:00Z --reason Stolen --yes";
     office.run_ok(&Vec::from_iter(declare.split(' ')));
     let registry = fetch_registry(&office);

@@ -169,3 +169,15 @@ fn log_that_cannot_be_written_stops_no_process() {
     let mut command = cluster.build_command(&["fleet", "--duration", "1s"]);
     assert!(command.stderr(full_device).status().unwrap().success());
 }
+
+#[test]
+fn initial_data_reaches_a_data_directory_that_was_replaced() {
+    let cluster = Cluster::initialize(7, 1, FAST_SAMPLING);
+    let directory = cluster.get_path("deployment/stations/station-0");
+    std::fs::create_dir_all(directory.join("initial-data/cell-0")).unwrap();
+    std::fs::write(directory.join("initial-data/cell-0/prepared"), "entry").unwrap();
+    std::fs::remove_dir_all(directory.join("data")).unwrap();
+    cluster.start_stations();
+    let bytes = std::fs::read(directory.join("data/cell-0/prepared")).unwrap();
+    assert!(bytes == b"entry" && !directory.join("initial-data").exists());
+}

@@ -62,6 +62,7 @@ pub fn run_station_with<L: StationLogic>(
         &data_directory.display().to_string(),
     )?;
     directory.require_keys()?;
+    directory.install_initial_data()?;
     let transport_key = TransportKey::from_seed(&*directory.load_transport_key()?);
     let tuning = load_tuning(directory)?;
     let logic = open_logic(NodeEnvironment {

@@ -20,7 +20,7 @@ pub use segment::{
     MAX_SEGMENT_LEAVES, Segment, SegmentReader,
 };
 pub use station_directory::{
-    ListenAddresses, LoraSettings, StationDirectory, encode_directory_name,
+    ListenAddresses, LoraSettings, StationDirectory, copy_directory, encode_directory_name,
 };
 pub use store::{
     ExcerptPage, LeafPage, Partition, SegmentScan, SegmentStore, get_segment_directory,

@@ -1,10 +1,11 @@
 //! The directory that one station runs from, which is also its exported bundle.
 
 use std::fmt::Write;
+use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{RootFingerprint, Station};
 use pastnet_protocol::StationId;
 use pastnet_protocol::lora::Region;
@@ -142,6 +143,22 @@ impl StationDirectory {
         self.directory.join("data")
     }
 
+    /// Returns the directory of the files that the data directory gets at the first start. They are
+    /// apart from it, because another disk may be mounted there.
+    pub fn get_initial_data_directory(&self) -> PathBuf {
+        self.directory.join("initial-data")
+    }
+
+    /// Durably moves the files of [`Self::get_initial_data_directory`], if any, to the data directory.
+    pub fn install_initial_data(&self) -> Result<()> {
+        let source = self.get_initial_data_directory();
+        if source.try_exists()? {
+            copy_directory(&source, &self.get_data_directory())?;
+            fs::remove_dir_all(source)?;
+        }
+        Ok(())
+    }
+
     /// Fails, with the remedy, if the station's signing or transport key is missing.
     pub fn require_keys(&self) -> Result<()> {
         let paths = [
@@ -179,4 +196,21 @@ pub fn encode_directory_name(name: &str) -> String {
         }
     }
     encoded
+}
+
+/// Durably copies the files below `source` to `destination`, and leaves no key in memory.
+pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    let context = |path: &Path| format!("cannot read {}", path.display());
+    let output = OsFileSystem::open(destination)?;
+    for entry in fs::read_dir(source).with_context(|| context(source))? {
+        let entry = entry?;
+        let (path, name) = (entry.path(), entry.file_name());
+        if path.is_dir() {
+            copy_directory(&path, &destination.join(name))?;
+        } else {
+            let bytes = zeroize::Zeroizing::new(fs::read(&path).with_context(|| context(&path))?);
+            output.replace_file(&name.to_string_lossy(), &bytes)?;
+        }
+    }
+    Ok(())
 }

@@ -41,7 +41,7 @@ impl Session {
         let legacy_files = self.runtime.block_on(archive.read_legacy_segments(cell))?;
         let directory = get_segment_directory(cell);
         self.commit_prepared_change(change, |station| {
-            let data = OsFileSystem::open(station.get_data_directory())?;
+            let data = OsFileSystem::open(station.get_initial_data_directory())?;
             for (path, bytes) in &legacy_files {
                 data.replace_file(&format!("{directory}/{path}"), bytes)?;
             }
