@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use pastnet_deployment::{
-    ChangeBuilder, Inventory, PlanReport, StationAddresses, create_placement_rng,
+    ChangeBuilder, Inventory, PlanReport, RadioPlan, StationAddresses, create_placement_rng,
 };
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{AddressChange, Device, RecordBody};
@@ -44,9 +44,17 @@ impl Session {
             // A root-signed definition would displace any sensor that has its number.
             builder.set_key(self.deployment.load_operator_key()?);
         }
+        let radio_settings = self.deployment.load_radio_settings()?;
+        if radio_settings.is_some() {
+            RadioPlan::assign_window_lengths(&mut addition.inventory.sensors);
+        }
         builder.add_sensors(&addition.inventory.sensors)?;
         require_distinct_addresses(&builder)?;
         let change = builder.finish();
+        if let Some(settings) = radio_settings {
+            let previous = (&*self.get_registry(), &self.deployment.load_coverage()?);
+            RadioPlan::check_change(settings, [previous, (&change.registry, &change.coverage)])?;
+        }
         let report = PlanReport::new(&change.registry, &change.coverage);
         if !is_dry_run {
             self.commit_change(change)?;

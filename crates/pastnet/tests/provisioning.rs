@@ -407,3 +407,38 @@ fn units_can_be_amended_without_the_column_of_variables() {
     let output = cluster.run_ok(&["add", "--sensors-file=sensors.csv", "--update", "--dry-run"]);
     assert!(output.contains("Would amend 2 fields"), "{output}");
 }
+
+const RADIO_OPTIONS: [&str; 3] = [
+    "--sample-period=5m",
+    "--radio=lora-sf7",
+    "--radio-region=US915",
+];
+
+#[test]
+fn repeated_init_keeps_the_radio_settings() {
+    let cluster = Cluster::initialize(7, 1, &RADIO_OPTIONS);
+    let expected_files = read_tree(&cluster.get_path("deployment"));
+    let arguments = [
+        "init",
+        "--stations=7",
+        "--sensors=1",
+        "--radio-region=EU868",
+    ];
+    let error = cluster.run_failing(&[&arguments[..], &RADIO_OPTIONS[..2]].concat());
+    assert!(error.contains("other radio settings"), "{error}");
+    assert!(read_tree(&cluster.get_path("deployment")) == expected_files);
+}
+
+#[test]
+fn addition_follows_the_radio_plan() {
+    let cluster = Cluster::initialize(7, 1, &RADIO_OPTIONS);
+    let error = cluster.run_failing(&["add", "--sensors=3000", "--sample-period=5m", "--offline"]);
+    assert!(error.contains("times its limit"), "{error}");
+    cluster.run_ok(&["add", "--sensors=1", "--sample-period=20s", "--offline"]);
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let (_, sensor) = registry.list_sensors().last().unwrap();
+    assert_eq!(
+        sensor.window_length,
+        pastnet_protocol::get_long_window_length(20_000)
+    );
+}

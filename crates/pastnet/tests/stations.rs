@@ -181,3 +181,14 @@ fn initial_data_reaches_a_data_directory_that_was_replaced() {
     let bytes = std::fs::read(directory.join("data/cell-0/prepared")).unwrap();
     assert!(bytes == b"entry" && !directory.join("initial-data").exists());
 }
+
+#[test]
+fn up_starts_a_station_that_was_still_stopping() {
+    let cluster = Cluster::start(7, 1, FAST_SAMPLING);
+    for _ in 0..3 {
+        let stopped_pid = cluster.fetch_report("station-3").pid;
+        cluster.signal_station("station-3", Signal::TERM);
+        cluster.run_ok(&["up", "--station", "station-3"]);
+        assert_ne!(cluster.fetch_report("station-3").pid, stopped_pid);
+    }
+}

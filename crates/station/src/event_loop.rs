@@ -143,6 +143,8 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
                 match event.token() {
                     RADIO_TOKEN => self.radio.socket.is_readable = true,
                     token if token >= FIRST_BACKHAUL_TOKEN => self.backhaul.handle_event(event),
+                    // `pastnet up` must not take a station that is stopping for one that serves.
+                    _ if is_stopping.load(Ordering::Relaxed) => {}
                     token => self.serve_http(token),
                 }
             }

@@ -263,6 +263,10 @@ pub fn start_services(
     while !pending.is_empty() {
         let is_expired = started_at.elapsed() >= timeout;
         for (service, mut child) in std::mem::take(&mut pending) {
+            // The process that was running may have been about to exit.
+            if child.is_none() && service.find_pid()?.is_none() {
+                child = Some(service.spawn_process(executable)?);
+            }
             let exit_status = child.as_mut().map(Child::try_wait).transpose()?.flatten();
             // A concurrent start may have taken the lock before this child.
             if let (Some(exit_status), None) = (exit_status, service.find_pid()?) {

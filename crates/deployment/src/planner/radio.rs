@@ -13,6 +13,7 @@ use pastnet_storage::config_files::{ConfigFile, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::Coverage;
+use crate::spec::SensorSpec;
 
 const FREQUENCY_COUNT: f64 = 8.0;
 /// The first byte, the packed header, the flags or gap check, and the link tag.
@@ -135,6 +136,31 @@ impl RadioPlan {
             "lora-sf{spreading_factor} cannot carry this deployment: {problem}.\n{plan}\nWhat would fit: {}",
             remedies.join("; or ")
         )
+    }
+
+    /// Gives the long window, which saves airtime, to the `sensors` that have no length.
+    pub fn assign_window_lengths(sensors: &mut [SensorSpec]) {
+        for sensor in sensors {
+            let long_length = pastnet_protocol::get_long_window_length(sensor.sample_period_ms);
+            sensor.window_length.get_or_insert(long_length);
+        }
+    }
+
+    /// Fails if the deployment after a change, `next`, exceeds a limit further than `previous` does.
+    pub fn check_change(
+        settings: RadioSettings,
+        [previous, next]: [(&Registry, &Coverage); 2],
+    ) -> Result<()> {
+        let [previous, plan] = [previous, next]
+            .map(|(registry, coverage)| Self::compute(registry, coverage, settings, 0));
+        let previous_excess = previous.find_problem().map_or(0.0, |(_, excess)| excess);
+        match plan.find_problem() {
+            Some((problem, excess)) if excess > previous_excess => bail!(
+                "the radio cannot carry the new sensors: {problem}.\n{plan}\n\
+                 Give them longer sample periods or other audible stations"
+            ),
+            _ => Ok(()),
+        }
     }
 
     /// Returns the plan with the most frequent acks that the stations have airtime for.

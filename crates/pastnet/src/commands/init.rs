@@ -103,10 +103,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let mut inventory = arguments.inventory.load(None)?;
     if arguments.spreading_factor.is_some() {
-        for sensor in &mut inventory.sensors {
-            let long_length = pastnet_protocol::get_long_window_length(sensor.sample_period_ms);
-            sensor.window_length.get_or_insert(long_length);
-        }
+        RadioPlan::assign_window_lengths(&mut inventory.sensors);
     }
     let spec = DeploymentSpec {
         parameters,
@@ -140,6 +137,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (deployment, report) =
         Deployment::create_with_report(&arguments.deployment.directory, &spec)?;
     if let Some(plan) = radio_plan {
+        anyhow::ensure!(
+            (deployment.load_radio_settings()?).is_none_or(|settings| settings == plan.settings),
+            "{} already holds a deployment with other radio settings; see its radio.toml",
+            deployment.get_directory().display()
+        );
         deployment.save_radio_settings(plan.settings)?;
     }
     let directory = deployment.get_directory().display();
