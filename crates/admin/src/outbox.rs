@@ -92,6 +92,16 @@ fn has_id_collision(published: &Registry, records: &[Record]) -> bool {
         })
 }
 
+/// Returns the name of the operator key that `record` revokes, if `published` lacks `record`.
+fn find_unstored_revocation<'a>(published: &'a Registry, record: &Record) -> Option<&'a str> {
+    match record.get_body() {
+        RecordBody::Revocation(revocation) if published.get_record(&record.id()).is_none() => {
+            published.get_signer_name(&revocation.key)
+        }
+        _ => None,
+    }
+}
+
 /// Describes `records` as the kinds of record that they are, such as "2 series, 1 sites".
 fn describe_records(records: &[Record]) -> String {
     let mut kinds = Vec::from_iter(records.iter().map(|record| record.get_body().get_kind()));
@@ -172,8 +182,8 @@ impl Session {
         Ok((client.get_registry(), result))
     }
 
-    /// Discards the records of revoked keys, the changes whose station or cell ids are in use, and the
-    /// records that name those ids. Returns a message for each.
+    /// Discards the records of revoked keys, the revocations of operator keys that no station has, the changes
+    /// whose station or cell ids are in use, and the records that name those ids. Returns a message for each.
     fn discard_unusable_records(
         &self,
         published: &Registry,
@@ -183,6 +193,18 @@ impl Session {
         for change in changes {
             let records = &change.records;
             let is_stored = |record: &Record| published.get_record(&record.id()).is_some();
+            // It would void whatever the key has signed since, and nobody has reviewed that.
+            if let Some(name) = records
+                .iter()
+                .find_map(|it| find_unstored_revocation(published, it))
+            {
+                revision.causes.push(format!(
+                    "no station that answers has the queued revocation of the key {name:?}, so it is \
+                     discarded, and the key may still be valid; repeat `pastnet key revoke`"
+                ));
+                revision.remaining.push(Vec::new());
+                continue;
+            }
             let topology = Vec::from_iter(records.iter().filter(|it| is_topology_record(it)));
             // Gossip spreads what one station has stored, so those stations must keep their keys.
             let is_discarded = !topology.iter().any(|record| is_stored(record))

@@ -6,7 +6,8 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 
 use common::Cluster;
 use pastnet_client::{Client, ClientError};
-use pastnet_deployment::{derive_public_key, read_key_file};
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_deployment::{ChangeBuilder, DeploymentEditor, derive_public_key, read_key_file};
 use pastnet_evidence::{
     AddressChange, Declaration, NamedKey, RecordBody, RecordKey, StationAddresses, Subject,
 };
@@ -211,9 +212,38 @@ fn queued_device_of_a_site_is_installed_from_its_publication() {
     cluster.run_ok(&["add", "--sensors-file", "sensors.csv"]);
     write_site_table(&cluster, "south");
     cluster.run_ok(&["add", "--offline", "--sensors-file", "sensors.csv"]);
-    let queued_ms = pastnet_deployment::time::get_wall_time_ms();
+    let queued_ms = get_wall_time_ms();
     cluster.run_ok(&["publish"]);
     let registry = cluster.open_deployment().load_registry().unwrap();
     let sensor = registry.get_sensor(registry.find_sensor("south").unwrap());
     assert!(sensor.unwrap().installed_at_ms >= queued_ms);
+}
+
+#[test]
+fn interrupted_revocation_voids_no_later_declaration() {
+    let office = Cluster::start(7, 1, &[]);
+    let laptop = office.create_second_machine();
+    let deployment = office.open_deployment();
+    let mut builder = ChangeBuilder::new(
+        deployment.load_registry().unwrap(),
+        deployment.load_coverage().unwrap(),
+        deployment.load_root_key().unwrap(),
+        get_wall_time_ms(),
+    );
+    let key = deployment.load_operator_key().unwrap().get_public_key();
+    builder.revoke_key(key, |_| true, "test").unwrap();
+    (DeploymentEditor::open(&deployment).unwrap())
+        .commit_prepared(&builder.finish(), |_| Ok(()))
+        .unwrap();
+    laptop.run_ok(&[
+        "declare", "--sensor", "sensor-0", "--at", "now", "--reason", "test", "--yes",
+    ]);
+
+    let error = office.run_failing(&["publish"]);
+    assert!(error.contains("repeat `pastnet key revoke`"), "{error}");
+    office.run_ok(&list_arguments("operator", &[]));
+    let registry = deployment.load_registry().unwrap();
+    assert!(registry.is_key_revoked(&key));
+    let sensor = registry.find_sensor("sensor-0").unwrap();
+    assert!(registry.get_compromise_time_ms(sensor).is_some());
 }
