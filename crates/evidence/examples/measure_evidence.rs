@@ -54,20 +54,9 @@ fn measure_sensor_year(mut cell: TestCell) {
         )
     };
     let seals: Vec<Excerpt> = (0..HOURS_PER_YEAR).map(seal_hour).collect();
-    let verify_seals = |description, mut verifier| {
-        let copies = seals.clone();
-        measure_call(description, || {
-            verify_excerpts(&cell.registry, &mut verifier, copies)
-        })
-    };
-    verify_seals(
-        "verify 8,760 seals of 6 signatures, batched",
-        SignatureVerifier::with_batch_equation(),
-    );
-    let results = verify_seals(
-        "verify 8,760 seals of 6 signatures, singly",
-        SignatureVerifier::default(),
-    );
+    let results = measure_call("verify 8,760 seals of 6 signatures", || {
+        verify_excerpts(&cell.registry, &mut SignatureVerifier::default(), seals)
+    });
     let excerpts: Vec<&VerifiedExcerpt> = results.iter().flatten().collect();
 
     let listing = create_listing(&[], &[]);

@@ -30,8 +30,6 @@ const MAX_CACHE_ENTRIES: usize = 28_000;
 const MAX_SHARED_CACHE_ENTRIES: usize = 229_000;
 /// Fewer signatures than this are verified on the calling thread.
 const MIN_PARALLEL_SIGNATURES: usize = 256;
-/// The number of signatures in one parallel task and one batch equation.
-const BATCH_SIGNATURES: usize = 64;
 
 /// Returns the key period that contains Unix time `wall_ms`.
 pub fn get_key_period(wall_ms: u64) -> u32 {
@@ -91,25 +89,6 @@ impl Check {
     }
 }
 
-/// Returns whether `checks` pass Ed25519 batch verification and none has a small-order key.
-fn is_batch_valid<'a>(checks: impl Iterator<Item = &'a Check> + Clone) -> bool {
-    let parse_key = |check: &Check| {
-        VerifyingKey::from_bytes(&check.public_key)
-            .ok()
-            .filter(|key| !key.is_weak())
-    };
-    let messages: Vec<&[u8]> = checks
-        .clone()
-        .map(|check| check.message.as_slice())
-        .collect();
-    let signatures: Vec<_> = checks
-        .clone()
-        .map(|check| (&check.signature).into())
-        .collect();
-    let keys: Option<Vec<_>> = checks.map(parse_key).collect();
-    keys.is_some_and(|keys| ed25519_dalek::verify_batch(&messages, &signatures, &keys).is_ok())
-}
-
 /// Returns the root that a public key followed by its audit path implies for `number`.
 fn compute_key_root(number: u32, key_and_path: &[Hash]) -> Option<Hash> {
     let (public_key, path) = key_and_path.split_first()?;
@@ -165,21 +144,9 @@ pub struct SignatureVerifier {
     valid_checks: HashSet<Hash>,
     /// Replaces `valid_checks` if present.
     shared_checks: Option<Arc<RwLock<HashSet<Hash>>>>,
-    uses_batch_equation: bool,
 }
 
 impl SignatureVerifier {
-    /// Returns a verifier whose [`Self::verify_all`] checks large batches with one equation, in
-    /// about half the time. It accepts no forgery, but a key's holder can craft a signature that
-    /// it accepts and a single verification rejects. So use it only for evidence that is neither
-    /// stored nor put in an exhibit (journal/signatures.md).
-    pub fn with_batch_equation() -> Self {
-        Self {
-            uses_batch_equation: true,
-            ..Self::default()
-        }
-    }
-
     /// Returns a verifier whose clones share one larger cache, for checking pages in parallel.
     pub fn with_shared_cache() -> Self {
         Self {
@@ -208,7 +175,8 @@ impl SignatureVerifier {
         Ok(())
     }
 
-    /// Returns the result of [`Self::verify`] for each item. Large batches use all cores.
+    /// Returns the result of [`Self::verify`] for each item. Many items use all cores. Ed25519's batch
+    /// equation is not used, because it accepts signatures that a single verification rejects.
     pub fn verify_all(
         &mut self,
         registry: &Registry,
@@ -229,11 +197,8 @@ impl SignatureVerifier {
             .filter(|(key, _)| !self.is_cached(key) && seen_keys.insert(key))
             .collect();
         let invalid_keys: HashSet<&Hash> = uncached
-            .par_chunks(BATCH_SIGNATURES)
-            .filter(|batch| {
-                !self.uses_batch_equation || !is_batch_valid(batch.iter().map(|(_, check)| check))
-            })
-            .flat_map_iter(|batch| batch.iter().filter(|(_, check)| !check.is_valid()))
+            .par_iter()
+            .filter(|(_, check)| !check.is_valid())
             .map(|(key, _)| key)
             .collect();
         for (key, _) in uncached

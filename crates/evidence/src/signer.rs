@@ -250,3 +250,46 @@ impl fmt::Debug for Signer {
             .finish_non_exhaustive()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sha2::{Digest, Sha512};
+
+    use super::*;
+    use crate::SignatureVerifier;
+    use crate::test_support::TestCell;
+
+    /// Signs with the identity as the point `R`, which satisfies Ed25519's batch equation.
+    fn sign_with_identity(signer: &Signer, digest: &Hash) -> Signature {
+        let (mut signature, secret) = (signer.sign(digest), signer.period_key.to_scalar());
+        signature.bytes = [0; 64];
+        signature.bytes[0] = 1;
+        let public_key = signer.period_key.verifying_key().to_bytes();
+        let challenge = Sha512::digest([&signature.bytes[..32], &public_key, digest].concat());
+        let bits =
+            (challenge.iter().rev()).flat_map(|byte| (0..8).rev().map(move |bit| byte >> bit & 1));
+        let mut product = secret + -secret;
+        for bit in bits {
+            product = product + product;
+            if bit == 1 {
+                product += secret;
+            }
+        }
+        signature.bytes[32..].copy_from_slice(product.as_bytes());
+        signature
+    }
+
+    #[test]
+    fn signature_with_a_small_order_point_is_rejected_among_many() {
+        let cell = TestCell::new(0);
+        let (signer, digests) = (&cell.signers[0], (0..=255).map(|byte| [byte; 32]));
+        let mut signatures = Vec::from_iter(digests.clone().map(|digest| signer.sign(&digest)));
+        signatures[7] = sign_with_identity(signer, &[7; 32]);
+        let crafted = ed25519_dalek::Signature::from_bytes(&signatures[7].bytes);
+        assert!(signer.period_key.verify(&[7; 32], &crafted).is_ok());
+        let items = Vec::from_iter(digests.zip(&signatures));
+        let results = SignatureVerifier::default().verify_all(&cell.registry, &items);
+        let rejected = (0..results.len()).filter(|index| results[*index].is_err());
+        assert_eq!(Vec::from_iter(rejected), [7]);
+    }
+}

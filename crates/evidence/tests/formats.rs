@@ -365,19 +365,15 @@ fn batch_verification_rejects_exactly_the_bad_excerpts() {
     excerpts[41].signatures.clear();
     excerpts[42].leaf_index = 0;
     excerpts[82].signatures[2].station = StationId(99);
-    for mut verifier in [
-        SignatureVerifier::default(),
-        SignatureVerifier::with_batch_equation(),
-    ] {
-        for cache_state in ["cold", "warm"] {
-            let results = verify_excerpts(&TEST_CELL.registry, &mut verifier, excerpts.clone());
-            let rejected = (0..results.len()).filter(|index| results[*index].is_err());
-            assert_eq!(
-                Vec::from_iter(rejected),
-                [1, 40, 41, 42, 82],
-                "{cache_state}"
-            );
-        }
+    let mut verifier = SignatureVerifier::default();
+    for cache_state in ["cold", "warm"] {
+        let results = verify_excerpts(&TEST_CELL.registry, &mut verifier, excerpts.clone());
+        let rejected = (0..results.len()).filter(|index| results[*index].is_err());
+        assert_eq!(
+            Vec::from_iter(rejected),
+            [1, 40, 41, 42, 82],
+            "{cache_state}"
+        );
     }
 }
 

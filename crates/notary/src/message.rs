@@ -135,7 +135,8 @@ pub enum CellMessage<'a> {
     Testimony(CompactTestimony),
     Seal(SealMessage),
     Sync(SyncMessage),
-    Alarm(AlarmMessage),
+    /// Packed [`AlarmMessage`]s. They are compressed, because their signatures repeat a few key proofs.
+    Alarms(#[serde(with = "serde_bytes")] &'a [u8]),
     /// The sender's endorsement of an attestation.
     Endorsement(Endorsement),
     Suspicion(SensorId, Suspicion),
@@ -284,7 +285,7 @@ impl<'a> PeerMessage<'a> {
                 TrafficClass::Save
             }
             CellMessage::Testimony { .. }
-            | CellMessage::Alarm(_)
+            | CellMessage::Alarms(_)
             | CellMessage::Endorsement(..)
             | CellMessage::Suspicion(..) => TrafficClass::Testimony,
             CellMessage::Seal(message) => message.get_class(),

@@ -128,11 +128,7 @@ impl CellReader {
                 options,
                 keep_evidence: query.keep_evidence,
                 requests: RequestTable::new(),
-                verifier: if query.keep_evidence {
-                    SignatureVerifier::default()
-                } else {
-                    SignatureVerifier::with_batch_equation()
-                },
+                verifier: SignatureVerifier::default(),
                 random: ChaCha20Rng::from_seed(nonce_seed),
                 stations: BTreeMap::new(),
                 lease_ms: 0,

@@ -5,20 +5,21 @@
 
 use std::collections::BTreeMap;
 
-use pastnet_evidence::CompromiseCause::{Fork, Tamper};
+use pastnet_evidence::CompromiseCause::Fork;
 use pastnet_evidence::SlotId;
 use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_CASES_PER_RUN, Observation};
 use crate::context::SlotIo;
 use crate::ledger::{PROOF_BITS, Series, SuspectWindow};
 use crate::message::CellMessage;
 use crate::read::find_certified_conflict;
-use crate::store::Store;
+use crate::store::{LogRecord, Store};
 
 /// What one lookup of `Ledger::restore_pruned_windows` reads. A slot can cause three in a second.
 const LOOKUP_BUDGET_BYTES: usize = 512 << 10;
+/// After this many suspect windows, the other sensors wait for the next second.
+const MAX_WINDOWS_PER_RUN: usize = 128;
 const RETRY_INTERVAL_MS: u64 = 10_000;
 /// The most windows of one sensor that await a certificate.
 const MAX_UNCONFIRMED_WINDOWS: usize = 8;
@@ -95,8 +96,8 @@ impl Detector {
         }
     }
 
-    /// Checks the ledger's new suspect windows and tamper readings, and returns what is proven.
-    pub fn collect_observations(&mut self, io: &mut SlotIo<'_>) -> Vec<Observation> {
+    /// Checks the ledger's new suspect windows, and logs the forks that are proven.
+    pub fn collect_observations(&mut self, io: &mut SlotIo<'_>) {
         let (context, (ledger, segments)) = (io.context, io.store.split_ledger());
         let (registry, slot) = (context.registry, context.membership.slot);
         let is_undeclared = |sensor: SensorId| registry.find_cell_declaration(sensor).is_none();
@@ -105,22 +106,23 @@ impl Detector {
             let lookup = || segments.find_leaves_cached(range, LOOKUP_BUDGET_BYTES);
             Some(is_undeclared(range.sensor).then(lookup)?.ok()?.0.sealed)
         });
+        ledger.search_refused_blocks();
         let suspects = &mut ledger.alarms_mut().suspects;
         if suspects.is_empty() && context.now.monotonic_ms >= self.retry_ms {
             suspects.append(&mut self.unconfirmed);
             self.retry_ms = context.now.monotonic_ms + RETRY_INTERVAL_MS;
         }
-        let mut case_count = 0;
-        while case_count < MAX_CASES_PER_RUN
+        let mut window_count = 0;
+        while window_count < MAX_WINDOWS_PER_RUN
             && let Some((sensor, windows)) = io.store.ledger_mut().alarms_mut().suspects.pop_first()
         {
             let has_forked = (io.store.ledger().get_series(sensor)).is_some_and(Series::has_forked);
             if has_forked && !is_undeclared(sensor) {
                 continue;
             }
-            case_count += 1;
             let (since_ms, mut changed) = (registry.get_cleared_time_ms(sensor), None);
             for window in windows {
+                window_count += 1;
                 let Some(new) = confirm_window(io.store, sensor, &window, since_ms) else {
                     if has_forked {
                         let windows = self.unconfirmed.entry(sensor).or_default();
@@ -142,18 +144,16 @@ impl Detector {
                 (io.actions).broadcast(CellMessage::Suspicion(sensor, suspicion));
             }
         }
-        let alarms = io.store.ledger_mut().alarms_mut();
-        let tamper_readings = std::iter::from_fn(|| alarms.tamper_readings.pop_first());
-        let mut observations = Vec::from_iter(
-            (tamper_readings.take(MAX_CASES_PER_RUN))
-                .map(|(sensor, reading)| ((sensor, Tamper), reading)),
-        );
         self.sensors.retain(|&sensor, suspicions| {
             let conflict = suspicions.find_proven_conflict(slot, context.quorum().k);
-            observations.extend(conflict.map(|conflict| ((sensor, Fork), conflict)));
+            if let Some(observation) = conflict.map(|conflict| ((sensor, Fork), conflict))
+                && io.store.ledger_mut().record_observation(observation)
+            {
+                io.store.append_record(&LogRecord::Observation(observation));
+                io.actions.schedule_commit(0);
+            }
             conflict.is_none() && is_undeclared(sensor)
         });
-        observations
     }
 }
 

@@ -10,28 +10,34 @@ mod detector;
 use std::collections::BTreeMap;
 
 use pastnet_evidence::{
-    Claim, CompromiseCause, CompromiseClaim, CompromiseProof, Finding, Record, Registry, SlotId,
+    Claim, CompromiseCause, CompromiseClaim, CompromiseProof, Finding, KEY_PROOF_BYTES, Record,
+    Registry, SlotId,
 };
-use pastnet_protocol::SensorId;
+use pastnet_protocol::{MAX_SLOTS, SensorId};
 use serde::{Deserialize, Serialize};
 
 pub use self::detector::{Detector, Suspicion};
 use crate::context::{Context, SlotIo};
 use crate::endorsement::{Endorsement, Endorsements, ROUND_MS, compute_claim_time_ms};
-use crate::message::CellMessage;
+use crate::ledger::Observation;
+use crate::message::{CellMessage, decode_value, encode_value};
+use crate::packed::{compress, decompress, iterate_items, push_item};
 
 /// The claims that this slot remembers of one case.
 const MAX_KEPT_CLAIMS: usize = 8;
-/// The most suspects that are confirmed, and the most messages that are sent, in one second.
-const MAX_CASES_PER_RUN: usize = 4;
+/// The signatures that a slot sends to each peer in one second: about 20 KB, or 64 endorsed cases.
+const MAX_SIGNATURES_PER_RUN: usize = 256;
+/// The same while heartbeats queue for [`CONGESTION_DELAY_MS`].
+const MAX_CONGESTED_SIGNATURES_PER_RUN: usize = 32;
+const CONGESTION_DELAY_MS: u64 = 700;
+/// The expanded size of a batch, whose last message may exceed [`MAX_SIGNATURES_PER_RUN`].
+const MAX_BATCH_BYTES: usize = (MAX_SIGNATURES_PER_RUN + MAX_SLOTS) * (KEY_PROOF_BYTES + 160);
 /// A case that makes no progress is sent again after a delay that doubles up to this.
 const MAX_RESEND_DELAY_MS: u64 = 3_600_000;
 /// A case with `k + 1` findings is endorsed in this many rounds before the delay starts to double.
 const EAGER_ROUND_COUNT: u32 = 12;
 
 type Subject = (SensorId, CompromiseCause);
-/// What this slot's own witnesses show, with the `index` and `dated_ms` of its [`Finding`].
-type Observation = (Subject, (u32, u64));
 
 /// What one slot knows of one case.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,8 +69,25 @@ pub struct Alarms {
 }
 
 impl Alarms {
+    /// Handles the messages of a [`CellMessage::Alarms`], up to the first invalid one.
+    pub fn handle_batch(&mut self, io: &mut SlotIo<'_>, batch: &[u8]) {
+        let Some(list) = decompress(batch, MAX_BATCH_BYTES) else {
+            return io.reject_message();
+        };
+        let invalid_counts = io.actions.invalid_counts;
+        for item in iterate_items(&list).take(MAX_SIGNATURES_PER_RUN) {
+            match decode_value(item) {
+                Some(message) => self.handle_message(io, message),
+                None => io.reject_message(),
+            }
+            if io.actions.invalid_counts != invalid_counts {
+                break;
+            }
+        }
+    }
+
     /// Keeps the valid statements of `message`.
-    pub fn handle_message(&mut self, io: &mut SlotIo<'_>, message: AlarmMessage) {
+    fn handle_message(&mut self, io: &mut SlotIo<'_>, message: AlarmMessage) {
         let context = io.context;
         let (registry, subject @ (sensor, _)) = (context.registry, message.subject);
         if !context.has_sensor(sensor) || registry.find_cell_declaration(sensor).is_some() {
@@ -100,10 +123,17 @@ impl Alarms {
             return Vec::new();
         };
         let (registry, slot) = (context.registry, context.membership.slot);
-        for (subject @ (sensor, cause), (index, dated_ms)) in observations {
+        let capture_period = registry.get_capture_period(context.membership.get_own_station());
+        let is_open = |((sensor, _), (_, dated_ms)): &Observation| {
+            capture_period.is_none_or(|period| signer.period() < period)
+                && registry.find_cell_declaration(*sensor).is_none()
+                && *dated_ms > registry.get_cleared_time_ms(*sensor)
+        };
+        for (subject @ (sensor, cause), (index, dated_ms)) in
+            observations.into_iter().filter(is_open)
+        {
             let case = self.cases.entry(subject).or_default();
-            if !case.findings.contains_key(&slot) && dated_ms > registry.get_cleared_time_ms(sensor)
-            {
+            if !case.findings.contains_key(&slot) {
                 tracing::warn!(
                     sensor = sensor.0,
                     index,
@@ -124,12 +154,31 @@ impl Alarms {
             (case.findings).retain(|_, finding| is_current(registry, sensor, finding));
             !case.findings.is_empty() && registry.find_cell_declaration(sensor).is_none()
         });
-        let messages = (self.cases.iter_mut())
-            .filter_map(|(subject, case)| case.poll_message(context, *subject));
-        for message in messages.take(MAX_CASES_PER_RUN) {
-            io.actions.broadcast(CellMessage::Alarm(message));
-        }
+        self.send_batch(io);
         Vec::from_iter((self.cases.values()).filter_map(|case| case.assemble_record(context)))
+    }
+
+    /// Broadcasts the first messages that are due. All slots take the cases in one order, so that
+    /// they endorse a case in the same round.
+    fn send_batch(&mut self, io: &mut SlotIo<'_>) {
+        let (context, delays, mut list) = (io.context, io.context.delays, Vec::new());
+        let mut budget = match delays.round_trip_ms > delays.min_round_trip_ms + CONGESTION_DELAY_MS
+        {
+            true => MAX_CONGESTED_SIGNATURES_PER_RUN,
+            false => MAX_SIGNATURES_PER_RUN,
+        };
+        let mut messages = (self.cases.iter_mut())
+            .filter_map(|(subject, case)| case.poll_message(context, *subject));
+        while budget > 0
+            && let Some(message) = messages.next()
+        {
+            let signature_count = message.findings.len() + message.endorsement.iter().len();
+            budget = budget.saturating_sub(signature_count);
+            push_item(&mut list, &encode_value(&message));
+        }
+        if !list.is_empty() {
+            io.actions.broadcast(CellMessage::Alarms(&compress(&list)));
+        }
     }
 }
 
@@ -227,7 +276,7 @@ mod tests {
             }
             for (station, bytes) in std::mem::take(&mut actions.messages) {
                 let Some(PeerMessage::Cell {
-                    message: CellMessage::Alarm(message),
+                    message: CellMessage::Alarms(batch),
                     ..
                 }) = PeerMessage::decode(&bytes)
                 else {
@@ -239,7 +288,7 @@ mod tests {
                     ..environments[peer].create_context(elapsed_ms)
                 };
                 let io = &mut SlotIo::new(&context, store, &mut actions);
-                slots[peer].handle_message(io, message);
+                slots[peer].handle_batch(io, batch);
             }
         }
         None

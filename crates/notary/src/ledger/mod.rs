@@ -25,6 +25,7 @@ pub(crate) use self::series::admission::Admission;
 pub use self::series::compact::encode_compact_leaves;
 use self::series::forks::AlarmQueues;
 pub(crate) use self::series::forks::{PROOF_BITS, SuspectWindow};
+pub(crate) use self::series::observations::Observation;
 pub(crate) use self::series::orphans::OrphanAction;
 pub(crate) use self::series::prefetch::RowAccess;
 pub use self::series::repair::IndexRange;

@@ -264,7 +264,7 @@ impl Notary {
                 shares,
             } => self.origins[usize::from(batch % 2)]
                 .handle_shares(context, io.actions, slot, batch, &refused, shares),
-            CellMessage::Alarm(message) => self.alarms.handle_message(io, message),
+            CellMessage::Alarms(batch) => self.alarms.handle_batch(io, batch),
             CellMessage::Suspicion(sensor, new) => {
                 self.alarms.detector.add_suspicion(io, sensor, new)
             }
@@ -358,7 +358,8 @@ impl Notary {
         self.sealer.run_maintenance(io)?;
         let mut records = Vec::from_iter(self.attester.run_maintenance(io));
         if context.get_signer().is_some() {
-            let observations = self.alarms.detector.collect_observations(io);
+            self.alarms.detector.collect_observations(io);
+            let observations = Vec::from_iter(io.store.ledger().list_observations());
             records.extend(self.alarms.advance(io, observations));
         }
         Ok(records)

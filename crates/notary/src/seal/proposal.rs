@@ -216,8 +216,6 @@ impl Proposal {
     ) -> Result<Decision> {
         let context = io.context;
         let is_backlogged = io.store.ledger().certified_count() >= BACKLOG_READINGS * 3 / 4;
-        let is_unbuilt =
-            matches!(&self.contents, Contents::Outline(leaves) if leaves.own.is_none());
         let is_decoded = (self.is_in_turn || is_backlogged) && self.decode(io, limits);
         let (true, Contents::Decoded(segment)) = (is_decoded, &self.contents) else {
             return Ok(Decision::Retry);
@@ -238,10 +236,7 @@ impl Proposal {
             return Ok(Decision::Sign);
         }
         let earliest_ms = (context.registry).get_earliest_timestamp_ms(context.signer.period());
-        // With `is_unbuilt`, this call has encoded every leaf from the local certificates.
-        let exact_match = is_unbuilt.then(|| (segment.reading_count() as usize, Vec::new()));
-        let comparison = exact_match.or_else(|| compare_leaves(io.store.ledger(), segment));
-        debug_assert_eq!(comparison, compare_leaves(io.store.ledger(), segment));
+        let comparison = compare_leaves(io.store.ledger(), segment);
         let Some((exact_count, ranges)) =
             comparison.filter(|_| segment.id().first_ms >= earliest_ms)
         else {

@@ -95,6 +95,9 @@ pub fn write_checkpoint(io: &mut SlotIo<'_>) -> Result<()> {
             store.append_record(record);
         }
     }
+    for observation in Vec::from_iter(store.ledger.list_observations()) {
+        store.append_record(&LogRecord::Observation(observation));
+    }
     store.save_key_proofs()?;
     for (number, sensors) in store.ledger.list_needed_evidence() {
         limit_checkpoint_buffer(store)?;

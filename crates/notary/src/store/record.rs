@@ -4,7 +4,7 @@ use pastnet_evidence::encoding::{decode_versioned, encode_value, encode_versione
 use pastnet_protocol::{SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{ClosedRange, Row, Rules, Source};
+use crate::ledger::{ClosedRange, Observation, Row, Rules, Source};
 use crate::message::{Block, Evidence, EvidenceId};
 use crate::packed::push_item;
 
@@ -48,6 +48,8 @@ pub enum LogRecord<'a> {
     LegacyEvidenceStart(EvidenceId, u64),
     /// A checkpoint of one sensor's sealed readings that share a timestamp with an end of a closed range.
     SealedRuns(SensorId, Vec<ClosedRange>),
+    /// A proven fork, or a checkpoint of that or of a tamper reading.
+    Observation(Observation),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -112,6 +112,7 @@ fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location)
         } => ledger.restore_closed(sensor, &ranges, sealed_readings),
         LogRecord::Forked(sensor) => ledger.mark_forked(sensor),
         LogRecord::SealedRuns(sensor, runs) => ledger.restore_sealed_runs(sensor, &runs),
+        LogRecord::Observation(observation) => _ = ledger.record_observation(observation),
         LogRecord::Seal(bytes) => match decode_value(bytes) {
             Some(SealRecord::Storing(id)) => {
                 io.store.logged_seal_count += 1;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 
 use pastnet_deployment::{DeploymentSpec, Provisioned, SensorClass, provision};
@@ -52,6 +53,8 @@ pub struct TestCell {
     pub tuning: Tuning,
     /// Whether each sensor takes a reading every second.
     pub is_sampling: bool,
+    /// The numbers of the sensors to which `is_sampling` applies.
+    pub sampled_sensors: Range<usize>,
     pub acked_count: usize,
     /// When each radio packet was transmitted.
     pub transmission_times_ms: Vec<u64>,
@@ -67,8 +70,12 @@ pub struct TestCell {
 
 impl TestCell {
     pub fn start(parameters: Parameters) -> Self {
+        Self::start_with_sensors(parameters, SENSOR_COUNT)
+    }
+
+    pub fn start_with_sensors(parameters: Parameters, sensor_count: usize) -> Self {
         let class = SensorClass {
-            count: SENSOR_COUNT,
+            count: sensor_count,
             sample_period_ms: 1000,
             window_length: Some(1),
             ..SensorClass::default()
@@ -99,13 +106,14 @@ impl TestCell {
             }
         };
         let mut cell = Self {
-            sensors: (0..SENSOR_COUNT as u32).map(create_sensor).collect(),
+            sensors: (0..sensor_count as u32).map(create_sensor).collect(),
             stations: (0..STATION_COUNT as u16).map(create_station).collect(),
             provisioned,
             now_ms: START_MS,
             filter: Box::new(|_, _, _| true),
             tuning: Tuning::default(),
             is_sampling: true,
+            sampled_sensors: 0..usize::MAX,
             acked_count: 0,
             transmission_times_ms: Vec::new(),
             tokens: BTreeMap::new(),
@@ -333,7 +341,10 @@ impl TestCell {
     fn run_sensors(&mut self) {
         let mut frame = [0; MAX_FRAME_BYTES];
         for number in 0..self.sensors.len() {
-            if self.is_sampling && self.now_ms.is_multiple_of(1000) {
+            if self.is_sampling
+                && self.sampled_sensors.contains(&number)
+                && self.now_ms.is_multiple_of(1000)
+            {
                 let value = Decimal::new((self.now_ms / 1000 % 97) as i64, 1);
                 self.sensors[number]
                     .take_reading(self.now_ms, &[Some(value)])

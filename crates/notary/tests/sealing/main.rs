@@ -1,5 +1,6 @@
 //! The seal protocol among production nodes: pruning, crashes, hostile slots, expiry and replacement.
 
+mod alarms;
 mod captured;
 mod catch_up;
 mod cell;

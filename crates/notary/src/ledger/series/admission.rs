@@ -45,14 +45,16 @@ impl Ledger {
             let gap = series.find_gap(blocks);
             let mut admission = Admission::Stored;
             if gap.is_none() {
-                admission = Admission::Duplicate;
-                blocks.retain(|block| {
-                    let outcome = series.check_block(block, limit, &state.rules);
-                    admission = admission.max(outcome);
-                    outcome == Admission::Stored
-                });
+                let check = |block: &Row| series.check_block(block, limit, &state.rules);
+                admission = blocks
+                    .iter()
+                    .map(check)
+                    .fold(Admission::Duplicate, Ord::max);
+                if admission == Admission::Stored {
+                    blocks.retain(|block| check(block) == Admission::Stored);
+                }
             }
-            if admission != Admission::Stored {
+            if admission == Admission::Duplicate {
                 return admission;
             }
             let is_cell_full = state.row_count >= MAX_ROWS
@@ -60,7 +62,8 @@ impl Ledger {
             let is_over_limit = is_cell_full
                 || series.closed_ranges().len() >= MAX_CLOSED_RANGES
                 || !state.quotas.has_capacity(blocks[0].source, &series.usage);
-            if is_over_limit && max_per_index.is_some() {
+            if admission == Admission::Refused || (is_over_limit && max_per_index.is_some()) {
+                series.cache_refused_blocks(state, blocks);
                 return Admission::Refused;
             }
             series.store_blocks(state, blocks, gap);

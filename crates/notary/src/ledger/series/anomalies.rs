@@ -66,7 +66,7 @@ impl Series {
         let refuted = (self.rows.iter())
             .filter(|row| self.is_refuted_block(row, rules) || self.is_conflict(row));
         let mismatched = (self.open_windows.iter())
-            .filter(|window| self.has_mismatch(window.first_index))
+            .filter(|window| self.has_mismatch(window.first_index, rules.slot))
             .map(|window| self.get_rows(window.first_index, window.last_index))
             // Until its rekeying, a sensor computes a successor's witnesses with the predecessor's keys.
             .filter(|rows| rows[0].timestamp_ms >= self.key_proof.get_start_ms(rules))

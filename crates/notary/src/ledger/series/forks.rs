@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use pastnet_evidence::SlotId;
 use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{CompromiseCause, SlotId};
 use pastnet_protocol::{MAX_SLOTS, SensorId};
 use pastnet_storage::Leaf;
 
+use super::refused::RefusedBlocks;
 use super::witness::{Branch, ValidWindow};
 use super::{OpenWindow, Series};
 use crate::ledger::row::{Row, flag};
@@ -29,26 +30,28 @@ const MAX_CACHED_CONFLICTS: usize = 128;
 /// Skipped samples and bursts move a reading from its estimated time: by a minute, an hour or two days.
 const LOOKUP_MARGINS_MS: [u64; 3] = [60_000, 3_600_000, 172_800_000];
 
-/// What the ledger has found for the alarm's detector, which removes it.
+/// What the ledger has found for the alarm's detector.
 #[derive(Default)]
 pub struct AlarmQueues {
     pub suspects: BTreeMap<SensorId, Vec<SuspectWindow>>,
-    /// The index and timestamp of each newly certified tamper reading.
-    pub tamper_readings: BTreeMap<SensorId, (u32, u64)>,
+    /// See [`Ledger::list_observations`]. They stay after the declaration, which a replacement can void.
+    pub(super) observations: BTreeMap<(SensorId, CompromiseCause), (u32, u64)>,
     /// The sensor and index of each slot's latest block at a closed index.
     pub(super) closed_arrivals: BTreeMap<SlotId, (SensorId, u32)>,
     /// The latest conflicts that were pruned, by the slot of their source.
     pub(super) cached_conflicts: [Vec<(SensorId, Row)>; MAX_SLOTS],
+    /// By origin.
+    pub(super) refused_blocks: [RefusedBlocks; MAX_SLOTS],
 }
 
 /// The combinations of one sensor's blocks that were compared with this slot's witnesses.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Guesses {
-    failed_count: u64,
+    pub failed_count: u64,
     /// The most combinations of one search that found a match, be it vouched for or suspect.
     max_matched_count: u64,
     /// The time of the withdrawal that restarted the counts: only later readings can prove a fork.
-    cleared_ms: u64,
+    pub cleared_ms: u64,
     /// The highest index of a vouch from before the start of the process, whose guesses are not counted.
     pub last_restored_index: Option<u32>,
 }
@@ -100,10 +103,23 @@ impl Series {
 
     /// Records that `window` is valid and cannot be vouched for.
     pub(super) fn add_suspect_window(&mut self, state: &mut CellState, window: &ValidWindow) {
+        let rows = window
+            .readings
+            .iter()
+            .map(|offset| self.rows[*offset].clone());
+        self.add_suspect_rows(state, rows.collect(), 0);
+    }
+
+    /// Like [`Self::add_suspect_window`], for `rows` that matched within `guess_count` guesses.
+    pub(super) fn add_suspect_rows(
+        &mut self,
+        state: &mut CellState,
+        rows: Vec<Row>,
+        guess_count: u64,
+    ) {
         let is_unchallenged = self.guesses.failed_count <= MAX_SINGLE_WINDOW_GUESSES;
         let mut has_conflict = false;
-        let rows = Vec::from_iter(window.readings.iter().map(|row_offset| {
-            let suspect = &self.rows[*row_offset];
+        let rows = Vec::from_iter(rows.into_iter().map(|suspect| {
             // After many guesses the vouch may be the chance match. At another index it would contradict
             // any number of windows, which would not be independent evidence.
             let conflict = self.rows.iter().rfind(|row| {
@@ -113,18 +129,22 @@ impl Series {
             });
             has_conflict |= conflict.is_some();
             let counted = conflict.filter(|row| Some(row.index) > self.guesses.last_restored_index);
-            (suspect.clone(), counted.map(|row| row.timestamp_ms))
+            (suspect, counted.map(|row| row.timestamp_ms))
         }));
         // A window at closed indices may repeat expired readings, so it needs `has_conflict`.
         self.has_forked |= has_conflict || rows.iter().all(|(row, _)| !self.is_closed(row.index));
-        let guess_bits = self.guesses.max_matched_count.next_power_of_two().ilog2() + 1;
+        let guess_count = guess_count.max(self.guesses.max_matched_count);
+        let guess_bits = guess_count
+            .checked_next_power_of_two()
+            .map_or(u64::BITS, u64::ilog2)
+            + 1;
         let bits = match self.layout.witness_length {
             ..MIN_WITNESS_LENGTH => 0,
             _ if is_unchallenged => PROOF_BITS,
             length => (8 * u32::from(length)).saturating_sub(guess_bits),
         };
         let queued = state.alarms.suspects.entry(self.sensor).or_default();
-        let last = self.rows[window.witness].reading();
+        let last = rows[rows.len() - 1].0.reading();
         queued.retain(|other| other.rows.iter().all(|(row, _)| row.reading() != last));
         if queued.len() < MAX_QUEUED_WINDOWS {
             queued.push(SuspectWindow { rows, bits });

@@ -1,7 +1,8 @@
 //! Moves readings out of memory once a seal holds them.
 
+use pastnet_evidence::CompromiseCause::Tamper;
 use pastnet_evidence::LeafRef;
-use pastnet_protocol::Quorum;
+use pastnet_protocol::{Quorum, is_tamper_payload};
 
 use super::{BUSY_SENSOR_ROWS, Series};
 use crate::ledger::closed::ClosedRange;
@@ -97,6 +98,9 @@ impl Series {
             }
             let mut next_row_offset = usize::MAX;
             for &(reading, sealed_s) in run {
+                if is_tamper_payload(reading.payload) {
+                    self.record_observation(state, Tamper, (reading.index, reading.timestamp_ms));
+                }
                 let row_offset = match self.find_reading_near(reading, next_row_offset) {
                     Ok(row_offset) => row_offset,
                     Err(row_offset) if range.is_near_edge(reading.index, window_length) => {

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use pastnet_evidence::CompromiseCause::Tamper;
 use pastnet_evidence::{LeafRef, SlotId};
 use pastnet_protocol::{SensorId, is_tamper_payload};
 
@@ -222,6 +223,7 @@ impl Series {
         let (mut new_count, mut certified_count, mut open_vouch_delta) = (0, 0, 0);
         let (mut first_index, mut last_index, mut binding) = (u32::MAX, 0, (0, 0));
         let (rows, mut earliest_ms) = (self.rows.as_mut_slice(), u64::MAX);
+        let mut tamper_reading = None;
         for entry in entries {
             prefetch_later_row(rows, entry.row_offset as usize);
             let row = &mut rows[entry.row_offset as usize];
@@ -258,8 +260,7 @@ impl Series {
             let is_newly_certified = is_new && slot_count == quorum_size;
             if is_newly_certified {
                 if is_tamper_payload(row.reading().payload) {
-                    (state.alarms.tamper_readings)
-                        .insert(self.sensor, (row.index, row.timestamp_ms));
+                    tamper_reading = Some((row.index, row.timestamp_ms));
                 }
                 certified_count += 1;
                 open_vouch_delta -= i32::from(row.has(flag::VOUCHED));
@@ -270,6 +271,9 @@ impl Series {
         }
         (state.quotas).add_open_vouches(open_vouch_delta, &mut self.usage);
         self.raise_binding_bounds(binding.0, binding.1);
+        if let Some(finding) = tamper_reading {
+            self.record_observation(state, Tamper, finding);
+        }
         if earliest_ms < self.key_proof.get_start_ms(&state.rules) {
             self.resume_windows(state, first_index, last_index);
         }

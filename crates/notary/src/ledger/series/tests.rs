@@ -1,6 +1,7 @@
 //! The vouching rules of one slot, driven with blocks that a sensor or its thief can produce.
 
-use pastnet_evidence::{LeafRef, LeafWriter, Registry, RootFingerprint};
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{LeafRef, LeafWriter, Registry, RootFingerprint, WITNESS_MISMATCH};
 use pastnet_protocol::{CellId, ClockError, Decimal, Payload, ReadingRef, SlotSecret};
 
 use super::*;
@@ -408,7 +409,7 @@ fn packed_rows_keep_their_certificates_and_exclude_forks() {
     for slot in 1..=5 {
         testify(&mut ledger, SlotId(slot), &blocks, 1000 * u32::from(slot));
     }
-    let everything = pastnet_evidence::read::SensorRange {
+    let everything = SensorRange {
         sensor: SENSOR,
         from_ms: 0,
         to_ms: u64::MAX,
@@ -652,5 +653,96 @@ fn successor_vouches_before_its_first_valid_witness_only_after_k_plus_one_slots(
         }
         deliver_promptly(&mut ledger, 10..=12);
         assert_eq!(take_vouches(&mut ledger), [(10, 100), (11, 110), (12, 120)]);
+    }
+}
+
+/// Returns blocks with `value` and invalid witnesses at `indices`.
+fn create_junk(indices: std::ops::RangeInclusive<u32>, value: i64, origin: SlotId) -> Vec<Row> {
+    let samples = Vec::from_iter(indices.map(|index| (index, get_sample(index).1, value)));
+    let spoil_witnesses = |block: &Row| {
+        let witnesses = vec![value as u8; LAYOUT.get_witness_bytes(block.index)];
+        Row::new(block.reading(), Some(&witnesses), block.source, 0)
+    };
+    Vec::from_iter(create_window(&samples, origin).iter().map(spoil_witnesses))
+}
+
+#[test]
+fn fork_is_found_in_blocks_that_junk_excludes() {
+    let wall_ms = START_MS + 200_000;
+    let create_fork = |indices: &[u32], timestamp_ms| {
+        let samples = Vec::from_iter(indices.iter().map(|index| (*index, timestamp_ms, 2)));
+        create_window(&samples, SlotId(1))
+    };
+    let mut double = create_fork(&[4, 5, 6, 7, 8, 9], wall_ms);
+    double[2] = Row::new(double[2].reading(), Some(&[0; 24]), double[2].source, 0);
+    // The clone has used the indices 7 to 9. At 1 to 3 only the order of timestamps contradicts it.
+    for (fork, junk_indices, is_fork) in [
+        (create_fork(&[7, 8, 9], wall_ms), 7..=9, true),
+        (create_fork(&[7, 8, 9], wall_ms), 8..=8, true),
+        (create_fork(&[1, 2, 3], wall_ms), 1..=3, true),
+        (double, 4..=9, true),
+        (create_fork(&[1, 2, 3], get_sample(1).1), 1..=3, false),
+        (create_junk(7..=9, 3, SlotId(1)), 7..=9, false),
+    ] {
+        let mut ledger = create_started_ledger();
+        deliver_promptly(&mut ledger, 7..=9);
+        deliver(
+            &mut ledger,
+            &create_junk(junk_indices, 9, SlotId(1)),
+            wall_ms,
+        );
+        // The original repeats the blocks that got no ack.
+        let admissions = fork.chunks(1).chain(fork.chunks(1)).map(|block| {
+            let admission = deliver(&mut ledger, block, wall_ms);
+            ledger.search_refused_blocks();
+            admission
+        });
+        assert_eq!(admissions.max(), Some(Admission::Refused));
+        assert_eq!(!ledger.state.alarms.suspects.is_empty(), is_fork);
+        assert_eq!(ledger.series[0].has_forked, is_fork);
+    }
+}
+
+#[test]
+fn receive_time_precedes_the_timestamp_by_at_most_the_clock_tolerance() {
+    let mut ledger = create_started_ledger();
+    let samples = [1, 2, 3].map(|index| (index, START_MS + 16_000, 1));
+    deliver(
+        &mut ledger,
+        &create_window(&samples, SlotId(1)),
+        START_MS + 10_000,
+    );
+    ledger.collect_repairs(0, 1000, (0, &mut RepairBudget::default()));
+    ledger.vouch_changed_windows(START_MS + 16_000);
+    assert_eq!(take_vouches(&mut ledger), [(1, 14), (2, 14), (3, 14)]);
+}
+
+#[test]
+fn witness_mismatch_needs_every_block_that_the_witness_covers() {
+    let single =
+        [[4, 5, 6], [7, 8, 9]].map(|indices| create_window(&indices.map(get_sample), SlotId(1)));
+    let mut double = create_window(&[4, 5, 6, 7, 8, 9].map(get_sample), SlotId(1));
+    double[2] = Row::new(double[2].reading(), Some(&[0; 24]), double[2].source, 0);
+    let altered = create_junk(5..=5, 9, SlotId(1));
+    for (blocks, expected_indices) in [
+        (double[..3].to_vec(), vec![]),
+        (double[3..].to_vec(), vec![]),
+        (double[1..].to_vec(), vec![]),
+        (
+            [&double[..1], &altered, &double[2..]].concat(),
+            vec![4, 5, 6, 7, 8, 9],
+        ),
+        (
+            [&single[0][..1], &altered, &single[0][2..]].concat(),
+            vec![4, 5, 6],
+        ),
+    ] {
+        let mut ledger = create_started_ledger();
+        deliver(&mut ledger, &blocks, START_MS + 100_000);
+        let listing = ledger.list_unsealed(SensorRange::new(SENSOR, 0, u64::MAX));
+        let mismatched = (LeafRef::parse(&listing).unwrap().iter())
+            .filter(|(_, marker)| *marker == WITNESS_MISMATCH)
+            .map(|(reading, _)| reading.index);
+        assert_eq!(Vec::from_iter(mismatched), expected_indices);
     }
 }

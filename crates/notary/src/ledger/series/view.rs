@@ -7,7 +7,7 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{LeafRef, LeafWriter, SlotId, WITNESS_MISMATCH};
 use pastnet_protocol::{BlockRef, Quorum, ReadingRef, SensorId};
 
-use super::Series;
+use super::{OpenWindow, Series};
 use crate::ledger::row::{Row, flag};
 use crate::ledger::{Ledger, SignerScope};
 
@@ -103,7 +103,9 @@ impl Ledger {
             for row in view.list_unsealed_rows(range) {
                 let listed_s = match row.get_certified_time(self.rules().quorum) {
                     Some(received_s) => received_s,
-                    None if !view.has_forked && view.has_mismatch(row.index) => WITNESS_MISMATCH,
+                    None if !view.has_forked && view.has_mismatch(row.index, self.rules().slot) => {
+                        WITNESS_MISMATCH
+                    }
                     None => view.get_marker(),
                 };
                 leaf.push(row.reading(), listed_s);
@@ -196,11 +198,37 @@ impl Ledger {
 }
 
 impl Series {
-    /// Returns true if the window of `index` has all its blocks, and yet no vouch.
-    pub(super) fn has_mismatch(&self, index: u32) -> bool {
-        let window = (self.find_open_window(index)).map(|offset| self.open_windows[offset]);
-        (window.ok().filter(|window| !window.is_changed))
-            .and_then(|window| self.find_complete_range(window.first_index, window.last_index))
-            .is_some_and(|range| self.rows[range.end - 1].has(flag::HAS_WITNESSES))
+    /// Returns true if this slot has checked the window of `index` against its witness, without a match.
+    /// A deferred witness, and the one after it, can only be checked with the whole double window.
+    pub(super) fn has_mismatch(&self, index: u32, slot: SlotId) -> bool {
+        let find_window = |index| Some(self.open_windows[self.find_open_window(index).ok()?]);
+        let is_undecided = |window: &OpenWindow| window.is_changed || window.awaits_testimony;
+        let list_witnesses = |index| {
+            (self.get_index_rows(index).iter()).filter_map(|row| self.read_witness(row, slot))
+        };
+        let is_complete = |first_index, last_index| {
+            self.find_complete_range(first_index, last_index).is_some()
+                && list_witnesses(last_index).next().is_some()
+        };
+        let Some(window) = find_window(index).filter(|window| {
+            !is_undecided(window) && is_complete(window.first_index, window.last_index)
+        }) else {
+            return false;
+        };
+        let Some((first_index, last_index)) = self.layout.get_double_window(window.last_index)
+        else {
+            return true;
+        };
+        let Some(middle_index) = last_index.checked_sub(self.layout.window_length.into()) else {
+            return true;
+        };
+        let is_single = list_witnesses(middle_index)
+            .min()
+            .is_some_and(|witness| witness != 0);
+        let mut halves = [middle_index, last_index]
+            .into_iter()
+            .filter_map(find_window);
+        is_single
+            || (is_complete(first_index, last_index) && !halves.any(|half| is_undecided(&half)))
     }
 }

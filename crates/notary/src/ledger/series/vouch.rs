@@ -220,7 +220,10 @@ impl Series {
             let is_prompt = row.has(flag::STORED_WHILE_ALIVE)
                 && complete_s - row.stored_s <= LIVENESS_WINDOW_S
                 && rules.is_dated_by(row, row.stored_s);
-            let received_s = if is_prompt { row.stored_s } else { complete_s };
+            // A reading that claims a large clock error can be stored long before its timestamp, and so
+            // before an end of service that precedes that.
+            let earliest_s = (timestamp_ms.saturating_sub(rules.clock_tolerance_ms) / 1000) as u32;
+            let received_s = earliest_s.max(if is_prompt { row.stored_s } else { complete_s });
             let (is_open, unsigned) = (!row.is_settled(rules.quorum), &mut state.unsigned);
             row.flags |= flag::VOUCHED;
             (state.quotas).add_open_vouches(is_open.into(), &mut self.usage);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use pastnet_evidence::SlotId;
-use pastnet_protocol::{MAX_SLOTS, MAX_WINDOW_LENGTH, TagJob, compute_tags};
+use pastnet_protocol::{MAX_SLOTS, MAX_WINDOW_LENGTH, TagJob, WitnessCursor, compute_tags};
 use smallvec::SmallVec;
 
 use super::{OpenWindow, Series, group_by_index};
@@ -142,12 +142,10 @@ impl Series {
         let (rules, sensor, first) = (&state.rules, self.sensor, &self.rows[range.start]);
         let mut cursor = (self.cursors).find_nearest(&first.reading(), &state.secret, sensor);
         let mut compute_tag = |row_offset: usize| {
-            let reading = self.rows[row_offset].reading();
-            if !cursor.can_reach(&reading) {
-                cursor = self.cursors.find_nearest(&reading, &state.secret, sensor);
-            }
-            let tag = cursor.compute_tag(rules.slot.0, sensor, &reading)?;
-            Some((row_offset, self.layout.truncate_tag(tag)))
+            Some((
+                row_offset,
+                self.compute_tag(state, &mut cursor, &self.rows[row_offset])?,
+            ))
         };
         let is_refuted = |row: &Row| branch == Branch::Refuted && self.is_refuted_block(row, rules);
         let (mut groups, mut row_offsets, mut tried_count) = (Vec::new(), 0..range.start, 1_u64);
@@ -188,9 +186,28 @@ impl Series {
         window.inspect(|_| self.cursors.insert(first.index, cursor))
     }
 
-    /// Returns the witness of `slot` in the block at `row_offset`. A deferred one is 0.
+    /// Returns this slot's truncated tag of `row`, and moves `cursor` there.
+    pub(super) fn compute_tag(
+        &self,
+        state: &CellState,
+        cursor: &mut WitnessCursor,
+        row: &Row,
+    ) -> Option<u128> {
+        let reading = row.reading();
+        if !cursor.can_reach(&reading) {
+            *cursor = (self.cursors).find_nearest(&reading, &state.secret, self.sensor);
+        }
+        let tag = cursor.compute_tag(state.rules.slot.0, self.sensor, &reading)?;
+        Some(self.layout.truncate_tag(tag))
+    }
+
+    /// Like [`Self::read_witness`], for the block at `row_offset`.
     pub(super) fn get_witness(&self, row_offset: usize, slot: SlotId) -> Option<u128> {
-        let row = &self.rows[row_offset];
+        self.read_witness(&self.rows[row_offset], slot)
+    }
+
+    /// Returns the witness of `slot` in the block of `row`. A deferred one is 0.
+    pub(super) fn read_witness(&self, row: &Row, slot: SlotId) -> Option<u128> {
         let witness = (self.layout).get_witness(slot.0, row.index, row.witnesses()?)?;
         Some(self.layout.read_witness(witness))
     }
