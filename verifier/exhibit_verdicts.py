@@ -174,7 +174,8 @@ class Evaluation:
     def collect_proofs(self) -> None:
         registry = self.registry
         tenures = registry.compute_tenures(self.page.sensor >> 20)
-        testimony: dict[Reading, list[tuple[int, int, bool]]] = defaultdict(list)
+        # The stated time of each signature, and its limited time, slot and whether it is declared.
+        testimony: dict[Reading, list[tuple[int, int, int, bool]]] = defaultdict(list)
         for excerpt in self.page.excerpts:
             if self.version > 2 and not (excerpt.is_seal or excerpt.is_storable):
                 continue
@@ -195,7 +196,7 @@ class Evaluation:
                 if not self.is_considered(reading):
                     continue
                 counted = [
-                    (self.limit_time(received_s, period, excerpt), tenure.slot, is_declared)
+                    (received_s, self.limit_time(received_s, period, excerpt), tenure.slot, is_declared)
                     for tenure, period, is_declared in signers
                     if period * HOUR_MS <= reading.timestamp_ms + registry.retention_ms
                     and (
@@ -211,10 +212,16 @@ class Evaluation:
                 self.proofs[reading] += certificate
 
     def combine_signatures(
-        self, counted: list[tuple[int, int, bool]], leaf_hash: bytes | None
+        self, signed: list[tuple[int, int, int, bool]], leaf_hash: bytes | None
     ) -> list[Proof]:
-        """Returns the proof, if any, from the (received_s, slot, is_declared) of each signature."""
+        """Returns the proof, if any, from (stated_s, limited_s, slot, is_declared) of each key."""
         k = self.registry.k
+        stated = {slot: stated_s for stated_s, _, slot, _ in sorted(signed, reverse=True)}
+        quorum_s = select_least(stated.values(), self.registry.q) if self.version > 4 else NEVER
+        counted = [
+            (max(stated_s, min(limited_s, quorum_s)), slot, is_declared)
+            for stated_s, limited_s, slot, is_declared in signed
+        ]
         earliest = {slot: received_s for received_s, slot, _ in sorted(counted, reverse=True)}
         if len(earliest) < self.registry.q:
             return []
@@ -222,7 +229,7 @@ class Evaluation:
         undeclared = [(time_s, slot) for time_s, slot, is_declared in counted if not is_declared]
         is_trusted = len({slot for _, slot in undeclared}) > k
         trusted_s = max(received_s, min(undeclared)[0]) if is_trusted else NEVER
-        latest = {slot: received_s for received_s, slot, _ in sorted(counted)}
+        latest = dict(sorted((slot, limited_s) for _, limited_s, slot, _ in signed))
         return [Proof(leaf_hash, received_s, trusted_s, list(latest.values()))]
 
     def check_delivery(self) -> None:

@@ -43,7 +43,7 @@ impl VerdictChanges {
             let range = series.get_range();
             self.add_readings(
                 &series.readings,
-                &reevaluate_sensor(&registry, range, &listings, &excerpts).readings,
+                &reevaluate_sensor(&registry, range, &listings, &excerpts, true).readings,
             );
         }
     }

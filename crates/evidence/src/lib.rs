@@ -29,8 +29,8 @@ mod verified_excerpt;
 pub use compression::{compress, decompress};
 pub use error::{Error, Result};
 pub use evaluate::{
-    Evaluation, Reading, SlotListing, UnstableReading, evaluate_sensor, evaluate_sensor_with_facts,
-    reevaluate_sensor,
+    Evaluation, Reading, SlotListing, UnstableReading, evaluate_sensor,
+    evaluate_sensor_of_format_4, evaluate_sensor_with_facts, reevaluate_sensor,
 };
 pub use excerpt::{
     Excerpt, MAX_TESTIMONY_LEAF_BYTES, Statement, StatementKind, has_impossible_time,
@@ -43,7 +43,9 @@ pub use leaf::{
 };
 pub use merkle::{MerkleTree, compute_proof_root, hash_leaf};
 pub use reader_store::ReaderStore;
-pub use receive_time::{Deadlines, Proof, ReceiveTime, SignedTime, SlotTimes, Timeliness};
+pub use receive_time::{
+    Deadlines, Proof, ReceiveTime, SignedTime, SlotTimes, Timeliness, compute_quorum_time_s,
+};
 pub use record::*;
 pub use registry::{
     Member, Registry, SensorChange, StoredSeriesRecord, Tenure, TestimonyScope, TransportPeer,

@@ -26,6 +26,21 @@ pub(crate) fn get_earlier<T: Ord>(first: Option<T>, second: Option<T>) -> Option
     }
 }
 
+/// Returns the `q`-th least of the slots' least `stated_times`, or `u32::MAX` if they are of fewer slots.
+///
+/// The key period of testimony raises no time above this one. `q` keys could sign it in a seal too, and
+/// honest slots state it with later keys after a power cut, or after their clocks were ahead.
+pub fn compute_quorum_time_s(
+    quorum: Quorum,
+    stated_times: impl Iterator<Item = (SlotId, u32)>,
+) -> u32 {
+    let mut by_slot = [u32::MAX; MAX_SLOTS];
+    for (slot, stated_s) in stated_times {
+        by_slot[slot] = stated_s.min(by_slot[slot]);
+    }
+    get_nth_smallest(by_slot.into_iter(), quorum.size()).unwrap_or(u32::MAX)
+}
+
 /// One signature of a receive time for one reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SignedTime {

@@ -470,6 +470,27 @@ fn testimony_proves_no_receipt_more_than_an_hour_before_its_key_period() {
 }
 
 #[test]
+fn testimony_of_q_slots_proves_its_time_in_any_key_period() {
+    let mut cell = TEST_CELL.clone();
+    cell.declare_sensor(START_MS + 50_000);
+    cell.migrate_registry(&[]);
+    cell.evolve_keys(NEXT_PERIOD_MS + 2 * KEY_PERIOD_MS);
+    let bound = receive_after(2 * (KEY_PERIOD_MS / 1000) as u32);
+    let testimony = sign_delays(&cell, &[1, 1, 1, 1, 20_000]);
+    assert_eq!(
+        compute_verdicts(&cell, &bound, &testimony),
+        [ReceivedAfterCompromise]
+    );
+    let testimony = sign_delays(&cell, &[1, 1, 1, 1, 20_000, 2]);
+    assert_eq!(
+        compute_verdicts(&cell, &receive_after(2), &testimony),
+        [Verified]
+    );
+    let listed = vec![receive_after(1); 5];
+    assert!(!evaluate_listed(&cell, &listed, &testimony).has_quorum);
+}
+
+#[test]
 fn facts_give_the_verdict_under_later_records() {
     let mut cell = TEST_CELL.clone();
     let testimony = sign_delays(&cell, &[1; 5]);

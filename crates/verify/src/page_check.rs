@@ -8,7 +8,7 @@ use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::read::{SensorRange, SummaryExcerpt};
 use pastnet_evidence::{
     Hash, Reading, Registry, SignatureVerifier, SlotListing, VerifiedExcerpt, evaluate_sensor,
-    reevaluate_sensor, verify_excerpts,
+    evaluate_sensor_of_format_4, reevaluate_sensor, verify_excerpts,
 };
 
 use crate::anchors::Anchors;
@@ -25,6 +25,8 @@ pub(crate) struct PageChecker<'a> {
     pub timestamp_roots: Option<&'a TrustedRoots>,
     /// The verdict rules of an exhibit of format 1 or 2.
     pub frozen_rules: Option<Rules>,
+    /// False for an exhibit of format 4 or earlier.
+    pub uses_quorum_time: bool,
 }
 
 /// The result of a page that passed every check.
@@ -59,6 +61,7 @@ pub fn evaluate_page(
         newer_registry: None,
         timestamp_roots: None,
         frozen_rules: None,
+        uses_quorum_time: true,
     };
     let page = checker.check_page(verifier, page)?;
     Ok((page.readings, page.as_of_ms))
@@ -89,7 +92,8 @@ impl PageChecker<'_> {
             Some(rules) => {
                 frozen_rules::evaluate_sensor(rules, registry, range, &listings, &excerpts)
             }
-            None => evaluate_sensor(registry, range, &listings, &excerpts),
+            None if self.uses_quorum_time => evaluate_sensor(registry, range, &listings, &excerpts),
+            None => evaluate_sensor_of_format_4(registry, range, &listings, &excerpts),
         };
         if let Some(slot) = evaluation.undelivered_slots.first() {
             bail!(
@@ -120,7 +124,13 @@ impl PageChecker<'_> {
                     &listings,
                     &excerpts,
                 ),
-                None => reevaluate_sensor(registry?, range, &listings, &excerpts),
+                None => reevaluate_sensor(
+                    registry?,
+                    range,
+                    &listings,
+                    &excerpts,
+                    self.uses_quorum_time,
+                ),
             };
             Some((cause, evaluation.readings))
         };

@@ -182,6 +182,7 @@ impl Exhibit {
             registry,
             newer_registry,
             timestamp_roots,
+            uses_quorum_time: header.version > 4,
             frozen_rules: match header.version {
                 1 => Some(Rules::Version1),
                 2 => Some(Rules::Version2),

@@ -12,7 +12,7 @@ use crate::read::{FORKED, SensorRange};
 use crate::receive_time::{get_earlier, get_nth_smallest};
 use crate::{
     ExcerptRef, Hash, LeafRef, Proof, ReceiveTime, Registry, Signature, SignedTime, SlotId,
-    SlotSet, StatementKind, UNCERTIFIED, get_leaf_sensor, list_leaf_entries,
+    SlotSet, StatementKind, UNCERTIFIED, compute_quorum_time_s, get_leaf_sensor, list_leaf_entries,
 };
 
 /// The evaluation of a follower's open range has fewer sources and claims, and so allocates for
@@ -43,10 +43,11 @@ impl CountedSigner {
         }
     }
 
+    /// The key period raises the time of `claim` to at most `quorum_s`.
     #[inline]
-    fn get_signed_time(&self, claim: &Claim<'_>) -> Option<SignedTime> {
+    fn get_signed_time(&self, claim: &Claim<'_>, quorum_s: u32) -> Option<SignedTime> {
         (self.timestamps.contains(&claim.reading.timestamp_ms)).then(|| SignedTime {
-            received_s: claim.received_s.max(self.signed.received_s),
+            received_s: claim.received_s.max(self.signed.received_s.min(quorum_s)),
             ..self.signed
         })
     }
@@ -79,6 +80,8 @@ pub(super) struct Claim<'a> {
     source_index: u32,
     /// In the first claim of a reading, the time of its certificate.
     certified_s: Option<u32>,
+    /// In the first claim of a reading, the result of [`compute_quorum_time_s`].
+    quorum_s: u32,
 }
 
 impl Claim<'_> {
@@ -139,13 +142,14 @@ fn classify_excerpt(
     })
 }
 
-/// Iterates over the times that testimony states for the reading of `group`.
+/// Iterates over the times that testimony states for the reading of `group`, raised to at most `quorum_s`.
 fn list_signed_times(
     sources: &[ClaimSource],
     group: &[Claim<'_>],
+    quorum_s: u32,
 ) -> impl Iterator<Item = SignedTime> {
-    (group.iter()).filter_map(|claim| match &sources[claim.source_index as usize] {
-        ClaimSource::Testimony { signer, .. } => signer.get_signed_time(claim),
+    (group.iter()).filter_map(move |claim| match &sources[claim.source_index as usize] {
+        ClaimSource::Testimony { signer, .. } => signer.get_signed_time(claim, quorum_s),
         _ => None,
     })
 }
@@ -156,6 +160,7 @@ impl<'a> Claims<'a> {
         range: SensorRange,
         listings: &[SlotListing<'a>],
         excerpts: &[ExcerptRef<'a>],
+        uses_quorum_time: bool,
     ) -> Self {
         let quorum = registry.parameters().quorum;
         let mut leaves: SmallVec<[(ClaimSource, &'a [u8]); INLINE_SOURCE_COUNT]> =
@@ -232,6 +237,7 @@ impl<'a> Claims<'a> {
                     received_s,
                     source_index,
                     certified_s: None,
+                    quorum_s: u32::MAX,
                 });
             }
             sources.push(source);
@@ -241,7 +247,12 @@ impl<'a> Claims<'a> {
         claims.sort_by(Claim::compare_readings);
         for group in claims.chunk_by_mut(|first, second| first.compare_readings(second).is_eq()) {
             if group.len() >= quorum.size() {
-                let signed_times = list_signed_times(sources, group);
+                if uses_quorum_time {
+                    let stated = list_signed_times(sources, group, 0);
+                    let stated_times = stated.map(|signed| (signed.slot, signed.received_s));
+                    group[0].quorum_s = compute_quorum_time_s(quorum, stated_times);
+                }
+                let signed_times = list_signed_times(sources, group, group[0].quorum_s);
                 let time = ReceiveTime::from_signed_times(quorum, signed_times, |_| false);
                 group[0].certified_s = time.map(|time| time.signed_s);
             }
@@ -293,10 +304,6 @@ impl<'a> Claims<'a> {
             })
     }
 
-    fn list_testimony(&self, group: &[Claim<'_>]) -> impl Iterator<Item = SignedTime> {
-        list_signed_times(&self.sources, group)
-    }
-
     /// Returns the least time of the seals that count for the reading of `group`.
     #[inline]
     pub fn get_sealed_s(&self, group: &[Claim<'_>]) -> Option<u32> {
@@ -315,7 +322,8 @@ impl<'a> Claims<'a> {
     /// No certificate from this testimony has a later one.
     pub fn get_latest_s(&self, group: &[Claim<'_>]) -> u32 {
         let mut by_slot = [0; MAX_SLOTS];
-        let certificate = group[0].certified_s.map(|_| self.list_testimony(group));
+        let certificate =
+            (group[0].certified_s).map(|_| list_signed_times(&self.sources, group, u32::MAX));
         for signed in certificate.into_iter().flatten() {
             let latest_s = &mut by_slot[usize::from(signed.slot)];
             *latest_s = signed.received_s.max(*latest_s);
@@ -334,12 +342,13 @@ impl<'a> Claims<'a> {
             Proof(
                 signers
                     .iter()
-                    .filter_map(|signer| signer.get_signed_time(claim))
+                    .filter_map(|signer| signer.get_signed_time(claim, 0))
                     .collect(),
             )
         });
         let certificate = group[0].certified_s.map(|_| {
-            let mut signed_times: SmallVec<[SignedTime; 7]> = self.list_testimony(group).collect();
+            let mut signed_times: SmallVec<[SignedTime; 7]> =
+                list_signed_times(&self.sources, group, group[0].quorum_s).collect();
             signed_times.sort_unstable();
             signed_times.dedup_by(|later, earlier| {
                 later.station == earlier.station && later.received_s >= earlier.received_s

@@ -141,7 +141,18 @@ pub fn evaluate_sensor(
     excerpts: &[&VerifiedExcerpt],
 ) -> Evaluation {
     let excerpts = Vec::from_iter(excerpts.iter().copied().map(ExcerptRef::from));
-    Evaluator::new(registry, range, listings, &excerpts, true).evaluate()
+    Evaluator::new(registry, range, listings, &excerpts, true, true).evaluate()
+}
+
+/// Like [`evaluate_sensor`] for an exhibit of format 3 or 4, whose rule lacks [`crate::compute_quorum_time_s`].
+pub fn evaluate_sensor_of_format_4(
+    registry: &Registry,
+    range: SensorRange,
+    listings: &[SlotListing<'_>],
+    excerpts: &[&VerifiedExcerpt],
+) -> Evaluation {
+    let excerpts = Vec::from_iter(excerpts.iter().copied().map(ExcerptRef::from));
+    Evaluator::new(registry, range, listings, &excerpts, true, false).evaluate()
 }
 
 /// Like [`evaluate_sensor`], and sets [`Reading::facts`]. The facts of a sealed reading need no listing.
@@ -152,21 +163,31 @@ pub fn evaluate_sensor_with_facts(
     listings: &[SlotListing<'_>],
     excerpts: &[ExcerptRef<'_>],
 ) -> Evaluation {
-    let mut evaluator = Evaluator::new(registry, range, listings, excerpts, true);
+    let mut evaluator = Evaluator::new(registry, range, listings, excerpts, true, true);
     evaluator.keeps_facts = true;
     evaluator.evaluate()
 }
 
 /// Evaluates under a newer `registry` the listings that all counted under an older one. Evidence
 /// that has lost its validity since then downgrades its readings, not the listings that name it.
+/// `uses_quorum_time` is false for an exhibit of format 3 or 4, whose rule lacks [`crate::compute_quorum_time_s`].
 pub fn reevaluate_sensor(
     registry: &Registry,
     range: SensorRange,
     listings: &[SlotListing<'_>],
     excerpts: &[&VerifiedExcerpt],
+    uses_quorum_time: bool,
 ) -> Evaluation {
     let excerpts = Vec::from_iter(excerpts.iter().copied().map(ExcerptRef::from));
-    Evaluator::new(registry, range, listings, &excerpts, false).evaluate()
+    Evaluator::new(
+        registry,
+        range,
+        listings,
+        &excerpts,
+        false,
+        uses_quorum_time,
+    )
+    .evaluate()
 }
 
 struct Evaluator<'a> {
@@ -189,8 +210,9 @@ impl<'a> Evaluator<'a> {
         listings: &[SlotListing<'a>],
         excerpts: &[ExcerptRef<'a>],
         checks_delivery: bool,
+        uses_quorum_time: bool,
     ) -> Self {
-        let claims = Claims::collect(registry, range, listings, excerpts);
+        let claims = Claims::collect(registry, range, listings, excerpts, uses_quorum_time);
         let undelivered = match checks_delivery {
             true => find_undelivered_slots(&claims, range),
             false => BTreeMap::new(),

@@ -4,8 +4,9 @@ use std::path::Path;
 
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{
-    FieldValue, KEY_PERIOD_MS, Parameters, RecordBody, Recovery, Replacement, RootList, Sensor,
-    SensorBatch, UNCERTIFIED, Variable, WITNESS_MISMATCH, encode_records, get_key_period,
+    FieldValue, KEY_PERIOD_MS, Parameters, RecordBody, Recovery, Replacement, RootFingerprint,
+    RootList, Sensor, SensorBatch, UNCERTIFIED, Variable, WITNESS_MISMATCH, encode_records,
+    get_key_period,
 };
 use pastnet_protocol::{ClockError, Decimal, Payload};
 
@@ -159,7 +160,22 @@ fn add_conclusive_cases(cases: &mut CaseWriter<'_>) {
     add_case(
         "late-testimony",
         "1 verified, 0 tainted, 1 unverifiable",
-        &write_late_testimony,
+        &|directory, history| _ = write_late_testimony(directory, history, 4, false),
+    );
+    add_case(
+        "late-testimony-version-4",
+        "1 verified, 0 tainted, 1 unverifiable",
+        &|directory, history| {
+            convert_to_version_4(
+                directory,
+                write_late_testimony(directory, history, 7, false),
+            )
+        },
+    );
+    add_case(
+        "late-testimony-of-a-quorum",
+        "2 verified",
+        &|directory, history| _ = write_late_testimony(directory, history, 5, true),
     );
     add_case("channels-and-formulas", "8 verified", &write_channels);
 }
@@ -202,20 +218,31 @@ fn write_every_verdict(directory: &Path, History { mut cell, .. }: History) {
     write_exhibit(directory, &cell, vec![page]);
 }
 
-/// Testimony of the period of [`END_MS`] proves a receipt one hour before it, and none earlier.
-fn write_late_testimony(directory: &Path, History { mut cell, .. }: History) {
+/// Testimony of the period of [`END_MS`] proves a receipt one hour before it, and an earlier one only
+/// if `early_count`, the number of slots that state it, is a quorum.
+fn write_late_testimony(
+    directory: &Path,
+    History { mut cell, .. }: History,
+    early_count: usize,
+    is_listed_early: bool,
+) -> RootFingerprint {
     cell.migrate_registry(&[]);
     let earliest_ms = END_MS - KEY_PERIOD_MS;
     let readings = [TestReading::new(0), TestReading::new(1)];
     let mut excerpts = vec![cell.sign_seal(0..5, &readings[..1])];
-    let raised = readings[1]
-        .clone()
-        .with_received_s((earliest_ms / 1000) as u32);
-    let listing = create_listing(&[raised], &excerpts);
-    excerpts.extend(cell.sign_testimony(0..7, &readings[1..]));
+    let [raised, late] = [earliest_ms, END_MS]
+        .map(|time_ms| [readings[1].clone().with_received_s((time_ms / 1000) as u32)]);
+    let listed = if is_listed_early {
+        &readings[1..]
+    } else {
+        &raised
+    };
+    let listing = create_listing(listed, &excerpts);
+    excerpts.extend(cell.sign_testimony(0..early_count, &readings[1..]));
+    excerpts.extend(cell.sign_testimony(early_count..7, &late));
     cell.declare_sensor(earliest_ms);
     let page = create_page(&cell, 0..u64::MAX, END_MS, &listing, excerpts);
-    write_exhibit(directory, &cell, vec![page]);
+    write_exhibit(directory, &cell, vec![page]).root_fingerprint
 }
 
 fn write_channels(directory: &Path, History { mut cell, .. }: History) {

@@ -4,7 +4,7 @@
 
 use std::cmp::Ordering;
 
-use pastnet_evidence::{ReceiveTime, SlotId, SlotSet, SlotTimes};
+use pastnet_evidence::{ReceiveTime, SlotId, SlotSet, SlotTimes, compute_quorum_time_s};
 use pastnet_protocol::{MAX_SLOTS, Quorum, ReadingRef};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,9 @@ pub mod flag {
     /// The reading is in an uncertified seal. The row remains only while it can be certified.
     pub const IN_UNCERTIFIED_SEAL: u8 = 1 << 7;
 }
+
+/// A time as testimony states it, and raised to the bound of that testimony's key period.
+pub type Signed<T> = [T; 2];
 
 /// A candidate for one index of one sensor.
 #[derive(Clone, Debug)]
@@ -139,42 +142,41 @@ impl Row {
 
     /// Returns the times that `slot` signed for the reading.
     #[inline]
-    pub fn get_slot_times(&self, slot: SlotId) -> Option<SlotTimes> {
-        let [earliest_s, undeclared_s] =
-            self.attested.contains(slot).then(|| self.times.get(slot))?;
-        Some(SlotTimes {
+    pub fn get_slot_times(&self, slot: SlotId) -> Option<Signed<SlotTimes>> {
+        let times = self.attested.contains(slot).then(|| self.times.get(slot))?;
+        Some(times.map(|[earliest_s, undeclared_s]| SlotTimes {
             earliest_s,
             undeclared_s: self.trusted.contains(slot).then_some(undeclared_s),
-        })
+        }))
     }
 
     /// Iterates over the times of each slot in `attested`.
     #[inline]
-    pub(super) fn list_slot_times(&self) -> impl Iterator<Item = SlotTimes> {
+    pub(super) fn list_slot_times(&self) -> impl Iterator<Item = Signed<SlotTimes>> {
         (self.attested.iter()).filter_map(|slot| self.get_slot_times(slot))
     }
 
     /// Returns true if the row holds different times of one slot.
     pub fn has_repeated_testimony(&self) -> bool {
         let differs = |times: SlotTimes| times.undeclared_s > Some(times.earliest_s);
-        matches!(self.times, ReceiveTimes::Wide(_)) && self.list_slot_times().any(differs)
+        matches!(self.times, ReceiveTimes::Wide(_)) && self.list_slot_times().flatten().any(differs)
     }
 
-    /// Returns true if testimony of `slot` with `received_s` would change the row.
+    /// Returns true if testimony of `slot` with `times_s` would change the row.
     #[inline]
-    pub fn is_improved_by(&self, slot: SlotId, received_s: u32, is_trusted: bool) -> bool {
-        self.get_slot_times(slot).is_none_or(|times| {
-            received_s < times.earliest_s
-                || is_trusted && times.undeclared_s.is_none_or(|time_s| received_s < time_s)
-        })
+    pub fn is_improved_by(&self, slot: SlotId, times_s: Signed<u32>, is_trusted: bool) -> bool {
+        let is_earlier = |(held, received_s): (SlotTimes, u32)| {
+            SlotTimes::extend(Some(held), received_s, !is_trusted) != held
+        };
+        (self.get_slot_times(slot)).is_none_or(|held| held.into_iter().zip(times_s).any(is_earlier))
     }
 
     /// Records testimony of `slot`, extending its [`SlotTimes`] if it testified before.
     #[inline(always)]
-    pub fn add_testimony(&mut self, slot: SlotId, received_s: u32, is_trusted: bool) {
+    pub fn add_testimony(&mut self, slot: SlotId, times_s: Signed<u32>, is_trusted: bool) {
         match self.attested.contains(slot) {
-            false => self.times.set(slot, [received_s; 2], self.attested),
-            true => self.add_repeated_testimony(slot, received_s, is_trusted),
+            false => (self.times).set(slot, times_s.map(|time_s| [time_s; 2]), self.attested),
+            true => self.add_repeated_testimony(slot, times_s, is_trusted),
         }
         self.attested.insert(slot);
         if is_trusted {
@@ -183,10 +185,16 @@ impl Row {
     }
 
     #[cold]
-    fn add_repeated_testimony(&mut self, slot: SlotId, received_s: u32, is_trusted: bool) {
-        let times = SlotTimes::extend(self.get_slot_times(slot), received_s, !is_trusted);
-        let undeclared_s = times.undeclared_s.unwrap_or(times.earliest_s);
-        (self.times).set(slot, [times.earliest_s, undeclared_s], self.attested);
+    fn add_repeated_testimony(&mut self, slot: SlotId, times_s: Signed<u32>, is_trusted: bool) {
+        let held = self.get_slot_times(slot);
+        let extend = |kind: usize| {
+            let times = SlotTimes::extend(held.map(|held| held[kind]), times_s[kind], !is_trusted);
+            [
+                times.earliest_s,
+                times.undeclared_s.unwrap_or(times.earliest_s),
+            ]
+        };
+        (self.times).set(slot, std::array::from_fn(extend), self.attested);
     }
 
     /// Marks the reading as sealed and forgets its testimony, which is about to be pruned.
@@ -246,7 +254,20 @@ impl Row {
 
     #[inline(never)]
     fn compute_receive_time(&self, quorum: Quorum) -> Option<ReceiveTime> {
-        ReceiveTime::compute(quorum, self.list_slot_times())
+        let slots = self.attested.iter().zip(self.list_slot_times());
+        let quorum_s = match self.times {
+            ReceiveTimes::Narrow(..) => u32::MAX,
+            _ => compute_quorum_time_s(
+                quorum,
+                slots.map(|(slot, [stated, _])| (slot, stated.earliest_s)),
+            ),
+        };
+        let limit = |(stated_s, bounded_s): (u32, u32)| stated_s.max(quorum_s).min(bounded_s);
+        let slot_times = self.list_slot_times().map(|[stated, bounded]| SlotTimes {
+            earliest_s: limit((stated.earliest_s, bounded.earliest_s)),
+            undeclared_s: stated.undeclared_s.zip(bounded.undeclared_s).map(limit),
+        });
+        ReceiveTime::compute(quorum, slot_times)
     }
 
     /// Returns the certificate's `received_at`.
@@ -310,30 +331,35 @@ const NARROW_SLOTS: usize = 11;
 enum ReceiveTimes {
     /// A base time, and each slot's one offset from it. Honest times lie within a minute of each other.
     Narrow(u32, [i8; NARROW_SLOTS]),
-    Wide(Box<[[u32; 2]; MAX_SLOTS]>),
+    Wide(Box<[Signed<[u32; 2]>; MAX_SLOTS]>),
 }
 
 impl ReceiveTimes {
     const EMPTY: Self = Self::Narrow(0, [0; NARROW_SLOTS]);
 
     #[inline]
-    fn get(&self, slot: SlotId) -> [u32; 2] {
+    fn get(&self, slot: SlotId) -> Signed<[u32; 2]> {
         match self {
-            Self::Narrow(base_s, offsets) => [base_s.wrapping_add_signed(offsets[slot].into()); 2],
+            Self::Narrow(base_s, offsets) => {
+                [[base_s.wrapping_add_signed(offsets[slot].into()); 2]; 2]
+            }
             Self::Wide(times) => times[slot],
         }
     }
 
     /// Sets the times of `slot`. `present` holds the slots that already have some.
     #[inline(always)]
-    fn set(&mut self, slot: SlotId, times_s: [u32; 2], present: SlotSet) {
+    fn set(&mut self, slot: SlotId, times_s: Signed<[u32; 2]>, present: SlotSet) {
+        let first_s = times_s[0][0];
         if let Self::Narrow(base_s, offsets) = self {
             if present.is_empty() {
-                *base_s = times_s[0];
+                *base_s = first_s;
             }
-            let offset = i8::try_from(i64::from(times_s[0]) - i64::from(*base_s));
+            let offset = i8::try_from(i64::from(first_s) - i64::from(*base_s));
             match (offset, offsets.get_mut(usize::from(slot))) {
-                (Ok(offset), Some(entry)) if times_s[0] == times_s[1] => return *entry = offset,
+                (Ok(offset), Some(entry)) if times_s == [[first_s; 2]; 2] => {
+                    return *entry = offset;
+                }
                 _ => self.widen(present),
             }
         }
@@ -344,7 +370,7 @@ impl ReceiveTimes {
 
     #[cold]
     fn widen(&mut self, present: SlotSet) {
-        let mut times = Box::new([[0; 2]; MAX_SLOTS]);
+        let mut times = Box::new([[[0; 2]; 2]; MAX_SLOTS]);
         (present.iter()).for_each(|slot| times[slot] = self.get(slot));
         *self = Self::Wide(times);
     }
@@ -373,10 +399,10 @@ mod tests {
     fn two_early_times_cannot_move_the_certified_time() {
         let mut row = create_row();
         for (slot, received_s) in [(0, 5000), (1, 1), (2, 2), (3, 5002)] {
-            row.add_testimony(SlotId(slot), received_s, true);
+            row.add_testimony(SlotId(slot), [received_s; 2], true);
         }
         assert_eq!(row.get_certified_time(QUORUM), None);
-        row.add_testimony(SlotId(4), 5001, true);
+        row.add_testimony(SlotId(4), [5001; 2], true);
         assert_eq!(row.get_certified_time(QUORUM), Some(5000));
     }
 
@@ -384,18 +410,18 @@ mod tests {
     fn repeated_testimony_of_one_slot_counts_once_with_its_earliest_time() {
         let mut row = create_row();
         for received_s in [30, 10, 20, 40, 50] {
-            row.add_testimony(SlotId(6), received_s, true);
+            row.add_testimony(SlotId(6), [received_s; 2], true);
         }
         assert!(!row.is_certified(QUORUM));
-        assert!(!row.is_improved_by(SlotId(6), 10, true));
-        assert!(row.is_improved_by(SlotId(6), 9, true));
+        assert!(!row.is_improved_by(SlotId(6), [10; 2], true));
+        assert!(row.is_improved_by(SlotId(6), [9; 2], true));
     }
 
     #[test]
     fn certificate_with_only_k_undeclared_signers_is_not_sealable() {
         let mut row = create_row();
         for slot in 0..5 {
-            row.add_testimony(SlotId(slot), 100 + u32::from(slot), slot >= 3);
+            row.add_testimony(SlotId(slot), [100 + u32::from(slot); 2], slot >= 3);
         }
         assert_eq!(row.get_certified_time(QUORUM), Some(102));
         assert_eq!(row.get_sealable_time(QUORUM), None);
@@ -404,10 +430,21 @@ mod tests {
     #[test]
     fn declared_testimony_does_not_lower_the_undeclared_time_of_its_slot() {
         let mut row = create_row();
-        (0..7).for_each(|slot| row.add_testimony(SlotId(slot), 90, true));
-        (0..3).for_each(|slot| row.add_testimony(SlotId(slot), 70, false));
+        (0..7).for_each(|slot| row.add_testimony(SlotId(slot), [90; 2], true));
+        (0..3).for_each(|slot| row.add_testimony(SlotId(slot), [70; 2], false));
         assert_eq!(row.get_sealable_time(QUORUM), Some(90));
-        assert!(row.is_raised(QUORUM) && row.is_improved_by(SlotId(0), 80, true));
+        assert!(row.is_raised(QUORUM) && row.is_improved_by(SlotId(0), [80; 2], true));
+    }
+
+    #[test]
+    fn key_period_raises_no_time_above_that_of_a_quorum() {
+        let mut row = create_row();
+        (0..4).for_each(|slot| row.add_testimony(SlotId(slot), [10 + u32::from(slot), 9000], true));
+        row.add_testimony(SlotId(4), [9500; 2], true);
+        assert_eq!(row.get_sealable_time(QUORUM), Some(9000));
+        assert!(row.is_improved_by(SlotId(0), [9, 9000], true));
+        row.add_testimony(SlotId(5), [20, 9000], true);
+        assert_eq!(row.get_sealable_time(QUORUM), Some(20));
     }
 
     #[test]

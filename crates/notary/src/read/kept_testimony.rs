@@ -14,6 +14,11 @@ use crate::seal::compare_leaves;
 /// Bounds what a peer can attach to a seal: several times the size of sparse testimony.
 const MAX_BYTES_PER_READING: usize = 4096;
 
+/// Returns false if the copy `segment` has more testimony than its readings can need.
+pub fn has_bounded_testimony(segment: &Segment) -> bool {
+    segment.testimony().len() <= MAX_BYTES_PER_READING * segment.reading_count() as usize
+}
+
 /// Returns the seal `segment` with the testimony that it should have, unless it has that already.
 /// Call this before the seal prunes the ledger.
 pub fn attach_testimony(io: &SlotIo<'_>, segment: &Segment) -> Option<Segment> {
@@ -27,8 +32,8 @@ pub fn attach_testimony(io: &SlotIo<'_>, segment: &Segment) -> Option<Segment> {
             testimony = bundle.encode();
         }
         // The root does not cover a copy's testimony, which therefore only replaces missing certificates.
-        let max_bytes = MAX_BYTES_PER_READING * segment.reading_count() as usize;
-        if (2 * testimony.len()..=max_bytes).contains(&segment.testimony().len())
+        if segment.testimony().len() >= 2 * testimony.len()
+            && has_bounded_testimony(segment)
             && !compare_leaves(io.store.ledger(), segment)?.1.is_empty()
         {
             return None;

@@ -24,8 +24,8 @@ pub use self::certificates::{
 };
 pub use self::contradictions::find_certified_conflict;
 use self::contradictions::find_contradictions;
-pub use self::kept_testimony::attach_testimony;
 use self::kept_testimony::read_kept_testimony;
+pub use self::kept_testimony::{attach_testimony, has_bounded_testimony};
 pub use self::lease::Leases;
 pub use self::session::Sessions;
 pub use self::uncertified::list_uncertified;

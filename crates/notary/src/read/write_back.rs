@@ -80,8 +80,7 @@ fn find_new_certificates(
             let row = rows
                 .entry(reading)
                 .or_insert_with(|| Row::new(reading, None, Source::Testimony(scope.slot), 0));
-            let received_s = received_s.max(scope.earliest_s);
-            row.add_testimony(scope.slot, received_s, scope.is_trusted);
+            row.add_testimony(scope.slot, scope.get_times_s(received_s), scope.is_trusted);
         }
     }
     let is_stale = store.is_stale();

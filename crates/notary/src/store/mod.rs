@@ -5,6 +5,7 @@ pub mod checkpoint;
 mod compression;
 mod evidence;
 mod evidence_table;
+mod incomplete_seals;
 mod record;
 pub mod replay;
 pub mod seals;
@@ -18,6 +19,7 @@ use pastnet_storage::{Location, Log, SegmentStore, get_segment_directory};
 use self::compression::RecordCompressor;
 pub use self::evidence::create_statement;
 pub use self::evidence_table::EvidenceTable;
+use self::incomplete_seals::IncompleteSeals;
 pub use self::record::{LogRecord, push_stored_block};
 use self::seals::StoredSeal;
 use crate::Result;
@@ -32,6 +34,7 @@ pub struct Store {
     log: Log,
     compressor: RecordCompressor,
     segments: SegmentStore,
+    incomplete_seals: IncompleteSeals,
     /// The last seal of certified readings.
     last_seal: Option<StoredSeal>,
     /// Seal records in the log, each of which costs a segment's decoding at start-up.
@@ -91,6 +94,7 @@ impl Store {
             log,
             compressor: RecordCompressor::new(),
             segments: SegmentStore::open(station.data.clone(), &get_segment_directory(cell)),
+            incomplete_seals: IncompleteSeals::default(),
             last_seal: None,
             logged_seal_count: 0,
             checkpoint_bytes: 0,
@@ -145,6 +149,10 @@ impl Store {
 
     pub fn segments(&self) -> &SegmentStore {
         &self.segments
+    }
+
+    pub fn incomplete_seals(&self) -> &IncompleteSeals {
+        &self.incomplete_seals
     }
 
     pub fn evidence(&self) -> &EvidenceTable {

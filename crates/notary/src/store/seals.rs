@@ -13,7 +13,7 @@ use pastnet_protocol::MAX_SLOTS;
 use pastnet_storage::{Leaves, Segment, SegmentReader};
 use serde::{Deserialize, Serialize};
 
-use super::{LogRecord, Store, checkpoint};
+use super::{LogRecord, Store, checkpoint, incomplete_seals};
 use crate::Result;
 use crate::context::SlotIo;
 use crate::ledger::Row;
@@ -100,13 +100,19 @@ fn verify_seal(io: &mut SlotIo<'_>, id: SegmentId, bytes: &[u8]) -> Option<Segme
 }
 
 /// Verifies and stores the file of the seal `id` from a peer or an archive, unless it is held
-/// already. Returns false if it is needed and invalid.
+/// already with its testimony. Returns false if it is needed and invalid.
 pub fn restore_seal(io: &mut SlotIo<'_>, id: SegmentId, bytes: &[u8]) -> Result<bool> {
-    if is_needed(io.store, &id) {
+    let is_missing = is_needed(io.store, &id);
+    if is_missing || (io.store.incomplete_seals).awaits_copy(&id, io.context.sender) {
         let Some(segment) = verify_seal(io, id, bytes) else {
             return Ok(false);
         };
-        store_seal(io, &segment)?;
+        if is_missing {
+            store_seal(io, &segment)?;
+            incomplete_seals::check_stored_copy(io, &segment);
+        } else {
+            incomplete_seals::compare_copy(io, &segment)?;
+        }
     }
     Ok(true)
 }

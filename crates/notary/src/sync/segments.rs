@@ -85,7 +85,8 @@ impl Reconciler<SegmentSet> {
                 now_ms + (context.parameters().seal_interval_ms / 10).min(MAX_SCRUB_INTERVAL_MS);
             io.store.scrub_segments()?;
         }
-        let mut repair_ids = match now_ms >= self.set.repair_ms {
+        let is_repair_due = now_ms >= self.set.repair_ms;
+        let mut repair_ids = match is_repair_due {
             true => io.store.segments().list_damaged(),
             false => Vec::new(),
         };
@@ -106,8 +107,11 @@ impl Reconciler<SegmentSet> {
             }
             let is_due = now_ms >= state.next_pass_ms
                 && (context.is_caught_up || !state.lost_ids.is_empty());
-            for id in &repair_ids {
-                self.queue_item(peer, *id, 0, false);
+            let awaited_ids = (io.store.incomplete_seals().list_awaited_ids(slot))
+                .take(MAX_REPAIRS_PER_INTERVAL * usize::from(is_repair_due));
+            for id in repair_ids.iter().copied().chain(awaited_ids) {
+                self.set.repair_ms = now_ms + REPAIR_INTERVAL_MS;
+                self.queue_item(peer, id, 0, false);
             }
             if is_due && self.is_synchronized(peer) {
                 self.start_segment_pass(io, peer, false)?;
@@ -165,7 +169,7 @@ impl ItemSet for SegmentSet {
     }
 
     fn is_needed(&self, io: &SlotIo<'_>, id: SegmentId) -> Result<bool> {
-        Ok(seals::is_needed(io.store, &id))
+        Ok(seals::is_needed(io.store, &id) || io.store.incomplete_seals().contains(&id))
     }
 
     fn create_hint(&self, _: &SlotIo<'_>, fetch: &Fetch<Self>, _: u32) -> Vec<u8> {

@@ -1,13 +1,13 @@
 //! Cells and stations that start with a wrong clock, or after a long outage.
 
 use pastnet_evidence::read::{Refusal, Request, Response};
-use pastnet_evidence::{RecordKey, TimeConfirmation, get_key_period};
+use pastnet_evidence::{Parameters, RecordKey, TimeConfirmation, get_key_period};
 use pastnet_notary::{StationLogic, Status};
 use pastnet_protocol::{SensorId, StationId};
 use pastnet_storage::key_files::write_confirmed_time;
 
 use crate::cell::{CELL, STATION_COUNT, TestCell};
-use crate::start_cell;
+use crate::{INTERVAL_MS, start_cell};
 
 const MINUTE_MS: i64 = 60_000;
 const DAY_MS: i64 = 86_400_000;
@@ -199,4 +199,48 @@ fn confirmation_for_one_station_is_refused_by_another() {
     let results = [0, 1].map(|index| cell.send_request(index, &request) == Response::Stored);
     assert_eq!(results, [true, false]);
     assert_eq!(count_awaiting_stations(&cell), STATION_COUNT - 1);
+}
+
+/// Returns the longest delay until the sealed time of a reading, of which each sensor took one a second from `start_ms`.
+fn find_max_delay_s(cell: &TestCell, start_ms: u64) -> u64 {
+    let readings = cell.read_segments(0, true);
+    assert_eq!(readings.len(), cell.acked_count);
+    let get_delay_s = |((_, index), times_s): ((SensorId, u32), Vec<u32>)| {
+        u64::from(times_s[0]).saturating_sub(start_ms / 1000 + u64::from(index))
+    };
+    readings.into_iter().map(get_delay_s).max().unwrap()
+}
+
+#[test]
+fn readings_that_were_acked_just_before_a_long_power_cut_keep_their_receive_time() {
+    let mut cell = TestCell::start(Parameters {
+        seal_interval_ms: INTERVAL_MS,
+        ..Parameters::default()
+    });
+    let start_ms = cell.now_ms;
+    cell.run_for(4500);
+    cell.is_sampling = false;
+    assert!(cell.acked_count > cell.get_status(0).certified_readings as usize);
+    restart_stations(&mut cell, STATION_COUNT, 180 * MINUTE_MS);
+    cell.run_for(4 * INTERVAL_MS);
+    assert!(find_max_delay_s(&cell, start_ms) <= 2);
+}
+
+#[test]
+fn cell_that_was_days_ahead_proves_true_receive_times() {
+    let mut cell = start_cell();
+    cell.is_sampling = false;
+    restart_stations(&mut cell, STATION_COUNT, 3 * DAY_MS);
+    cell.run_for(5000);
+    for station in &cell.stations {
+        write_confirmed_time(&station.keys, cell.now_ms).unwrap();
+    }
+    restart_stations(&mut cell, STATION_COUNT, 0);
+    cell.run_for(5000);
+    let start_ms = cell.now_ms;
+    cell.is_sampling = true;
+    cell.run_for(5000);
+    cell.is_sampling = false;
+    cell.run_for(4 * INTERVAL_MS);
+    assert!(find_max_delay_s(&cell, start_ms) <= 2);
 }

@@ -18,7 +18,7 @@ use crate::captured::{MISSING_VALUE, SENSOR, offer_excerpt};
 use crate::cell::{CELL, STATION_COUNT, TestCell};
 use crate::conflicts::save_forged_blocks;
 use crate::redundancy::{create_sealed_cell, create_twin_write_back};
-use crate::{INTERVAL_MS, assert_all_sealed, start_cell};
+use crate::{INTERVAL_MS, assert_all_sealed, has_items, start_cell};
 
 fn send_to_all(cell: &mut TestCell, request: &Request) {
     for station_index in 0..STATION_COUNT {
@@ -317,6 +317,35 @@ fn copy_of_an_overdue_seal_does_not_replace_the_testimony_that_a_station_holds()
     let testimony =
         (cell.open_store(0)).read_segment(&id, |reader| reader.read_testimony(&[SENSOR].into()));
     assert!(!testimony.unwrap().is_empty());
+}
+
+#[test]
+fn copy_of_an_overdue_seal_without_its_testimony_is_replaced_by_a_peers() {
+    let mut cell = start_cell();
+    block_proposals(&mut cell);
+    cell.run_for(INTERVAL_MS);
+    cell.is_sampling = false;
+    cell.run_for(KEY_PERIOD_MS);
+    cell.filter = Box::new(|_, _, _| true);
+    assert_all_sealed(&mut cell, 0..STATION_COUNT);
+    let (id, store) = (cell.list_segments(1)[0], cell.open_store(1));
+    let (mut segment, _) = Segment::parse(&store.read_verified_bytes(&id).unwrap()).unwrap();
+    segment.set_testimony(Vec::new()).unwrap();
+    store.insert(&segment).unwrap();
+    cell.restart(1);
+    let has_testimony = |cell: &TestCell| {
+        (cell.open_store(0)).read_segment(&id, |reader| Ok(reader.has_testimony()))
+    };
+    // The captured station 1 delivers its copy first.
+    cell.filter =
+        Box::new(|sender, _, message| sender == 1 || !has_items(message, SetKind::Segments));
+    cell.stations[0].data.erase();
+    cell.restart(0);
+    cell.run_for(2 * INTERVAL_MS);
+    assert!(!has_testimony(&cell).unwrap());
+    cell.filter = Box::new(|_, _, _| true);
+    cell.run_for(2 * INTERVAL_MS);
+    assert!(has_testimony(&cell).unwrap());
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod group;
 mod header;
 mod reader;
 mod streams;
+mod testimony;
 
 use std::collections::BTreeMap;
 use std::io;

@@ -42,9 +42,17 @@ impl Chunk {
             current.push(row.flags & (flag::VOUCHED | flag::INHERITED));
             push_varint(&mut current, row.attested.bits().into());
             push_varint(&mut current, row.trusted.bits().into());
-            for times in row.list_slot_times() {
-                let delay_s = i64::from(times.earliest_s) - i64::from(certified_s);
-                push_varint(&mut current, encode_zigzag(delay_s));
+            for [stated, bounded] in row.list_slot_times() {
+                let delay_s = i64::from(stated.earliest_s) - i64::from(certified_s);
+                let raise_s = bounded.earliest_s - stated.earliest_s;
+                // The lowest bit says whether `raise_s` follows.
+                push_varint(
+                    &mut current,
+                    encode_zigzag(delay_s) << 1 | u64::from(raise_s > 0),
+                );
+                if raise_s > 0 {
+                    push_varint(&mut current, raise_s.into());
+                }
             }
             let item: &[u8] = if current == previous { &[] } else { &current };
             push_item(&mut details, item);
@@ -72,8 +80,14 @@ impl Chunk {
             let attested = SlotSet::from_bits(reader.read_varint().ok()?);
             let trusted = SlotSet::from_bits(reader.read_varint().ok()?);
             for slot in attested.iter() {
-                let received_s = i64::from(certified_s) + decode_zigzag(reader.read_varint().ok()?);
-                row.add_testimony(slot, received_s as u32, trusted.contains(slot));
+                let code: u64 = reader.read_varint().ok()?;
+                let stated_s = (i64::from(certified_s) + decode_zigzag(code >> 1)) as u32;
+                let raise_s: u32 = if code & 1 == 1 {
+                    reader.read_varint().ok()?
+                } else {
+                    0
+                };
+                row.add_testimony(slot, [stated_s, stated_s + raise_s], trusted.contains(slot));
             }
             rows.push(row);
         }

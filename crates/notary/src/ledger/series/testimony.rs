@@ -13,7 +13,7 @@ use super::prefetch::{RowAccess, prefetch_later_row};
 use super::resolved::{ResolvedLeaves, ResolvedReading};
 use crate::ledger::quota::SensorUsage;
 use crate::ledger::references::EvidenceReference;
-use crate::ledger::row::{Row, Source, flag};
+use crate::ledger::row::{Row, Signed, Source, flag};
 use crate::ledger::{Arrival, CellState, Ledger};
 
 /// The size at which a testimony is due, so that an excerpt, which needs the whole Merkle tree, stays
@@ -30,12 +30,18 @@ pub struct SignerScope {
     pub slot: SlotId,
     /// The reading timestamps for which the signature counts.
     pub timestamps: Range<u64>,
-    /// Earlier signed times count as this Unix second.
+    /// Earlier signed times count as this Unix second, unless `q` slots state an earlier one.
     pub earliest_s: u32,
     /// True if the signer is this station.
     pub is_own: bool,
     /// False if the signer is declared captured before the end of the signature's key period.
     pub is_trusted: bool,
+}
+
+impl SignerScope {
+    pub fn get_times_s(&self, stated_s: u32) -> Signed<u32> {
+        [stated_s, stated_s.max(self.earliest_s)]
+    }
 }
 
 impl Ledger {
@@ -227,14 +233,14 @@ impl Series {
         for entry in entries {
             prefetch_later_row(rows, entry.row_offset as usize);
             let row = &mut rows[entry.row_offset as usize];
-            let received_s = entry.received_s.max(scope.earliest_s);
+            let times_s @ [_, received_s] = scope.get_times_s(entry.received_s);
             if is_own {
                 // No receive time precedes the first valid witness, so a replay or catch-up restores the proof.
                 self.key_proof.record_witness(received_s);
             }
             let is_new = !row.attested.contains(slot);
             let is_informative = is_new
-                || row.is_improved_by(slot, received_s, is_trusted)
+                || row.is_improved_by(slot, times_s, is_trusted)
                 || row.flags & vouch_flag != vouch_flag;
             if !is_informative || row.has(flag::SEALED) || !timestamps.contains(&row.timestamp_ms) {
                 continue;
@@ -249,7 +255,7 @@ impl Series {
                 }
                 state.counters.open_own_entries += u64::from(self.closed.find(row.index).is_none());
             }
-            row.add_testimony(slot, received_s, is_trusted);
+            row.add_testimony(slot, times_s, is_trusted);
             row.flags |= vouch_flag;
             if row.has(flag::USES_QUOTA) && (is_own || slot_count > usize::from(quorum.k)) {
                 state.quotas.release(row, &mut self.usage);

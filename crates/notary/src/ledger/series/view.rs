@@ -73,10 +73,13 @@ impl SeriesView<'_> {
     /// Returns true if `leaf` has one of the times that some row holds for the slot of `scope`.
     pub fn has_recorded_time(&self, leaf: &LeafRef<'_>, scope: &SignerScope) -> bool {
         leaf.iter().any(|(reading, received_s)| {
-            let time_s = received_s.max(scope.earliest_s);
-            let row = self.find_row(reading);
-            (row.and_then(|row| row.get_slot_times(scope.slot))).is_some_and(|times| {
-                times.earliest_s == time_s || times.undeclared_s == Some(time_s)
+            let held = (self.find_row(reading)).and_then(|row| row.get_slot_times(scope.slot));
+            let mut pairs = held
+                .into_iter()
+                .flatten()
+                .zip(scope.get_times_s(received_s));
+            pairs.any(|(held, time_s)| {
+                held.earliest_s == time_s || held.undeclared_s == Some(time_s)
             })
         })
     }

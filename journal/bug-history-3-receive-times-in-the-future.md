@@ -1,0 +1,19 @@
+# `received_at` stayed in the future after a cell's clocks were ahead
+
+**Found by** an independent tester (a model instance), on real processes.
+
+**Symptom.** A cell started once with clocks three days ahead. After the correction, new readings had a `received_at` three days ahead, were `late` under a delivery limit of a day,
+and lost `verified` to any declaration.
+
+**Cause.** The signing keys had evolved to the later period, and testimony proved no time more than an hour before its key period.
+
+**Fix.** That of [L22](bug-known-L22-receive-time-after-power-cut.md): the time that `q` slots state counts in any key period.
+
+**Test.** `cell_that_was_days_ahead_proves_true_receive_times`.
+
+**Still open.** Until the true time reaches their keys' period, these stations endorse nothing, so the cell makes no declaration of its own and attests no record. An endorsement counts only
+within one period of its time, so that stolen keys cannot backdate a declaration and taint verified readings. A verifier cannot tell a key that evolved early from one that was stolen later, and a station
+cannot tell three days ahead from three days without power, after which it must erase its keys. Lifting the rule would therefore give that power to thieves. Replacing the stations ends it, as does waiting.
+A captured member that withholds or delays its testimony while two others are down also brings back the bound.
+
+**Cost.** Each seal of that time is overdue, and keeps its testimony.
