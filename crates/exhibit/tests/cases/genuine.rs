@@ -223,7 +223,7 @@ fn write_every_verdict(directory: &Path, History { mut cell, .. }: History) {
 fn write_late_testimony(
     directory: &Path,
     History { mut cell, .. }: History,
-    early_count: usize,
+    early_count: u16,
     is_listed_early: bool,
 ) -> RootFingerprint {
     cell.migrate_registry(&[]);

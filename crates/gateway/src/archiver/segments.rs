@@ -5,13 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use pastnet_archive::SensorReader;
 use pastnet_client::{SegmentDelivery, get_station_name};
 use pastnet_evidence::read::SegmentId;
-use pastnet_evidence::{
-    Registry, SignatureVerifier, SlotSet, Statement, StatementKind, VerifiedExcerpt,
-    get_leaf_sensor, list_leaf_entries, verify_excerpts,
-};
+use pastnet_evidence::{Registry, SignatureVerifier};
 use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::{Segment, SegmentReader};
 use tokio::time::timeout;
@@ -248,7 +244,7 @@ fn verify_segment(
     id: SegmentId,
     file: &[u8],
 ) -> Result<(Segment, usize)> {
-    let (mut segment, leaves) = Segment::parse(file).context("the segment is malformed")?;
+    let (mut segment, _) = Segment::parse(file).context("the segment is malformed")?;
     let statement = segment.statement();
     ensure!(
         segment.id() == id && statement.cell == cell,
@@ -268,55 +264,9 @@ fn verify_segment(
     let mut missing_count = 0;
     if segment.is_overdue(registry.parameters()) {
         // The root does not cover the testimony, so a station can omit or replace it.
-        let reader = SegmentReader::from_bytes(file)?;
-        for leaves in leaves.chunks(SensorReader::MAX_SENSOR_COUNT) {
-            let sensors = leaves.iter().filter_map(|leaf| get_leaf_sensor(leaf));
-            let excerpts = reader.read_testimony(&sensors.collect())?;
-            let excerpts = verify_excerpts(registry, &mut verifier, excerpts);
-            missing_count += count_unproven_readings(registry, leaves, excerpts.iter().flatten());
-        }
+        missing_count = SegmentReader::from_bytes(file)?.count_unproven_readings(registry)?;
     }
     Ok((segment, missing_count))
-}
-
-/// Counts the readings of a seal's `leaves` for which `testimony` is not a certificate with the sealed
-/// time or an earlier one.
-fn count_unproven_readings<'a>(
-    registry: &Registry,
-    leaves: &'a [Vec<u8>],
-    testimony: impl Iterator<Item = &'a VerifiedExcerpt>,
-) -> usize {
-    let list_entries = |leaf: &'a [u8]| {
-        list_leaf_entries(leaf)
-            .map(move |(reading, time_s)| ((get_leaf_sensor(leaf), reading), time_s))
-    };
-    // For each reading, its sealed time and the slots that signed it, and no later time.
-    let entries = leaves.iter().flat_map(|leaf| list_entries(leaf));
-    let mut readings = BTreeMap::from_iter(
-        entries.map(|(key, sealed_s)| (key, (sealed_s, SlotSet::EMPTY, SlotSet::EMPTY))),
-    );
-    for excerpt in testimony.filter(|excerpt| excerpt.statement.kind == StatementKind::Testimony) {
-        let Statement { cell, root, .. } = excerpt.statement;
-        let scopes = (excerpt.signatures.iter())
-            .filter_map(|signature| registry.get_testimony_scope(cell, signature, &root));
-        for scope in scopes {
-            for (key, received_s) in list_entries(&excerpt.leaf) {
-                if let Some((sealed_s, slots, early_slots)) = readings.get_mut(&key)
-                    && scope.timestamps.contains(&key.1.timestamp_ms)
-                {
-                    slots.insert(scope.slot);
-                    if received_s.max(scope.earliest_s) <= *sealed_s {
-                        early_slots.insert(scope.slot);
-                    }
-                }
-            }
-        }
-    }
-    let quorum = registry.parameters().quorum;
-    let is_unproven = |(_, slots, early_slots): &&(u32, SlotSet, SlotSet)| {
-        slots.len() < quorum.size() || early_slots.len() <= quorum.k.into()
-    };
-    readings.values().filter(is_unproven).count()
 }
 
 #[cfg(test)]

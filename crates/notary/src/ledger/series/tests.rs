@@ -168,6 +168,20 @@ fn planted_reading_gets_the_time_of_its_late_witness() {
 }
 
 #[test]
+fn reading_planted_with_an_invalid_witness_gets_the_time_of_the_valid_one() {
+    let mut ledger = create_started_ledger();
+    let blocks = create_window(&[1, 2, 3].map(get_sample), SlotId(1));
+    deliver(&mut ledger, &blocks[..2], START_MS + 20_000);
+    deliver(
+        &mut ledger,
+        &create_junk(3..=3, 1, SlotId(2)),
+        START_MS + 30_000,
+    );
+    deliver(&mut ledger, &blocks[2..], START_MS + 50_000);
+    assert_eq!(take_vouches(&mut ledger), [(1, 20), (2, 20), (3, 50)]);
+}
+
+#[test]
 fn reading_planted_for_a_silent_sensor_gets_the_time_of_its_witness() {
     let mut ledger = create_started_ledger();
     let blocks = create_window(&[1, 2, 3].map(get_sample), SlotId(1));

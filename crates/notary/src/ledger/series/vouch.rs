@@ -185,6 +185,7 @@ impl Series {
         };
         let rows = valid.readings.iter().map(|offset| &self.rows[*offset]);
         let witness_s = get_stored_s(&self.rows[valid.witness]);
+        let witness_index = self.rows[valid.witness].index;
         let complete_s = rows.clone().map(get_stored_s).fold(witness_s, u32::max);
         if !rows.clone().all(|row| rules.is_dated_by(row, complete_s)) {
             return VouchOutcome::AwaitingBlocks;
@@ -217,7 +218,10 @@ impl Series {
             }
             // A captured origin can plant a reading before its witness exists, so the storage
             // time counts only if the sensor was alive then and the witness followed promptly.
+            // `is_early` is a copy of the window's last block that arrived without the valid witness.
+            let is_early = index == witness_index && row.stored_s < witness_s;
             let is_prompt = row.has(flag::STORED_WHILE_ALIVE)
+                && !is_early
                 && complete_s - row.stored_s <= LIVENESS_WINDOW_S
                 && rules.is_dated_by(row, row.stored_s);
             // A reading that claims a large clock error can be stored long before its timestamp, and so
