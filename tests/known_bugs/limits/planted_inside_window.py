@@ -55,10 +55,16 @@ def main() -> None:
         if not wait_until(is_first_verified, 30):
             raise RuntimeError(f"the verdicts are {count_verdicts(cluster.query_rows()[1])}")
 
-    deliver_blocks([create_block(sensor, sums, "1") for _ in range(PLANTED_INDEX)])
+    genuine = [create_block(sensor, sums, "1") for _ in range(PLANTED_INDEX)]
+    deliver_blocks(genuine)
     planted = create_block(sensor, sums, "99")
-    if "control" not in sys.argv:
-        sensor.send_blocks([(*planted[:3], b"\1" * len(planted[3]))])
+
+    def is_planted() -> bool:
+        sensor.send_blocks([*genuine, (*planted[:3], b"\1" * len(planted[3]))])
+        return any(row["index"] == str(PLANTED_INDEX) for row in cluster.query_rows()[1])
+
+    if "control" not in sys.argv and not wait_until(is_planted, 20):
+        raise RuntimeError("the planted reading is not listed")
     time.sleep(8)
     theft_s = time.time()
     time.sleep(4)

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use pastnet_client::{SegmentDelivery, get_station_name};
 use pastnet_evidence::read::SegmentId;
-use pastnet_evidence::{Registry, SignatureVerifier};
+use pastnet_evidence::{Registry, SignatureVerifier, Statement};
 use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::{Segment, SegmentReader};
 use tokio::time::timeout;

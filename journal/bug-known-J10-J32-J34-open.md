@@ -1,0 +1,20 @@
+# Three faults of verdicts, and two of paging, that stay open
+
+**Found by** independent testers (model instances), as J10, J32, J34, the scenario `flooding-thief`, and a lead. None is fixed, and no fix was built.
+
+**J10: declaring three signers of a seal voids readings that verified in the hour before.** A seal replaces testimony of the previous key period, and with five signatures, three declarations leave two.
+Those two cannot be told from captured stations that are not yet declared, so the verdict is right for the evidence that remains. The only fix is to keep the testimony of nearly every seal, at several
+times the size of all segments. It takes more than `k` declared stations.
+
+**J32: a verified reading is `pending` again after a disk loss during an open read.** A slot lists a certificate, loses its disk and catches up before its peers have the certificate. With `k` captured
+members, a later quorum can then lack it until the honest holders have passed it on. A second round of summaries in every read would detect the restart.
+
+**J34: a refuted row has another reason in a range without the refuting reading.** Only a captured station lists the row, so no honest one searches for what refutes it. The reader would have to ask
+for that by index, and segments are indexed by time. Neither answer is `verified`.
+
+**`flooding-thief`: rows are not in index order.** A read is paged by time. In the scenario the original's reading 15 is dated after the thief's 12,901, and comes in the next page. Certified readings
+ascend in both, so only uncertified rows are out of order. Ordering them means holding back a sensor's whole answer, which has no bound and would outlast the check for new declarations.
+
+**Overlapping leaves.** From reading only: a page holds every leaf whose first and last timestamps enclose its start. A thief who leaves holes at one old timestamp, and fills one in each seal beside
+1 MiB of new readings, passes a page's 128 MiB after about 128 seals. Reads of that sensor in that span would fail; other sensors' would not. The limit on readings of one timestamp does not prevent it.
+Signers would have to refuse a leaf that encloses many earlier seals, and proposers to seal old and new readings apart.
