@@ -196,7 +196,12 @@ class Evaluation:
                 if not self.is_considered(reading):
                     continue
                 counted = [
-                    (received_s, self.limit_time(received_s, period, excerpt), tenure.slot, is_declared)
+                    (
+                        received_s,
+                        self.limit_time(received_s, period, excerpt),
+                        tenure.slot,
+                        is_declared,
+                    )
                     for tenure, period, is_declared in signers
                     if period * HOUR_MS <= reading.timestamp_ms + registry.retention_ms
                     and (
