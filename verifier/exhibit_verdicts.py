@@ -58,6 +58,7 @@ class Quorum:
         self.summaries: list[Json] = page["summaries"]
         tenures = registry.compute_tenures(self.sensor >> 20)
         as_of_by_slot = {}
+        self.summary_digests: list[bytes] = []
         for summary in self.summaries:
             self.verify_summary(summary, registry)
             station = summary["signature"]["station"]
@@ -81,6 +82,7 @@ class Quorum:
         digest = hash_parts(b"pastnet/summary/v1", registry.fingerprint, *fields)
         require(len(nonce) == 16, f"a nonce has {len(nonce)} bytes")
         registry.verify_signature(summary["signature"], digest)
+        self.summary_digests.append(digest)
         require(from_ms <= self.range.start and self.range.stop <= to_ms, "a summary is too short")
         for record_id in split_digests(record_ids):
             require(record_id.hex() in registry.known_ids, f"record {record_id.hex()} is missing")
@@ -94,16 +96,38 @@ class Quorum:
             counts.update(set(split_digests(decode_base64(summary["record_ids"]))))
         return {record_id.hex() for record_id, count in counts.items() if count >= min_count}
 
+    def list_counted_summaries(self, registry: Registry) -> list[Json]:
+        """Returns the summaries whose signatures no retirement voids."""
+        tenures = registry.compute_tenures(self.sensor >> 20)
+        return [
+            summary
+            for summary, digest in zip(self.summaries, self.summary_digests, strict=True)
+            if (tenure := tenures.get(summary["signature"]["station"]))
+            and (
+                summary["signature"]["period"] < tenure.retirement_period
+                or digest.hex() in tenure.listed_roots
+            )
+        ]
+
     def is_trusted(self, registry: Registry) -> bool:
         """Returns whether k + 1 summaries have keys that no declaration or retirement exposes."""
-        tenures = registry.compute_tenures(self.sensor >> 20)
-        trusted_count = sum(
-            signature["station"] in tenures
-            and signature["period"] < tenures[signature["station"]].retirement_period
-            and not registry.is_declared(signature)
-            for signature in (summary["signature"] for summary in self.summaries)
-        )
-        return bool(trusted_count > registry.k)
+        signatures = (summary["signature"] for summary in self.list_counted_summaries(registry))
+        return bool(sum(not registry.is_declared(item) for item in signatures) > registry.k)
+
+    def precedes_recovery(self, recovery: Json, registry: Registry) -> bool:
+        """Returns whether every summary is from the cell as it was before recovery."""
+        tenures = registry.compute_tenures(recovery["cell"])
+        survivors = [tenures[item] for item in recovery["survivors"] if item in tenures]
+        last_holders = [(item.slot, item.generation) for item in survivors]
+        last_holders += [(item["slot"], item["generation"] - 1) for item in recovery["changes"]]
+
+        def is_earlier(summary: Json) -> bool:
+            signer = tenures[summary["signature"]["station"]]
+            return summary["as_of_ms"] < recovery["at_ms"] and any(
+                slot == signer.slot and last >= signer.generation for slot, last in last_holders
+            )
+
+        return sum(map(is_earlier, self.list_counted_summaries(registry))) == len(self.summaries)
 
 
 class Page(Quorum):

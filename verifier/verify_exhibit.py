@@ -411,7 +411,11 @@ def list_warnings(
     if not page.is_trusted(newer):
         yield "completeness is unproven: at most k summaries have a trusted signature"
     for recovery in exhibit.registry.list_values("recovery"):
-        if recovery["cell"] == page.sensor >> 20 and recovery["at_ms"] > page.range.start:
+        if (
+            recovery["cell"] == page.sensor >> 20
+            and recovery["at_ms"] > page.range.start
+            and not (exhibit.version > 4 and page.precedes_recovery(recovery, exhibit.registry))
+        ):
             yield "completeness is unproven: the cell was recovered"
     causes = {"a corrected rule": exhibit.registry} if exhibit.version == 1 else {}
     if newer.records.keys() != exhibit.registry.records.keys():

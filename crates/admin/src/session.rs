@@ -72,6 +72,11 @@ impl Session {
         self.max_minority_offset_ms = offset_ms;
     }
 
+    /// Returns whether the operator has overruled every clock offset.
+    pub(crate) fn trusts_local_clock(&self) -> bool {
+        self.max_minority_offset_ms == u64::MAX
+    }
+
     /// Returns the records known so far.
     pub fn get_registry(&self) -> Arc<Registry> {
         self.client.get_registry()

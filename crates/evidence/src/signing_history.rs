@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_protocol::{CellId, StationId};
 
+use crate::read::Summary;
 use crate::{Hash, Registry, Signature, SignatureVerifier, Statement, get_key_period};
 
 /// The statements that one station is proven to have signed.
@@ -33,6 +34,22 @@ impl SigningHistory {
             {
                 self.add_root((statement.cell, statement.root), signature.period);
             }
+        }
+    }
+
+    /// Adds the digest of `summary` as a root, if the summary is valid. The station must be its signer.
+    pub fn add_summary(
+        &mut self,
+        registry: &Registry,
+        verifier: &mut SignatureVerifier,
+        summary: &Summary,
+    ) {
+        if summary.verify(registry, verifier).is_ok() {
+            let digest = summary.body.digest(&registry.fingerprint());
+            self.add_root(
+                (summary.body.selection.cell, digest),
+                summary.signature.period,
+            );
         }
     }
 

@@ -5,11 +5,12 @@ mod common;
 use std::collections::BTreeSet;
 
 use common::{BackgroundProcess, Cluster, wait_until};
+use pastnet_deployment::{ChangeBuilder, DeploymentEditor};
 use pastnet_evidence::{
     Excerpt, LeafWriter, MerkleTree, RootFingerprint, SignatureVerifier, Signer, Statement,
     StatementKind, get_key_period, hash_leaf,
 };
-use pastnet_protocol::{CellId, ClockError, Payload, ReadingRef, SensorId};
+use pastnet_protocol::{CellId, ClockError, Payload, ReadingRef, SensorId, StationId};
 use rustix::process::{Pid, Signal, kill_process};
 
 const FAST_PARAMETERS: [&str; 8] = [
@@ -209,6 +210,34 @@ fn every_station_of_a_cell_is_replaced_in_turn_under_load() {
         cluster.open_deployment().load_registry().unwrap().len(),
         registry.len()
     );
+}
+
+#[test]
+fn recovery_refuses_a_revoked_survivor() {
+    let cluster = Cluster::start(7, 2, &FAST_PARAMETERS);
+    let history = cluster.run_fleet("2s");
+    cluster.assert_all_verified(&history);
+    let deployment = cluster.open_deployment();
+    let mut builder = ChangeBuilder::new(
+        deployment.load_registry().unwrap(),
+        deployment.load_coverage().unwrap(),
+        deployment.load_root_key().unwrap(),
+        pastnet_deployment::time::get_wall_time_ms(),
+    );
+    builder.revoke_station(StationId(6), "test").unwrap();
+    (DeploymentEditor::open(&deployment).unwrap())
+        .commit(&builder.finish())
+        .unwrap();
+    cluster.run_ok(&["publish"]);
+    let lost = ["station-0", "station-1", "station-2"];
+    lost.iter().for_each(|name| cluster.kill_station(name));
+    let options = ["recover-cell", "--reason", "wildfire", "--yes", "--lost"];
+    let mut recovery = [&options[..], &lost].concat();
+    let error = cluster.run_failing(&recovery);
+    assert!(error.contains(r#""station-6" is revoked"#), "{error}");
+    recovery.push("station-6");
+    cluster.run_ok(&recovery);
+    cluster.assert_all_verified(&history);
 }
 
 #[test]

@@ -7,9 +7,10 @@ use anyhow::{Context, Result, bail, ensure};
 use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::read::{SensorRange, SummaryExcerpt};
 use pastnet_evidence::{
-    Hash, Reading, Registry, SignatureVerifier, SlotListing, VerifiedExcerpt, evaluate_sensor,
-    evaluate_sensor_of_format_4, reevaluate_sensor, verify_excerpts,
+    Hash, Reading, Recovery, Registry, SignatureVerifier, SlotListing, Tenure, VerifiedExcerpt,
+    evaluate_sensor, evaluate_sensor_of_format_4, reevaluate_sensor, verify_excerpts,
 };
+use pastnet_protocol::CellId;
 
 use crate::anchors::Anchors;
 use crate::findings::ChangeCause;
@@ -42,6 +43,8 @@ pub(crate) struct CheckedPage {
     pub has_trusted_summaries: bool,
     /// The same under the newer registry.
     pub still_has_trusted_summaries: bool,
+    /// For each recovery of the cell, whether all summaries are from before it.
+    pub precedes_recoveries: Vec<bool>,
     /// See [`list_confirmed_ids`].
     pub listed_record_ids: Vec<Hash>,
     pub key_periods: Option<RangeInclusive<u32>>,
@@ -151,6 +154,11 @@ impl PageChecker<'_> {
                 range,
                 &page.summaries,
             ),
+            precedes_recoveries: (registry.list_recoveries(range.sensor.cell()))
+                .map(|recovery| {
+                    (page.summaries.iter()).all(|it| precedes_recovery(registry, recovery, it))
+                })
+                .collect(),
             listed_record_ids: list_confirmed_ids(registry, range, &page.summaries),
             key_periods: periods
                 .clone()
@@ -199,13 +207,35 @@ pub(crate) fn has_trusted_summaries(
     range: SensorRange,
     summaries: &[SummaryExcerpt],
 ) -> bool {
-    let signatures = summaries.iter().map(|summary| &summary.signature);
-    let trusted = signatures.filter(|signature| {
-        let tenure = registry.get_tenure(range.sensor.cell(), signature.station);
-        tenure.is_some_and(|tenure| !tenure.is_key_retired(signature.period))
-            && !registry.is_signature_declared(signature)
+    let trusted = summaries.iter().filter(|summary| {
+        find_signer_tenure(registry, range.sensor.cell(), summary).is_some()
+            && !registry.is_signature_declared(&summary.signature)
     });
     trusted.count() > usize::from(registry.parameters().quorum.k)
+}
+
+/// Returns the tenure of the signer of `summary`, unless a retirement voids the signature.
+fn find_signer_tenure<'a>(
+    registry: &'a Registry,
+    cell: CellId,
+    summary: &SummaryExcerpt,
+) -> Option<&'a Tenure> {
+    let digest = summary.compute_digest(&registry.fingerprint()).ok()?;
+    registry.get_signer_tenure(cell, &summary.signature, &digest)
+}
+
+/// Returns whether `summary` is from the cell as it was before `recovery`. A later member copied only
+/// what the survivors held, and a lost station's retired key proves nothing.
+fn precedes_recovery(registry: &Registry, recovery: &Recovery, summary: &SummaryExcerpt) -> bool {
+    find_signer_tenure(registry, recovery.cell, summary).is_some_and(|tenure| {
+        let mut survivors =
+            (recovery.survivors.iter()).filter_map(|id| registry.get_tenure(recovery.cell, *id));
+        let was_lost = (recovery.changes.iter())
+            .any(|it| it.slot == tenure.slot && it.generation > tenure.generation);
+        let has_survived =
+            survivors.any(|it| it.slot == tenure.slot && it.generation >= tenure.generation);
+        summary.as_of_ms < recovery.at_ms && (was_lost || has_survived)
+    })
 }
 
 /// Checks each of `summaries`, and that they are of distinct slots.

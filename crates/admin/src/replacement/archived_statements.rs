@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use pastnet_archive::Archive;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{Change, Succession, get_exposure_limit};
-use pastnet_evidence::SignatureVerifier;
+use pastnet_evidence::{SignatureVerifier, get_key_period};
 use pastnet_protocol::CellId;
 use pastnet_storage::{
     FileSystem, OsFileSystem, SegmentReader, SegmentStore, get_segment_directory,
@@ -115,6 +115,38 @@ impl Session {
             let statements = (checkpoint.unwrap_or_default().into_testimony().into_iter())
                 .filter_map(|mut excerpt| Some((excerpt.statement, excerpt.signatures.pop()?)));
             add_statements(successions, &Vec::from_iter(statements));
+        }
+        self.collect_archived_summaries(archive, cell, successions)
+    }
+
+    /// Adds the archived summaries of each lost station's last key period to its history, so that the
+    /// checkpoints of that period still prove their completeness.
+    fn collect_archived_summaries(
+        &self,
+        archive: &Archive,
+        cell: CellId,
+        successions: &mut [Succession],
+    ) -> Result<()> {
+        let (registry, now_ms) = (self.get_registry(), get_wall_time_ms());
+        let get_exposed_period = |succession: &Succession| {
+            let limit = get_exposure_limit(&registry, succession.retired, now_ms);
+            succession.history.get_exposure(cell, limit, u32::MAX).0
+        };
+        let first_period = successions.iter().map(get_exposed_period).min();
+        let mut ids = (self.runtime).block_on(archive.list_checkpoints(cell, 0..u64::MAX))?;
+        // An as-of time is the least of a quorum's, so it can precede a signature's key period.
+        ids.retain(|id| Some(get_key_period(id.as_of_ms).saturating_add(1)) >= first_period);
+        let mut verifier = SignatureVerifier::default();
+        for id in ids {
+            let checkpoint = self.runtime.block_on(archive.read_checkpoint(cell, &id));
+            let checkpoint = checkpoint.inspect_err(|error| tracing::warn!("skipping: {error:#}"));
+            let pages = checkpoint.unwrap_or_default().pages;
+            for summary in pages.iter().flat_map(|page| &page.summaries) {
+                let is_signer = |it: &&mut Succession| it.retired == summary.get_station();
+                if let Some(succession) = successions.iter_mut().find(is_signer) {
+                    (succession.history).add_summary(&registry, &mut verifier, summary);
+                }
+            }
         }
         Ok(())
     }

@@ -64,6 +64,23 @@ pub(super) fn apply_last_running_time(
     Ok(())
 }
 
+/// Fails if more than `k` of `successions`, and so an honest one, signed in a key period after `now_ms`.
+/// A recovery with that time could prove the absence of the readings that were lost.
+pub(super) fn require_time_after_signatures(
+    registry: &Registry,
+    successions: &[Succession],
+    now_ms: u64,
+) -> Result<()> {
+    let is_later = |it: &&Succession| it.history.get_latest_period() > Some(get_key_period(now_ms));
+    ensure!(
+        successions.iter().filter(is_later).count() <= registry.parameters().quorum.k.into(),
+        "this machine's clock is before the hour of the lost stations' last signatures. The stations \
+         are revoked. Correct the clock and run this command again; if their clocks were ahead, pass \
+         --trust-local-clock"
+    );
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use pastnet_evidence::test_support::*;
@@ -71,6 +88,32 @@ mod tests {
     use pastnet_protocol::StationId;
 
     use super::*;
+
+    #[test]
+    fn clock_before_the_signatures_of_more_than_k_lost_stations_is_refused() {
+        let cell = TestCell::new(1);
+        let seal = cell.sign_seal(0..3, &create_readings(0..1));
+        let statements = Vec::from_iter(
+            seal.signatures
+                .iter()
+                .map(|it| (seal.statement, it.clone())),
+        );
+        let successions = [0, 1, 2].map(|id| {
+            let (mut history, verifier) = (SigningHistory::default(), &mut Default::default());
+            history.add_statements(&cell.registry, verifier, StationId(id), &statements);
+            Succession::new(
+                cell.registry.get_station(StationId(id)).unwrap(),
+                "new",
+                history,
+            )
+        });
+        let is_accepted = |count: usize, now_ms| {
+            require_time_after_signatures(&cell.registry, &successions[..count], now_ms).is_ok()
+        };
+        assert!(is_accepted(3, START_MS));
+        assert!(is_accepted(2, START_MS - KEY_PERIOD_MS));
+        assert!(!is_accepted(3, START_MS - KEY_PERIOD_MS));
+    }
 
     #[test]
     fn old_signatures_retire_no_key_without_the_last_running_time() {

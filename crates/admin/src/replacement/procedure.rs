@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use pastnet_deployment::{
     Change, SensorIssuer, SigningHistory, StationAddresses, Succession, list_station_cells,
@@ -226,6 +226,17 @@ async fn list_survivors(
     let members = registry.get_members(cell).unwrap_or_default().iter();
     let mut survivors: Vec<_> = members.map(|member| member.station).collect();
     survivors.retain(|member| !lost.contains(member));
+    // No new member can catch up beside a revoked one, and no replacement is possible without them.
+    let mut revoked = survivors
+        .iter()
+        .filter(|id| registry.is_station_revoked(**id));
+    if let Some(station) = revoked.find_map(|id| registry.get_station(*id)) {
+        bail!(
+            "station {:?} is revoked and cannot serve again; name it as lost too, or complete its \
+             replacement with `pastnet replace-station`",
+            station.name
+        );
+    }
     ensure!(
         survivors.len() < quorum_size,
         "the {} other members of cell {cell} are a quorum; use `pastnet replace-station`, which keeps completeness proven",

@@ -12,7 +12,7 @@ use pastnet_protocol::{CellId, StationId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
-use super::last_running::apply_last_running_time;
+use super::last_running::{apply_last_running_time, require_time_after_signatures};
 use super::{NewStation, OperatorEnvironment, Procedure, ReplacementOptions};
 use crate::Session;
 
@@ -61,6 +61,9 @@ impl Session {
             self.try_refresh_all_cells();
         }
         let (registry, now_ms) = (self.get_registry(), get_wall_time_ms());
+        if !self.trusts_local_clock() {
+            require_time_after_signatures(&registry, &successions, now_ms)?;
+        }
         apply_last_running_time(&registry, &mut successions, last_running_ms, now_ms)?;
         let change = procedure.sign_recovery(cell, &successions)?;
         match &archive {

@@ -15,6 +15,7 @@ mod mutated;
 mod random;
 pub mod random_series;
 mod random_totals;
+mod recovery;
 pub mod sites;
 mod tampered;
 mod unpublished;
@@ -130,6 +131,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
         cases: Vec::new(),
     };
     genuine::add_cases(&mut writer);
+    recovery::add_cases(&mut writer);
     gauge::add_cases(&mut writer);
     tampered::add_cases(&mut writer);
     aliases::add_cases(&mut writer);

@@ -286,8 +286,9 @@ impl<'a> FindingsBuilder<'a> {
         if !page.still_has_trusted_summaries {
             findings.completeness_warnings.insert(untrusted.to_string());
         }
-        for at_ms in (self.registry.list_recoveries(cell)).map(|recovery| recovery.at_ms) {
-            if at_ms > page.range.from_ms {
+        let times_ms = (self.registry.list_recoveries(cell)).map(|recovery| recovery.at_ms);
+        for (at_ms, &is_earlier) in times_ms.zip(&page.precedes_recoveries) {
+            if at_ms > page.range.from_ms && !(is_earlier && self.header.version >= 5) {
                 let recovery = Incompleteness::Recovery { cell, at_ms };
                 findings.incompleteness.insert(recovery);
                 findings.completeness_warnings.insert(recovery.to_string());
