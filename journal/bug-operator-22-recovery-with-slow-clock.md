@@ -9,9 +9,9 @@ Found by an independent tester (a model instance).
 **Fix.** The clock is checked against any station that answers, also a relay or a member of another cell. If none does, no reference exists:
 `at_ms` is then a day after the local time, and the rekey messages are dated a day before it.
 
-A clock that is behind by more than a day while no station answers still has this effect. Closing that needs a time that the new members
-attest, and a new rule in both verifiers.
+The command also refuses a clock that is before the key period in which more than `k` lost stations signed. The effect therefore needs a clock that is over a day
+behind, no answering station, and no archive from the last day before the loss. Closing that needs a time that the new members attest.
 
-**Test.** `tests/checks/operator-clock.sh`.
+**Tests.** `tests/checks/operator-clock.sh` and `clock_before_the_signatures_of_more_than_k_lost_stations_is_refused`.
 
 **Cost.** After a recovery without any reachable station, completeness is unproven for one more day.

@@ -9,6 +9,8 @@
 **Fix.** An origin without a quorum answers an empty challenge with the shares that it has, if they are more than `k`. The sensor widens its interval to include that time, and gives tags to the
 slots of those shares and to `f - 1` others, which makes at least `q`. If the time is false, none of those shares was an honest member's. At most `f - 1` honest members then have a witness, and a certificate needs `f`.
 
+The sensor needs every message first, and most origins are silent, which once took over 30 s on real processes. An origin without a quorum therefore sends all of a sensor's messages at once, unless they need fragments.
+
 **Rejected.**
 
 - Tags for all slots after `k + 1` shares. A sensor cannot know that it has every rekey message, so one retired key and `k` captured ones would confirm a false time.

@@ -33,13 +33,52 @@ fn is_colliding_addition(registry: &Registry, archived: &Registry, record: &Reco
     }
 }
 
+/// Returns whether `record` of `archived` changes a slot that `registry` has given to another station.
+/// A gateway archives its machine's queued replacement, which can then be discarded and repeated.
+fn is_discarded_succession(registry: &Registry, archived: &Registry, record: &Record) -> bool {
+    let cell = match record.get_body() {
+        _ if record.get_superseded_id().is_some() => return false,
+        RecordBody::Replacement(replacement) => replacement.cell,
+        RecordBody::Recovery(recovery) => recovery.cell,
+        _ => return false,
+    };
+    let own_records = (archived.list_scope_records(Scope::Global))
+        .filter(|other| other.get_issued_at_ms() == record.get_issued_at_ms());
+    let successors = Vec::from_iter(own_records.flat_map(|other| match other.get_body() {
+        RecordBody::Stations(stations) => stations.as_slice(),
+        _ => &[],
+    }));
+    record.get_body().get_slot_changes().iter().any(|change| {
+        let holder = (registry.list_tenures(cell).iter())
+            .find(|it| (it.slot, it.generation) == (change.slot, change.generation))
+            .and_then(|it| registry.get_station(it.station));
+        let successor = successors.iter().find(|it| it.id == change.station);
+        (holder.zip(successor)).is_some_and(|(holder, it)| holder.signing_root != it.signing_root)
+    })
+}
+
+/// Returns the records of `archived`, without the additions and successions that collide with `registry`.
+fn list_compatible_records(registry: &Registry, archived: &Registry) -> Vec<Record> {
+    let discarded = (archived.list_scope_records(Scope::Global))
+        .filter(|record| is_discarded_succession(registry, archived, record));
+    let times_ms = HashSet::<_>::from_iter(discarded.map(Record::get_issued_at_ms));
+    // The records of one change have one time.
+    let is_discarded = |record: &Record| {
+        let body = record.get_body();
+        times_ms.contains(&record.get_issued_at_ms())
+            && (matches!(body, RecordBody::Stations(_) | RecordBody::Rekeys(_))
+                || !body.get_slot_changes().is_empty())
+    };
+    let records = (archived.list_records())
+        .filter(|it| !is_discarded(it) && !is_colliding_addition(registry, archived, it));
+    records.cloned().collect()
+}
+
 impl Client {
-    /// Adds the records of an archive to the registry, except for additions that collide with it.
+    /// Adds the records of an archive to the registry, except for those that collide with it.
     pub fn merge_archived_records(&self, archived: &Registry) {
         let mut registry = Registry::clone(&self.get_registry());
-        let records = (archived.list_records())
-            .filter(|record| !is_colliding_addition(&registry, archived, record));
-        registry.insert_valid(records.cloned().collect());
+        registry.insert_valid(list_compatible_records(&registry, archived));
         self.merge_registry(&Arc::new(registry));
     }
 
@@ -96,5 +135,52 @@ impl Client {
         let (global_ids, cell_ids) =
             try_join(list_ids(Scope::Global), list_ids(Scope::Cell(cell))).await?;
         Ok(global_ids.into_iter().chain(cell_ids).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::Replacement;
+    use pastnet_evidence::test_support::*;
+
+    use super::*;
+
+    /// Gives slot 0 to the new station `id`, in one change at `issued_at_ms`.
+    fn create_replacement(cell: &TestCell, id: u16, issued_at_ms: u64) -> Vec<Record> {
+        let mut station = cell.registry.get_station(StationId(8)).unwrap().clone();
+        (station.id, station.signing_root) = (StationId(id), [id as u8; 32]);
+        let replacement = RecordBody::Replacement(Replacement {
+            cell: CELL,
+            change: cell.create_change(0, id, START_MS, &[]),
+            reason: "flooded".to_owned(),
+        });
+        let fingerprint = cell.registry.fingerprint();
+        let sign = |body| {
+            cell.root_key
+                .sign_record(&fingerprint, issued_at_ms, body)
+                .unwrap()
+        };
+        [RecordBody::Stations(vec![station]), replacement]
+            .map(sign)
+            .to_vec()
+    }
+
+    #[test]
+    fn archived_replacement_is_left_out_if_another_station_has_its_slot() {
+        let cell = TestCell::new(1);
+        let discarded = create_replacement(&cell, 9, START_MS + 1000);
+        let repeated = create_replacement(&cell, 10, START_MS + 2000);
+        let (mut current, mut archived) = (cell.registry.clone(), cell.registry.clone());
+        current.insert_all(repeated.clone()).unwrap();
+        archived
+            .insert_all([discarded.clone(), repeated.clone()].concat())
+            .unwrap();
+        let records = list_compatible_records(&current, &archived);
+        assert!(discarded.iter().all(|record| !records.contains(record)));
+        assert!(repeated.iter().all(|record| records.contains(record)));
+        assert_eq!(
+            list_compatible_records(&cell.registry, &archived).len(),
+            archived.len()
+        );
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use pastnet_evidence::{RecordBody, RekeyMessage, Rekeys, Scope, Tenure};
-use pastnet_protocol::{CellId, SensorId, get_rekey_epoch, seal_rekey};
+use pastnet_evidence::{RecordBody, RekeyMessage, Rekeys, Tenure};
+use pastnet_protocol::{CellId, SensorId, seal_rekey};
 use rayon::prelude::*;
 
 use crate::change::ChangeBuilder;
@@ -22,16 +22,9 @@ impl ChangeBuilder {
     pub fn add_missing_rekeys(&mut self, issuer: &SensorIssuer, cell: CellId) -> Result<()> {
         let registry = self.get_registry();
         let (mut key_epochs, mut existing) = (BTreeMap::new(), BTreeSet::new());
-        for record in registry.list_scope_records(Scope::Cell(cell)) {
-            let RecordBody::Rekeys(rekeys) = record.get_body() else {
-                continue;
-            };
-            for entry in &rekeys.messages {
-                if let Some(key_epoch) = get_rekey_epoch(&entry.message) {
-                    key_epochs.insert((rekeys.slot, rekeys.generation), key_epoch);
-                    existing.insert((entry.sensor, key_epoch));
-                }
-            }
+        for (key_epoch, rekeys) in registry.list_rekeys(cell) {
+            key_epochs.insert((rekeys.slot, rekeys.generation), key_epoch);
+            existing.extend(rekeys.messages.iter().map(|it| (it.sensor, key_epoch)));
         }
         let mut tenures = registry.list_tenures(cell).to_vec();
         tenures.retain(|tenure| tenure.generation > 0);

@@ -78,3 +78,32 @@ fn sensor_that_a_replacement_did_not_know_gets_its_messages_with_the_next() {
     builder.add_missing_rekeys(issuer, CELL).unwrap();
     assert!(builder.finish().records.is_empty());
 }
+
+#[test]
+fn messages_of_an_overridden_replacement_are_not_listed() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let class = SensorClass {
+        count: 1,
+        ..SensorClass::default()
+    };
+    let spec = DeploymentSpec::generate_with_classes(7, &[class]);
+    let provisioned = provision(&spec, &mut random, START_MS).unwrap();
+    let mut replace_station = |registry: &Registry, id, now_ms| {
+        let (coverage, key) = (provisioned.coverage.clone(), provisioned.root_key.clone());
+        let mut builder = ChangeBuilder::new(registry.clone(), coverage, key, now_ms);
+        let retired = registry.get_station(StationId(id)).unwrap();
+        let succession = Succession::new(retired, &format!("new-{now_ms}"), Default::default());
+        (builder.replace_station(&provisioned.issuer, &succession, "test", &mut random)).unwrap();
+        builder.finish()
+    };
+    let list_slots = |registry: &Registry| {
+        Vec::from_iter((registry.list_rekeys(CELL).iter()).map(|(epoch, it)| (*epoch, it.slot.0)))
+    };
+    // Both successors get one id, so only the change of the lower slot applies.
+    let mut registry = replace_station(&provisioned.registry, 0, START_MS).registry;
+    let overridden = replace_station(&provisioned.registry, 1, START_MS + 1);
+    registry.insert_all(overridden.records).unwrap();
+    assert_eq!(list_slots(&registry), [(0, 0)]);
+    let registry = replace_station(&registry, 1, START_MS + 2).registry;
+    assert_eq!(list_slots(&registry), [(0, 0), (1, 1)]);
+}

@@ -49,7 +49,9 @@ pub struct TimestampAuthority {
 
 impl Config {
     /// The value of `archive` that disables the archive.
-    const NO_ARCHIVE: &str = "none";
+    pub const NO_ARCHIVE: &str = "none";
+    /// The archive's path in the gateway directory, unless `archive` is set.
+    pub const DEFAULT_ARCHIVE: &str = "archive";
 
     /// Reads the file in `directory`, or returns the defaults if there is none.
     pub fn load(directory: &Path) -> Result<Self> {
@@ -76,7 +78,9 @@ impl Config {
         ) {
             *file = directory.join(&*file);
         }
-        let archive = config.archive.get_or_insert_with(|| "archive".into());
+        let archive = config
+            .archive
+            .get_or_insert_with(|| Self::DEFAULT_ARCHIVE.into());
         if archive != Self::NO_ARCHIVE && !archive.contains("://") {
             *archive = directory.join(&*archive).display().to_string();
         }

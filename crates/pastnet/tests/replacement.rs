@@ -59,6 +59,22 @@ fn interrupt_replacement(cluster: &Cluster, name: &str) {
     });
 }
 
+/// Publishes the revocation with which `replace-station` begins.
+fn revoke_station(cluster: &Cluster, id: u16) {
+    let deployment = cluster.open_deployment();
+    let mut builder = ChangeBuilder::new(
+        deployment.load_registry().unwrap(),
+        deployment.load_coverage().unwrap(),
+        deployment.load_root_key().unwrap(),
+        pastnet_deployment::time::get_wall_time_ms(),
+    );
+    builder.revoke_station(StationId(id), "test").unwrap();
+    (DeploymentEditor::open(&deployment).unwrap())
+        .commit(&builder.finish())
+        .unwrap();
+    cluster.run_ok(&["publish"]);
+}
+
 /// Seals a new reading with `signers`.
 fn forge_seal(fingerprint: &RootFingerprint, signers: &[Signer]) -> Excerpt {
     let now_ms = pastnet_deployment::time::get_wall_time_ms();
@@ -213,26 +229,39 @@ fn every_station_of_a_cell_is_replaced_in_turn_under_load() {
 }
 
 #[test]
-fn recovery_refuses_a_revoked_survivor() {
+fn replacement_is_not_signed_beside_that_of_a_lower_station_id() {
+    let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
+    revoke_station(&cluster, 0);
+    let options = ["--reason=test", "--yes", "--no-wait", "--timeout=20s"];
+    let error =
+        cluster.run_failing(&[&["replace-station", "--id=station-1"], &options[..]].concat());
+    assert!(error.contains(r#""station-0" is revoked too"#), "{error}");
+}
+
+#[test]
+fn recovery_refuses_a_missing_archive_and_a_revoked_survivor() {
     let cluster = Cluster::start(7, 2, &FAST_PARAMETERS);
     let history = cluster.run_fleet("2s");
     cluster.assert_all_verified(&history);
     let deployment = cluster.open_deployment();
-    let mut builder = ChangeBuilder::new(
-        deployment.load_registry().unwrap(),
-        deployment.load_coverage().unwrap(),
-        deployment.load_root_key().unwrap(),
-        pastnet_deployment::time::get_wall_time_ms(),
-    );
-    builder.revoke_station(StationId(6), "test").unwrap();
-    (DeploymentEditor::open(&deployment).unwrap())
-        .commit(&builder.finish())
-        .unwrap();
-    cluster.run_ok(&["publish"]);
+    revoke_station(&cluster, 6);
     let lost = ["station-0", "station-1", "station-2"];
     lost.iter().for_each(|name| cluster.kill_station(name));
     let options = ["recover-cell", "--reason", "wildfire", "--yes", "--lost"];
     let mut recovery = [&options[..], &lost].concat();
+    let (directory, archive) = (
+        deployment.get_gateway_directory(),
+        cluster.get_path("unmounted"),
+    );
+    std::fs::create_dir_all(&directory).unwrap();
+    std::fs::write(
+        directory.join("gateway.toml"),
+        format!("archive = {archive:?}"),
+    )
+    .unwrap();
+    let error = cluster.run_failing(&recovery);
+    assert!(error.contains("cannot read the archive"), "{error}");
+    recovery.insert(1, "--archive=none");
     let error = cluster.run_failing(&recovery);
     assert!(error.contains(r#""station-6" is revoked"#), "{error}");
     recovery.push("station-6");

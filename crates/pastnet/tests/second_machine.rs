@@ -374,6 +374,24 @@ fn members_with_empty_disks_are_no_part_of_a_registry_quorum() {
 }
 
 #[test]
+fn successor_gets_the_host_that_another_machine_has_published() {
+    let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let second = SecondMachine::create(&cluster);
+    cluster.kill_station("station-0");
+    second.run_ok("move-station --id station-0 --host mast.invalid:12000");
+    run_line(
+        &cluster,
+        "replace-station --id station-0 --new-id mast --reason test --yes",
+    );
+    let registry = fetch_registry(&cluster);
+    let successor = registry.get_station(registry.find_station("mast").unwrap());
+    assert_eq!(
+        successor.unwrap().backhaul_addresses,
+        ["mast.invalid:12000"]
+    );
+}
+
+#[test]
 fn replacement_gets_an_id_that_is_free_after_its_wait() {
     let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
     let second = SecondMachine::create(&cluster);

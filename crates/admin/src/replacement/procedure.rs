@@ -15,7 +15,7 @@ use rand::CryptoRng;
 
 use super::OperatorEnvironment;
 use super::collection::{collect_final_lists, fetch_list};
-use super::readiness::{fetch_slot_statuses, wait_until_replaceable};
+use super::readiness::{fetch_slot_statuses, wait_for_other_replacements, wait_until_replaceable};
 use crate::addition::require_distinct_addresses;
 use crate::session::find_station;
 
@@ -59,10 +59,7 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         options: ReplacementOptions,
     ) -> Result<String> {
         let environment = self.environment;
-        let retired = find_station(&environment.get_registry(), &new_station.retired_name)?;
-        let cells = list_station_cells(&environment.get_registry(), retired.id);
-        (environment.refresh_registry(&cells).await)
-            .context("a replacement needs a quorum; if the cell has lost it for good, use `pastnet recover-cell`")?;
+        let (retired, cells) = (fetch_station(environment, &new_station.retired_name).await)?;
         let registry = environment.get_registry();
         let is_revoked = registry.is_station_revoked(retired.id);
         if is_revoked && list_station_cells(&registry, retired.id).is_empty() {
@@ -85,9 +82,21 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
                 "the station is revoked, and reads that need its signatures can fail until it is \
                  replaced; run this command again",
             )?;
+            // Another machine may have used the default name, or moved the station.
+            let registry = environment.get_registry();
+            let retired = find_station(&registry, &new_station.retired_name)?;
+            succession.successor = create_succession(&registry, &retired, new_station, 0).successor;
         }
         environment.commit_change(self.sign_replacement(&succession)?)?;
         environment.publish_changes(&cells).await?;
+        if let Err(error) = environment.refresh_registry(&cells).await {
+            tracing::warn!("cannot check for a concurrent replacement: {error:#}");
+        }
+        ensure!(
+            list_station_cells(&environment.get_registry(), retired.id).is_empty(),
+            "another machine's change has overridden this replacement; run this command again, then \
+             replace that change's successor too, since some sensors may have missed its keys"
+        );
         Ok(succession.successor.name)
     }
 
@@ -133,7 +142,7 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         succession.delay_ms = 2 * environment.get_registry().parameters().clock_tolerance_ms
             + elapsed_ms.min(MAX_PUBLICATION_ESTIMATE_MS);
         // During the waits another machine may have used a station id, or added a sensor to rekey.
-        environment.refresh_registry(cells).await?;
+        wait_for_other_replacements(environment, cells, retired, timeout).await?;
         ensure!(
             list_station_cells(&environment.get_registry(), retired) == cells,
             "another machine has replaced the station meanwhile"
@@ -215,6 +224,25 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
     }
 }
 
+/// Returns the present definition of the station called `name`, and its cells, each of which has given a quorum.
+async fn fetch_station(
+    environment: &impl OperatorEnvironment,
+    name: &str,
+) -> Result<(Station, Vec<CellId>)> {
+    let mut refreshed_cells = None;
+    loop {
+        let registry = environment.get_registry();
+        let station = find_station(&registry, name)?;
+        let cells = list_station_cells(&registry, station.id);
+        if refreshed_cells.as_ref() == Some(&cells) {
+            return Ok((station, cells));
+        }
+        (environment.refresh_registry(&cells).await)
+            .context("a replacement needs a quorum; if the cell has lost it for good, use `pastnet recover-cell`")?;
+        refreshed_cells = Some(cells);
+    }
+}
+
 /// Returns the members of `cell` that are not `lost`, if all answer and the cell has no quorum.
 async fn list_survivors(
     environment: &impl OperatorEnvironment,
@@ -237,16 +265,22 @@ async fn list_survivors(
             station.name
         );
     }
-    ensure!(
-        survivors.len() < quorum_size,
-        "the {} other members of cell {cell} are a quorum; use `pastnet replace-station`, which keeps completeness proven",
-        survivors.len()
-    );
     let statuses = fetch_slot_statuses(environment, cell).await;
+    // The successors of an unfinished recovery wait for each of its survivors.
+    let is_waiting = |id: &StationId| {
+        let mut changes = registry.list_recoveries(cell).flat_map(|it| &it.changes);
+        changes.any(|change| change.station == *id)
+            && (statuses.iter()).any(|(station, status)| station == id && !status.is_disk_intact)
+    };
+    let survivor_count = survivors.iter().filter(|id| !is_waiting(id)).count();
     ensure!(
-        statuses.len() < quorum_size,
-        "{} members of cell {cell} answer, which is a quorum; use `pastnet replace-station`",
-        statuses.len()
+        survivor_count < quorum_size,
+        "the {survivor_count} other members of cell {cell} are a quorum; use `pastnet replace-station`, which keeps completeness proven"
+    );
+    let answer_count = statuses.iter().filter(|(id, _)| !is_waiting(id)).count();
+    ensure!(
+        answer_count < quorum_size,
+        "{answer_count} members of cell {cell} answer, which is a quorum; use `pastnet replace-station`"
     );
     for survivor in survivors.iter().filter_map(|id| registry.get_station(*id)) {
         ensure!(

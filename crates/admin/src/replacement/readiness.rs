@@ -11,6 +11,8 @@ use pastnet_protocol::{CellId, StationId};
 use super::OperatorEnvironment;
 
 const POLL_INTERVAL_MS: u64 = 500;
+/// Exceeds the time from a replacement's last look at the registry to its publication.
+const PUBLICATION_WAIT: Duration = Duration::from_secs(15);
 
 /// Returns the status of each member of `cell` that answers.
 pub(crate) async fn fetch_statuses(
@@ -63,6 +65,39 @@ pub(super) async fn wait_until_replaceable(
         environment.sleep(POLL_INTERVAL_MS).await;
     }
     Ok(())
+}
+
+/// Refreshes the registry until no other replacement in `cells` can be signed from the same records as
+/// that of `leaving`, whose revocation a quorum holds. Both would use one station id and one key epoch.
+///
+/// Of two such commands at least one sees the other's revocation. The one for the lower station id goes
+/// first, after the other has had time to publish what it signed without seeing this one.
+pub(super) async fn wait_for_other_replacements(
+    environment: &impl OperatorEnvironment,
+    cells: &[CellId],
+    leaving: StationId,
+    timeout: Duration,
+) -> Result<()> {
+    let start_ms = environment.get_time_ms();
+    loop {
+        environment.refresh_registry(cells).await?;
+        let registry = environment.get_registry();
+        let members = cells.iter().flat_map(|cell| registry.get_members(*cell));
+        let others = (members.flatten().map(|member| member.station))
+            .filter(|id| *id != leaving && registry.is_station_revoked(*id));
+        let elapsed = Duration::from_millis(environment.get_time_ms().saturating_sub(start_ms));
+        match others.min().and_then(|id| registry.get_station(id)) {
+            None => return Ok(()),
+            Some(other) if other.id > leaving && elapsed >= PUBLICATION_WAIT => return Ok(()),
+            Some(other) if other.id < leaving && elapsed >= timeout.min(4 * PUBLICATION_WAIT) => {
+                bail!(
+                    "station {:?} is revoked too; complete its replacement first",
+                    other.name
+                )
+            }
+            Some(_) => environment.sleep(POLL_INTERVAL_MS).await,
+        }
+    }
 }
 
 /// Only the newest member can block by itself, and it can be replaced without its consent.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{Change, ChangeBuilder};
 use pastnet_evidence::read::{Request, Response};
@@ -53,7 +53,8 @@ impl Session {
         self.try_refresh_all_cells();
         let archive = archive_location
             .map(|location| self.import_archived_records(location))
-            .transpose()?;
+            .transpose()
+            .context("cannot read the archive; if it is lost too, pass `--archive none`")?;
         let (cell, mut successions) = self.block_on(procedure.prepare_recovery(new_stations))?;
         if let Some(archive) = &archive {
             self.collect_archived_statements(archive, cell, &mut successions)?;

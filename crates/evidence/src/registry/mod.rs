@@ -1,8 +1,8 @@
 //! The grow-only set of signed records. All derived state is a function of the set, whatever the
 //! order in which the records arrived. The only exception is [`Registry::list_fallback_addresses`].
 //!
-//! [`Registry`] has its methods here and in `authority`, `revocations`, `addresses`, `stations` and
-//! `sensors`. The other modules each hold one type of derived state.
+//! [`Registry`] has its methods here and in `authority`, `revocations`, `addresses`, `rekeys`,
+//! `stations` and `sensors`. The other modules each hold one type of derived state.
 
 mod acknowledgement;
 mod addresses;
@@ -11,6 +11,7 @@ mod disclosure;
 mod endorsed_record;
 mod index;
 mod membership;
+mod rekeys;
 mod revocations;
 mod sensor_history;
 mod sensor_table;

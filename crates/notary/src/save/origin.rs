@@ -223,8 +223,14 @@ impl Origin {
     pub fn handle_forward(&mut self, io: &mut OriginIo<'_>, token: u16, frame: &Frame<'_>) {
         let (context, relay) = (io.context, io.relay);
         let route = Route { relay, token };
-        let may_rekey = may_transmit_downlink(frame, relay);
-        if let Some(datagram) = io.saver.rekeys.get_message(frame).filter(|_| may_rekey) {
+        // After a recovery most origins are silent, so a sensor would wait long for each further message.
+        let is_recovering = context.live_slots.len() < context.quorum().size();
+        let message_count = match is_recovering && !frame.ack_request().needs_fragments {
+            _ if !may_transmit_downlink(frame, relay) => 0,
+            true => context.membership.slot_count(),
+            false => 1,
+        };
+        for datagram in io.saver.rekeys.list_messages(frame).take(message_count) {
             io.reply(PeerMessage::Downlink { token, datagram });
         }
         // Recovery takes only the rate that new frames leave, or each timeout would cause more.
@@ -336,7 +342,13 @@ impl Origin {
             let choose_index = || self.gap_reporter.choose_index(io, &frame, check);
             let gap_index = (may_check.then(choose_index).flatten())
                 // The retransmission asks for an ack, and so gets the rekey message.
-                .or_else(|| io.saver.rekeys.get_message(&frame).and(frame.first_index()));
+                .or_else(|| {
+                    io.saver
+                        .rekeys
+                        .list_messages(&frame)
+                        .next()
+                        .and(frame.first_index())
+                });
             if is_authentic {
                 self.intake.record_frame(io, None, &frame);
                 self.add_frame(io, &frame);

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_evidence::{Hash, RecordBody, Registry, Scope, SlotId};
-use pastnet_protocol::{CellId, Frame, SensorId, get_rekey_epoch};
+use pastnet_protocol::{CellId, Frame, SensorId};
 
 #[derive(Default)]
 pub struct Rekeys {
     /// By sensor and the key epoch that the message applies to.
     messages: BTreeMap<(SensorId, u16), Vec<u8>>,
-    /// The records that [`Self::load`] has read.
+    /// The `rekeys` records that [`Self::load`] has read.
     record_ids: BTreeSet<Hash>,
     /// The first key epoch in which sensors hold this notary's keys.
     first_own_epoch: u16,
@@ -18,20 +18,27 @@ pub struct Rekeys {
 }
 
 impl Rekeys {
+    /// Reads the new records. A change of the tenures needs a new instance.
     pub fn load(&mut self, registry: &Registry, cell: CellId, slot: SlotId) {
-        let records = registry.list_scope_records(Scope::Cell(cell));
-        for record in records.filter(|record| self.record_ids.insert(record.id())) {
-            let RecordBody::Rekeys(rekeys) = record.get_body() else {
-                continue;
-            };
+        let known_count = self.record_ids.len();
+        for record in registry.list_scope_records(Scope::Cell(cell)) {
+            if let RecordBody::Rekeys(rekeys) = record.get_body()
+                && self.record_ids.insert(record.id())
+                && rekeys.slot == slot
+            {
+                (self.rekeyed_sensors).extend(rekeys.messages.iter().map(|entry| entry.sensor));
+            }
+        }
+        if self.record_ids.len() == known_count {
+            return;
+        }
+        (self.messages, self.first_own_epoch) = Default::default();
+        for (key_epoch, rekeys) in registry.list_rekeys(cell) {
             for entry in &rekeys.messages {
-                if let Some(epoch) = get_rekey_epoch(&entry.message) {
-                    (self.messages).insert((entry.sensor, epoch), entry.message.clone());
-                    if rekeys.slot == slot {
-                        self.rekeyed_sensors.insert(entry.sensor);
-                        self.first_own_epoch = self.first_own_epoch.max(epoch.saturating_add(1));
-                    }
-                }
+                (self.messages).insert((entry.sensor, key_epoch), entry.message.clone());
+            }
+            if rekeys.slot == slot {
+                self.first_own_epoch = self.first_own_epoch.max(key_epoch.saturating_add(1));
             }
         }
     }
@@ -41,9 +48,11 @@ impl Rekeys {
         frame.key_epoch() >= self.first_own_epoch
     }
 
-    /// Returns the message that the sender of `frame` needs next.
-    pub fn get_message(&self, frame: &Frame<'_>) -> Option<&[u8]> {
-        Some(self.messages.get(&(frame.sensor(), frame.key_epoch()))?)
+    /// Iterates over the messages that the sender of `frame` needs, in order.
+    pub fn list_messages(&self, frame: &Frame<'_>) -> impl Iterator<Item = &[u8]> {
+        let sensor = frame.sensor();
+        (frame.key_epoch()..=u16::MAX)
+            .map_while(move |key_epoch| Some(self.messages.get(&(sensor, key_epoch))?.as_slice()))
     }
 
     /// Iterates over the sensors that have a message with this notary's keys.

@@ -62,7 +62,7 @@ fn readings_between_a_recovery_and_the_start_of_its_successors_are_certified() {
         (builder.recover_cell(&cell.provisioned.issuer, CELL, &successions, "test", rng)).unwrap();
         publish_change(&mut cell, builder.finish(), survivors);
         let is_rekeyed = |sensor: &Sensor| usize::from(sensor.key_epoch()) == lost_count;
-        let deadline_ms = cell.now_ms + 12 * INTERVAL_MS;
+        let deadline_ms = cell.now_ms + 2 * INTERVAL_MS;
         while !cell.sensors.iter().all(is_rekeyed) {
             assert!(cell.now_ms < deadline_ms, "{lost_count} lost");
             cell.run_for(1000);

@@ -8,7 +8,7 @@ use pastnet_client::ClientError;
 use pastnet_deployment::Deployment;
 use pastnet_deployment::time::TypedTime;
 
-use crate::archive_location::find_gateway_archive;
+use crate::archive_location::find_recovery_archive;
 use crate::arguments::{DeploymentArgument, parse_reason, resolve_time};
 use crate::confirmation::require_confirmation;
 
@@ -30,15 +30,16 @@ pub struct Arguments {
     /// Why the cell is recovered; shown by `pastnet log` and in exhibits
     #[arg(long, value_name = "TEXT", value_parser = parse_reason)]
     reason: String,
-    /// The archive whose seals must stay valid: a directory or s3://BUCKET/PREFIX [default: the
-    /// local gateway's archive, if there is one]
+    /// The archive whose seals must stay valid: a directory, s3://BUCKET/PREFIX, or none if it is
+    /// lost too [default: the local gateway's archive, if there is one]
     #[arg(long, value_name = "LOCATION")]
     archive: Option<String>,
     /// When the lost stations stopped. Required if their newest signature in the archive and on the
     /// survivors is from before the previous hour
     #[arg(long, value_name = "TIME")]
     last_running: Option<TypedTime>,
-    /// Use this machine's clock even if stations that are no quorum contradict it
+    /// Use this machine's clock even if stations that are no quorum, or the lost stations'
+    /// signatures, contradict it
     #[arg(long)]
     trust_local_clock: bool,
     /// Skip the confirmation
@@ -48,10 +49,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let deployment = Deployment::open(&arguments.deployment.directory)?;
-    let archive = match arguments.archive {
-        None => find_gateway_archive(&deployment)?,
-        location => location,
-    };
+    let archive = find_recovery_archive(&deployment, arguments.archive)?;
     let mut session = Session::open(&deployment)?;
     if arguments.trust_local_clock {
         session.set_max_minority_offset_ms(u64::MAX);

@@ -1,0 +1,32 @@
+//! Which rekey messages belong to a cell's tenures. Those of an overridden or discarded replacement stay
+//! in the registry, and a sensor that opened one would miss the real message of that key epoch.
+
+use std::collections::BTreeMap;
+
+use pastnet_protocol::{CellId, get_rekey_epoch};
+
+use super::Registry;
+use crate::{RecordBody, Rekeys, Scope};
+
+impl Registry {
+    /// Returns the `rekeys` records of `cell` with their key epochs, earliest issued first. It omits those
+    /// without a tenure, and those whose tenure has another key epoch in a later record.
+    pub fn list_rekeys(&self, cell: CellId) -> Vec<(u16, &Rekeys)> {
+        let mut records = Vec::from_iter(self.list_scope_records(Scope::Cell(cell)));
+        records.retain(|record| matches!(record.get_body(), RecordBody::Rekeys(_)));
+        records.sort_by_key(|record| record.get_precedence());
+        let mut all = Vec::from_iter(records.iter().filter_map(|record| match record.get_body() {
+            RecordBody::Rekeys(it) => Some((get_rekey_epoch(&it.messages.first()?.message)?, it)),
+            _ => None,
+        }));
+        let mut key_epochs = BTreeMap::new();
+        for (key_epoch, it) in &all {
+            key_epochs.insert((it.slot, it.generation), *key_epoch);
+        }
+        all.retain(|(key_epoch, it)| {
+            let (key, mut tenures) = ((it.slot, it.generation), self.list_tenures(cell).iter());
+            key_epochs[&key] == *key_epoch && tenures.any(|it| (it.slot, it.generation) == key)
+        });
+        all
+    }
+}
