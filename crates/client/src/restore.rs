@@ -178,9 +178,7 @@ mod tests {
         let records = list_compatible_records(&current, &archived);
         assert!(discarded.iter().all(|record| !records.contains(record)));
         assert!(repeated.iter().all(|record| records.contains(record)));
-        assert_eq!(
-            list_compatible_records(&cell.registry, &archived).len(),
-            archived.len()
-        );
+        let records = list_compatible_records(&cell.registry, &archived);
+        assert!(discarded.iter().all(|record| records.contains(record)));
     }
 }

@@ -232,7 +232,7 @@ fn every_station_of_a_cell_is_replaced_in_turn_under_load() {
 fn replacement_is_not_signed_beside_that_of_a_lower_station_id() {
     let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
     revoke_station(&cluster, 0);
-    let options = ["--reason=test", "--yes", "--no-wait", "--timeout=20s"];
+    let options = ["--reason=test", "--yes", "--no-wait"];
     let error =
         cluster.run_failing(&[&["replace-station", "--id=station-1"], &options[..]].concat());
     assert!(error.contains(r#""station-0" is revoked too"#), "{error}");

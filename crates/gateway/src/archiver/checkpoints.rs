@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use pastnet_archive::{Checkpoint, CheckpointId, CheckpointPage};
 use pastnet_client::{Query, Series};
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::read::{SensorRange, Summary};
 use pastnet_evidence::{Hash, StatementKind};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_storage::SegmentReader;
@@ -161,18 +161,12 @@ impl Archiver {
             let Ok(Checkpoint { pages }) = Checkpoint::decode(&file) else {
                 continue;
             };
-            let mut signatures = pages
-                .iter()
-                .flat_map(|page| &page.summaries)
-                .map(|summary| &summary.signature);
-            // A replacement lists no summary, so any root gives the same answer.
-            if is_incomplete
-                || signatures.any(|signature| {
-                    registry
-                        .get_signer_tenure(cell, signature, &Hash::default())
-                        .is_none()
-                })
-            {
+            // A recovery lists the archived summaries, and its new members cannot prove as much.
+            let is_void = |summary: &Summary| {
+                let digest = summary.body.digest(&registry.fingerprint());
+                (registry.get_signer_tenure(cell, &summary.signature, &digest)).is_none()
+            };
+            if is_incomplete || pages.iter().flat_map(|page| &page.summaries).any(is_void) {
                 let sensors: BTreeSet<SensorId> = pages
                     .iter()
                     .flat_map(|page| &page.ranges)
