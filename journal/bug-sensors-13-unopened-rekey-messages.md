@@ -27,7 +27,7 @@ reading then used keys that no thief had for that time.
 **What cannot be fixed.** That thief can still give a used index to a reading with a timestamp *after* the theft, if the sensor lacked `f` slots' keys, so
 that the genuine reading could never verify. A message cannot start the index chain later, since released firmware takes it as the seed. Only the old slots
 can prove an index, and at most `k` of them remain. To the successors, `k` captured old slots that support a thief look like `k` honest ones that support
-the sensor, and with every slot replaced there is none. Refusing both would strand the honest sensor. The thief gains what it would have if the sensor
+the sensor, and with every slot replaced there is none. Refutations do not help, since `k` captured old slots can refute the sensor as `k` honest ones refute the thief. Refusing both would strand the honest sensor. The thief gains what it would have if the sensor
 had skipped those samples.
 
 **Tests.** `crates/sim/tests/regressions/thief-opens-rekey-messages.toml` (the simulator's thief now opens pending messages),

@@ -21,7 +21,7 @@ no sensor [stays on retired keys](bug-sensors-7-sensor-never-rekeyed.md) for wan
 **What cannot be fixed.**
 
 - *The forged acks, with any firmware.* A sensor that is jammed from before the replacements gets the same bytes from the attacker as from an unchanged cell. It
-  cannot refuse the one and accept the other. The threat model now states the assumption.
+  cannot refuse the one and accept the other. Link keys that expire would need an authority that is online to renew them. The threat model now states the assumption.
 - *The false time, with released firmware.* Its frames say nothing about the ack that set its clock. A clock that is 20 s behind looks like a radio delay of 20 s,
   and one that is 20 s ahead, with frames held for 20 s, looks like no fault at all. The stations could refuse those only by refusing every sensor that missed
   `f` replacements, which they cannot tell from one that was off. The first ack of a challenge that reaches the sensor ends a false time outside the ack's bounds.

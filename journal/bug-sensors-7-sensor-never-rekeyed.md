@@ -12,7 +12,7 @@ sensors that it knew, and a sensor applies messages only in order.
 sensors may be in the field, so `replace-station` and `recover-cell` also make every message that a sensor of the cell lacks for an earlier epoch.
 `replace-station` publishes them before its wait, which therefore covers those sensors. Repeating it for a replaced station only publishes them.
 
-No record says at which epoch a sensor was issued, so all get the messages. One that was issued later cannot open them, because its rekey key is one-way.
+A sensor gets the messages from [the epoch in its definition](bug-stations2-2-first-readings-after-replacements.md) on, which is 0 in those of earlier releases. One that was issued later cannot open them, because its rekey key is one-way.
 
 **Test.** `sensor_that_a_replacement_did_not_know_gets_its_messages_with_the_next`.
 

@@ -1,19 +1,17 @@
-# A spare or idle sensor loses its first readings (open)
+# A spare sensor lost its first readings
 
 **Found by** an independent tester (a model instance).
 
-**Symptom.** A sensor was added after four replacements, and switched on after a fifth. Its first 4 acked readings stayed `pending`. So did 12 of 120 readings of three sensors that
-were off through five replacements. Release 0.4.0 verified them all.
+**Symptom.** A sensor was added after four replacements, and switched on after a fifth. Its first 4 acked readings stayed `pending`. Release 0.4.0 verified them.
 
-**Cause.** Five successors [await a key proof](bug-sensors-13-unopened-rekey-messages.md), and two original members are fewer than `k + 1`. The spare has
-[messages for all five](bug-sensors-7-sensor-never-rekeyed.md), although it can open only the last.
+**Cause.** Five successors [awaited a key proof](bug-sensors-13-unopened-rekey-messages.md), and two original members are fewer than `k + 1`. The spare had
+[messages for all five](bug-sensors-7-sensor-never-rekeyed.md), because no record said that it could not have been issued from an older registry.
 
-**The idle sensor cannot be fixed** at the stations. Compare an honest sensor that opens five messages and delivers readings dated before that with a thief that opens the
-same messages, invents those readings and has captured the two original members. The five successors receive the same blocks and the same testimony, and they are
-a quorum. A rule that verifies the first history verifies the second. A first window is no exception, because its thief can delay it and choose its timestamps.
+**Fix.** A definition states the key epoch that its signer knew. No state is issued for a lower one, and no message is made for one. A successor still exempts only a sensor without a
+message, so a false epoch cannot help a thief. Of several definitions of one sensor, the lowest epoch counts.
 
-**The spare** looks the same to the stations as a sensor that was issued from an outdated registry and can open all five messages, because no record says at which
-epoch a sensor was issued. Exempting sensors that were defined after the replacement would let that one's thief in, and making no messages would strand it again.
+**Test.** `sensor_gets_neither_messages_nor_a_state_for_the_epochs_before_its_definition`.
 
-**What is left to try.** A signed record of the lowest key epoch at which a sensor's state may be issued, which every export obeys, would exempt the spare soundly. That
-changes the record format and both verifiers, and was not attempted. Until then, run an added sensor for a few windows before the next replacement.
+**What remains.** Definitions of earlier releases, and queued ones that `publish` signs again, state no epoch.
+
+**Cost.** A `sensor_range` of a cell that has had a replacement is of record version 6.

@@ -115,6 +115,8 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
         version = 4
     if kind == "series":
         version = 5
+    if kind == "sensor_range" and value.get("key_epoch"):
+        version = 6
     if kind == "record_list" or (kind == "revocation" and any(map(value.get, VERSION_6_MEMBERS))):
         version = 6
     require(document["version"] == version, "a record has an unknown version")

@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::coverage::{Coverage, StationList};
+use crate::issuer::get_key_epoch;
 use crate::planner::{Candidate, Topology, assign_regions, choose_cell_count, form_cells};
 use crate::spec::{SensorSpec, StationAddresses, StationSpec, check_sensors, check_stations};
 use crate::station_keys::{StationKeys, derive_public_key};
@@ -388,12 +389,14 @@ impl ChangeBuilder {
             self.change.coverage.set_audible_stations(id, stations);
             ids.push(id);
         }
+        let registry = &self.change.registry;
         let batches = cells
             .into_par_iter()
             .flat_map_iter(|(cell, (first_number, sensors))| {
                 let mut next_id = SensorId::new(cell, first_number);
                 let create_batch = |chunk: &[Sensor]| {
-                    let batch = SensorBatch::new(next_id, chunk.iter().cloned());
+                    let mut batch = SensorBatch::new(next_id, chunk.iter().cloned());
+                    batch.key_epoch = get_key_epoch(registry, cell);
                     next_id.0 += chunk.len() as u32;
                     batch
                 };

@@ -1,6 +1,6 @@
 //! Derives slot secrets and sensor keys from the authority key.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{Registry, SlotId, Tenure};
 use pastnet_protocol::{CellId, RekeySecret, SensorId, SlotSecret};
 use pastnet_sensor::{CellSecrets, Sensor, SensorConfig};
@@ -48,6 +48,12 @@ impl SensorIssuer {
     ) -> Result<Sensor> {
         let cell = config.sensor.cell();
         let (slot_secrets, key_epoch) = self.derive_cell_secrets(registry, cell)?;
+        ensure!(
+            key_epoch >= registry.get_first_key_epoch(config.sensor),
+            "sensor {} was defined after a replacement in cell {cell} that this registry lacks; run \
+             `pastnet publish` on the machine that defined it",
+            config.sensor
+        );
         let secrets = CellSecrets {
             slot_secrets: &slot_secrets,
             rekey_secret: &self.derive_rekey_secret(cell),

@@ -74,8 +74,8 @@ fn restate_definitions(registry: &Registry, record: &Record) -> RecordBody {
                 .list_ids()
                 .map(|id| registry.get_original_sensor(id).cloned());
             *batch = SensorBatch {
-                first_sensor: batch.first_sensor,
                 sensors: sensors.collect(),
+                ..*batch
             };
         }
         RecordBody::Stations(stations) => {

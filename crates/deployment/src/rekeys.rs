@@ -52,7 +52,11 @@ impl ChangeBuilder {
     ) -> Result<()> {
         let registry = self.get_registry();
         let sensors = registry.list_cell_sensors(cell).map(|(sensor, _)| sensor);
-        let sensors = Vec::from_iter(sensors.filter(|sensor| is_selected(*sensor)));
+        // A successor distrusts the first readings of each sensor that has a message with its keys.
+        let needs_message = |sensor: &SensorId| {
+            is_selected(*sensor) && registry.get_first_key_epoch(*sensor) <= key_epoch
+        };
+        let sensors = Vec::from_iter(sensors.filter(needs_message));
         // A sensor without a clock takes a message's time as a lower bound and erases its earlier keys,
         // so that time must have passed. The new keys count only from the start of the tenure anyway.
         let margin_ms = 2 * registry.parameters().clock_tolerance_ms + REKEY_TIME_MARGIN_MS;

@@ -87,6 +87,7 @@ impl ChangeBuilder {
         let create_body = |first_sensor| {
             RecordBody::Sensors(SensorBatch {
                 first_sensor,
+                key_epoch: 0,
                 sensors: vec![None],
             })
         };

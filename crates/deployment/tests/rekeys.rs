@@ -107,3 +107,45 @@ fn messages_of_an_overridden_replacement_are_not_listed() {
     let registry = replace_station(&registry, 1, START_MS + 2).registry;
     assert_eq!(list_slots(&registry), [(0, 0), (1, 1)]);
 }
+
+#[test]
+fn sensor_gets_neither_messages_nor_a_state_for_the_epochs_before_its_definition() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let class = SensorClass {
+        count: 1,
+        ..SensorClass::default()
+    };
+    let spec = DeploymentSpec::generate_with_classes(7, &[class]);
+    let provisioned = provision(&spec, &mut random, START_MS).unwrap();
+    let start_change = |registry: &Registry| {
+        let (coverage, key) = (provisioned.coverage.clone(), provisioned.root_key.clone());
+        ChangeBuilder::new(registry.clone(), coverage, key, START_MS)
+    };
+    let mut replace_station = |registry: &Registry, id| {
+        let mut builder = start_change(registry);
+        let retired = registry.get_station(StationId(id)).unwrap();
+        let succession = Succession::new(retired, &format!("new-{id}"), Default::default());
+        (builder.replace_station(&provisioned.issuer, &succession, "test", &mut random)).unwrap();
+        builder.finish().registry
+    };
+    let mut builder = start_change(&replace_station(&provisioned.registry, 0));
+    let spare = SensorSpec {
+        name: "spare".to_owned(),
+        site: "spare".to_owned(),
+        ..SensorSpec::from(provisioned.registry.list_sensors().next().unwrap().1)
+    };
+    builder.add_sensors(&[spare]).unwrap();
+    let addition = builder.finish();
+    let id = addition.registry.find_sensor("spare").unwrap();
+
+    let registry = replace_station(&addition.registry, 1);
+    let mut rekeys = registry.list_rekeys(CELL);
+    rekeys.retain(|(_, it)| it.messages.iter().any(|entry| entry.sensor == id));
+    assert_eq!(Vec::from_iter(rekeys.iter().map(|it| it.0)), [1]);
+
+    let mut outdated = provisioned.registry.clone();
+    outdated.insert_all(addition.records).unwrap();
+    let issue_state = |registry| provisioned.issuer.issue_state(registry, id, START_MS);
+    assert!(issue_state(&addition.registry).is_ok());
+    assert!(issue_state(&outdated).is_err_and(|error| error.to_string().contains("lacks")));
+}

@@ -395,6 +395,7 @@ impl RecordBody {
     pub(super) fn get_version(&self) -> u8 {
         match self {
             Self::RecordList(_) => 6,
+            Self::Sensors(batch) if batch.key_epoch > 0 => 6,
             Self::Revocation(revocation)
                 if !revocation.record_list_ids.is_empty()
                     || !revocation.exempt_cells.is_empty()

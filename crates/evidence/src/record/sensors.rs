@@ -42,9 +42,17 @@ pub struct Sensor {
 #[serde(deny_unknown_fields)]
 pub struct SensorBatch {
     pub first_sensor: SensorId,
+    /// The cell's key epoch as the signer knew it. No state of these sensors is issued for an earlier
+    /// one, so they need no earlier rekey message.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub key_epoch: u16,
     /// `None` if the entry is withheld, or states that the id has no definition.
     #[serde(skip)]
     pub sensors: Vec<Option<Sensor>>,
+}
+
+fn is_zero(value: &u16) -> bool {
+    *value == 0
 }
 
 impl SensorBatch {
@@ -52,6 +60,7 @@ impl SensorBatch {
     pub fn new(first_sensor: SensorId, sensors: impl IntoIterator<Item = Sensor>) -> Self {
         Self {
             first_sensor,
+            key_epoch: 0,
             sensors: sensors.into_iter().map(Some).collect(),
         }
     }

@@ -3,12 +3,23 @@
 
 use std::collections::BTreeMap;
 
-use pastnet_protocol::{CellId, get_rekey_epoch};
+use pastnet_protocol::{CellId, SensorId, get_rekey_epoch};
 
 use super::Registry;
 use crate::{RecordBody, Rekeys, Scope};
 
 impl Registry {
+    /// Returns the lowest key epoch for which any definition lets the state of `sensor` be issued.
+    pub fn get_first_key_epoch(&self, sensor: SensorId) -> u16 {
+        let (sensors, table) = ([sensor], self.sensor_tables.get(&sensor.cell()));
+        let records = (table.into_iter()).flat_map(|table| table.list_covering_records(&sensors));
+        let key_epochs = records.filter_map(|record| match record.get_body() {
+            RecordBody::Sensors(batch) => Some(batch.key_epoch),
+            _ => None,
+        });
+        key_epochs.min().unwrap_or(0)
+    }
+
     /// Returns the `rekeys` records of `cell` with their key epochs, earliest issued first. It omits those
     /// without a tenure, and those whose tenure has another key epoch in a later record.
     pub fn list_rekeys(&self, cell: CellId) -> Vec<(u16, &Rekeys)> {

@@ -175,6 +175,7 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
             .cell
             .add_root_record(RecordBody::Sensors(SensorBatch {
                 first_sensor,
+                key_epoch: 1,
                 sensors,
             }));
     };
