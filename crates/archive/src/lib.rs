@@ -60,30 +60,29 @@ impl Archive {
 
     /// Stores the records of `registry` that the archive lacks, and returns their number.
     pub async fn save_registry(&self, registry: &Registry) -> Result<usize> {
-        let stored: HashSet<String> = self
-            .store
-            .list_objects(REGISTRY_DIRECTORY)
-            .await?
-            .into_iter()
-            .collect();
-        let mut missing: Vec<_> = (registry.list_records())
-            .map(|record| (format_record_name(record), record))
-            .filter(|(name, _)| !stored.contains(name))
-            .collect();
-        // Root-signed records go first, so that an interrupted copy has no record without its signer.
-        missing.sort_by_key(|(_, record)| {
+        let mut stored =
+            HashSet::<String>::from_iter(self.store.list_objects(REGISTRY_DIRECTORY).await?);
+        let mut missing = Vec::from_iter(
+            (registry.list_records())
+                .filter(|record| !stored.contains(&format_record_name(record))),
+        );
+        missing.sort_by_key(|record| {
             (
                 !registry.is_root_key(record.get_signer()),
                 record.get_issued_at_ms(),
             )
         });
-        for (name, record) in &missing {
-            self.store
-                .write_object(
-                    &format!("{REGISTRY_DIRECTORY}/{name}"),
-                    encode_records([*record]),
-                )
-                .await?;
+        for &record in &missing {
+            // With this order, an interrupted copy is a valid registry.
+            for record in registry.list_dependencies(record).iter().chain([record]) {
+                let name = format_record_name(record);
+                if stored.insert(name.clone()) {
+                    let path = format!("{REGISTRY_DIRECTORY}/{name}");
+                    self.store
+                        .write_object(&path, encode_records([record]))
+                        .await?;
+                }
+            }
         }
         Ok(missing.len())
     }

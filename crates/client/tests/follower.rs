@@ -397,3 +397,30 @@ fn a_record_of_a_minority_is_written_back_before_it_counts() {
         assert!(cell.count_holders(&declaration) >= 5);
     }
 }
+
+#[test]
+fn a_sealed_reading_stays_open_while_testimony_can_lower_its_receive_time() {
+    let mut cell = MockCell::new(0);
+    let early = cell.unsealed.clone();
+    (cell.unsealed.iter_mut()).for_each(|reading| reading.received_s += 3);
+    cell.testimony = cell.keys.sign_testimony(0..2, &early);
+    (cell.testimony).extend(cell.keys.sign_testimony(2..5, &cell.unsealed));
+    let mut replica = Replica::new(&mut cell);
+    // The last reading is 10 s old.
+    cell.now_ms = 100_000;
+    replica.close_history(&mut cell);
+    assert_eq!(
+        replica.readings[&8].received_at_s,
+        Some(early[8].received_s + 3)
+    );
+    let sealed = std::mem::take(&mut cell.unsealed);
+    cell.seals = vec![cell.keys.sign_seal(0..5, &sealed)];
+    replica.close_history(&mut cell);
+    (cell.testimony).extend(cell.keys.sign_testimony(5..6, &early));
+    cell.unsealed.clone_from(&early);
+    replica.close_history(&mut cell);
+    assert_eq!(
+        replica.readings[&8].received_at_s,
+        Some(early[8].received_s)
+    );
+}

@@ -434,6 +434,7 @@ impl Evaluator<'_> {
             return false;
         };
         let quorum = self.registry.parameters().quorum;
+        // A seal states one time for all its signers, so it passes this test whatever they testified.
         let is_settled = |proof: &pastnet_evidence::Proof| {
             let later = proof
                 .0
@@ -444,7 +445,7 @@ impl Evaluator<'_> {
         };
         reading.is_final()
             && (u64::from(received_s) * 1000 + SETTLING_MS < self.as_of_ms
-                || facts.proven_s == Some(received_s) && facts.proofs.iter().any(is_settled))
+                || facts.proven_s == Some(received_s) && facts.proofs.iter().all(is_settled))
     }
 }
 

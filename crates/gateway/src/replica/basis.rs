@@ -151,6 +151,28 @@ impl Basis {
     }
 }
 
+/// Returns a digest of the declarations in force of `cell`'s stations, or 0 while they are too few to
+/// void a proof.
+pub fn digest_captures(registry: &Registry, cell: CellId) -> u64 {
+    let captures = Vec::from_iter(registry.list_tenures(cell).iter().filter_map(|tenure| {
+        Some([
+            tenure.station.0.into(),
+            registry.get_capture_period(tenure.station)?,
+        ])
+    }));
+    if captures.len() <= registry.parameters().quorum.k.into() {
+        return 0;
+    }
+    let bytes = Vec::from_iter(
+        captures
+            .as_flattened()
+            .iter()
+            .flat_map(|number| number.to_be_bytes()),
+    );
+    let digest = blake3::hash(&bytes);
+    u64::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]))
+}
+
 fn convert_period_to_ms(period: u32) -> u64 {
     u64::from(period) * super::HOUR_MS
 }

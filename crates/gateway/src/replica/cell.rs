@@ -8,13 +8,13 @@ use std::time::Duration;
 use pastnet_client::prefetch::{prefetch_facts, prefetch_slice};
 use pastnet_client::{CellUpdate, Client, RangeUpdate, SensorMap};
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_evidence::Registry;
 use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{KEY_PERIOD_MS, Registry};
 use pastnet_protocol::{CellId, SensorId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::basis::Basis;
+use super::basis::{Basis, digest_captures};
 use super::database::Database;
 use super::history::History;
 use super::run::Run;
@@ -305,6 +305,12 @@ impl Cell {
             Basis::from_cell(&registry, self.id),
             registry.list_recoveries(self.id).count(),
         );
+        let captures_digest = digest_captures(&registry, self.id);
+        // A seal that is signed later than this after a receipt keeps its testimony.
+        let max_seal_delay_ms = registry
+            .parameters()
+            .seal_interval_ms
+            .saturating_add(2 * KEY_PERIOD_MS);
         for sensor in sensors {
             let basis = cell_basis.extend_to_sensor(&registry, sensor);
             let series = state.series.get_or_insert_with(sensor, || {
@@ -313,6 +319,9 @@ impl Cell {
             });
             let has_declarations = !registry.list_sensor_declarations(sensor).is_empty();
             let changed_from_ms = series.set_basis(now_ms, basis, has_declarations);
+            let has_new_captures = std::mem::replace(&mut series.captures_digest, captures_digest)
+                != captures_digest
+                && captures_digest != 0;
             if !series.is_basis_acknowledged() {
                 state.unacknowledged_sensors.insert(sensor);
             }
@@ -323,6 +332,16 @@ impl Cell {
                 // A recovery can lose readings that the replica has.
                 if std::mem::replace(&mut series.recovery_count, recovery_count) != recovery_count {
                     state.reopen_range(sensor, 0..u64::MAX, &Content::Unknown);
+                    self.poll_request.notify_one();
+                }
+                // The replica can hold testimony that the cell has replaced by a seal which is now void.
+                if has_new_captures {
+                    let from_ms = from_ms.saturating_sub(max_seal_delay_ms);
+                    state.reopen_range(
+                        sensor,
+                        from_ms..u64::MAX,
+                        &Content::Reopened(Instant::now()),
+                    );
                     self.poll_request.notify_one();
                 }
                 // Readings that lost the fork may have arrived after their ranges closed.

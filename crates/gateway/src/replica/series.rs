@@ -52,6 +52,8 @@ pub struct Series {
     unacknowledged_from_ms: Option<u64>,
     /// The recoveries of the cell, before which nothing that is closed was read.
     pub recovery_count: usize,
+    /// The [`super::basis::digest_captures`] under which the closed ranges were last opened again.
+    pub captures_digest: u64,
     /// Ascending and disjoint.
     pub open_ranges: Vec<OpenRange>,
     /// Closed ranges without readings, which have no entry in the history.
@@ -123,6 +125,7 @@ impl Series {
             basis,
             unacknowledged_from_ms: Some(0),
             recovery_count,
+            captures_digest: 0,
             open_ranges: vec![OpenRange {
                 range_ms: 0..u64::MAX,
                 content: Content::Unknown,

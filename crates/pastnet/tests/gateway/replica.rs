@@ -293,3 +293,49 @@ fn a_restored_damaged_or_lost_replica_changes_no_answer() {
         stop_gateway(&cluster, Signal::TERM);
     }
 }
+
+#[test]
+fn testimony_that_the_cell_has_replaced_by_a_void_seal_verifies_nothing() {
+    let timing = [
+        "--sample-period",
+        "200ms",
+        "--testimony-interval",
+        "500ms",
+        "--seal-interval",
+        "20s",
+    ];
+    let cluster = Cluster::initialize(7, 1, &timing);
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    let count_sealed = || cluster.fetch_report("station-0").status.slots[0].sealed_readings;
+    // All seven stations testify, and five sign the seal.
+    wait_until("some verified readings are not sealed", || {
+        cluster.start_stations();
+        let sealed_count = count_sealed();
+        cluster.run_fleet("2s");
+        wait_until("every reading is verified", || {
+            cluster.query_rows(&["--all", "--verdict", "pending"]) == (Vec::new(), true)
+        });
+        std::thread::sleep(PROOF_EXPIRY / 2);
+        cluster.kill_station("station-5");
+        cluster.kill_station("station-6");
+        count_sealed() == sealed_count
+    });
+    let row_count = query_all_rows(&cluster, &[]).unwrap().len() as u64;
+    wait_until("every reading is sealed", || count_sealed() >= row_count);
+    for station in ["station-0", "station-1", "station-2"] {
+        declare_subject(&cluster, ["--station", station], 3_600_000);
+    }
+    let mut copy = FeedCopy::default();
+    wait_for("the gateway to agree with query", || {
+        let expected = query_all_rows(&cluster, &[])?;
+        if expected[row_count as usize - 2]["reason"] != "notaries_compromised" {
+            return Err(format!("query has {:?}", expected.last()));
+        }
+        compare_rows(
+            "readings",
+            &fetch_rows(&cluster, "/api/v1/readings?cell=0&format=jsonl")?,
+            &expected,
+        )?;
+        compare_rows("changes", &copy.update(&cluster)?, &expected)
+    });
+}

@@ -1,0 +1,12 @@
+# The gateway kept a later `received_at` than `query`
+
+- **Found by** an independent tester (a model instance).
+- **Symptom.** A gateway kept a time 3 s later than another one had shown, 33 s after the receipt.
+- **Cause.** A range stays open for 60 s unless enough slots have signed a time that no further testimony can lower. A seal states one time for all
+  its signers, so it closed the range.
+- **Fix.** The certificate must pass that test too. Partly: the time stays later if the testimony comes after 60 s, or if the follower saw only the
+  seal. Stations keep no index of lowered times, so the gateway would have to read every seal again. The rise of up to 2 s between two quorums of
+  `query` also remains; [verdicts-without-vetoes.md](verdicts-without-vetoes.md) has the attempts. Either time is a proved upper bound, and a
+  declaration reopens the readings whose verdict it could change.
+- **Test.** `a_sealed_reading_stays_open_while_testimony_can_lower_its_receive_time` in `crates/client/tests/follower.rs`.
+- **Cost.** Such a reading stays in the follower for the rest of its minute.
