@@ -325,7 +325,11 @@ fn a_cell_without_a_quorum_does_not_hide_another_cells_declarations() {
 
 #[test]
 fn streamed_rows_show_a_declaration_within_a_page() {
-    let cluster = Cluster::initialize(7, 1, &["--testimony-interval", "500ms"]);
+    let cluster = Cluster::initialize(
+        7,
+        1,
+        &["--testimony-interval", "500ms", "--seal-interval", "2s"],
+    );
     cluster.run_ok(&["up", "--timeout", "120s"]);
     let values = "value\n".to_owned() + &"1.5\n".repeat(50_000);
     std::fs::write(cluster.get_path("values.csv"), values).unwrap();
@@ -337,8 +341,11 @@ fn streamed_rows_show_a_declaration_within_a_page() {
         "--column",
         "value",
     ]);
-    wait_until_verified(&cluster);
-    let (rows, _) = cluster.query_rows(&["--all"]);
+    // Only sealed readings fill a page.
+    wait_until("every reading is sealed", || {
+        cluster.fetch_report("station-0").status.slots[0].sealed_readings >= 50_000
+    });
+    let rows = common::wait_for("a quorum", || super::replica::query_all_rows(&cluster, &[]));
     let address = cluster.open_deployment().get_gateway_address();
     let mut stream = std::io::BufReader::new(TcpStream::connect(address).unwrap());
     let target = "/api/v1/readings?sensor=sensor-0&format=jsonl";
@@ -357,7 +364,9 @@ fn streamed_rows_show_a_declaration_within_a_page() {
     cluster.run_ok(&[
         "declare", "--sensor", "sensor-0", "--at", at, "--reason", "opened", "--yes",
     ]);
-    wait_for_new_proofs(&cluster);
+    wait_until("the gateway has the declaration", || {
+        (send_request(&cluster, &format!("{target}&limit=1")).body).contains("tainted")
+    });
 
     let mut body = Vec::new();
     while let size_bytes @ 1.. = u64::from_str_radix(&read_line(&mut stream), 16).unwrap() {

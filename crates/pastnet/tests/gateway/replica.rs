@@ -328,8 +328,11 @@ fn testimony_that_the_cell_has_replaced_by_a_void_seal_verifies_nothing() {
     let mut copy = FeedCopy::default();
     wait_for("the gateway to agree with query", || {
         let expected = query_all_rows(&cluster, &[])?;
-        if expected[row_count as usize - 2]["reason"] != "notaries_compromised" {
-            return Err(format!("query has {:?}", expected.last()));
+        if !expected
+            .iter()
+            .any(|row| row["reason"] == "notaries_compromised")
+        {
+            return Err("query has no row of a void seal".to_owned());
         }
         compare_rows(
             "readings",
