@@ -61,8 +61,17 @@ def parse_integer(text: str) -> int | float:
     return -0.0 if text == "-0" else int(text)
 
 
+def reject_constant(text: str) -> None:
+    raise ValueError(f"{text} is not a JSON value")
+
+
 def parse_json(text: bytes) -> Json:
-    value = json.loads(text.decode(), object_pairs_hook=create_object, parse_int=parse_integer)
+    value = json.loads(
+        text.decode(),
+        object_pairs_hook=create_object,
+        parse_int=parse_integer,
+        parse_constant=reject_constant,
+    )
     return cast(Json, value)
 
 

@@ -22,10 +22,18 @@ from exhibit_encoding import (
     decode_hex,
     get_integer,
     hash_parts,
-    normalize_digest,
     parse_json,
     require,
     verify_ed25519,
+)
+from exhibit_schema import (
+    ATTESTATION,
+    CELL_DECLARATION,
+    SKELETON,
+    VERSION_1_CONTENT,
+    check_sensor_lists,
+    convert_value,
+    list_entry_schemas,
 )
 from exhibit_series import Channel, SeriesEntry, get_members, list_channels
 
@@ -51,29 +59,7 @@ class Record(NamedTuple):
 
 WITHHELD = object()
 CAUSES = ("fork", "tamper")
-# The members of a header that hold an id, a key or a digest, or a list of them.
-DIGEST_MEMBERS = {"key", "signing_root", "record", "declaration", "supersedes"}
-DIGEST_LIST_MEMBERS = {"records", "retained_records", "listed_records"}
-DIGEST_LIST_MEMBERS |= {"roots", "listed_roots", "root_list_ids", "record_list_ids"}
 VERSION_6_MEMBERS = ("record_list_ids", "exempt_cells", "exempt_stations")
-
-
-def normalize_digests(value: JsonValue) -> JsonValue:
-    """Returns a copy of value in which equal ids, keys and digests are equal strings."""
-    if isinstance(value, list):
-        return [normalize_digests(item) for item in value]
-    if not isinstance(value, dict):
-        return value
-    members: Json = {}
-    for key, item in value.items():
-        if key in DIGEST_MEMBERS and isinstance(item, str):
-            members[key] = normalize_digest(item)
-        elif key in DIGEST_LIST_MEMBERS:
-            require(isinstance(item, list), f"the member {key!r} is not a list")
-            members[key] = [normalize_digest(text) for text in item]
-        else:
-            members[key] = normalize_digests(item)
-    return members
 
 
 def convert_version_1(kind: str, value: JsonValue) -> tuple[str, Any, list[Any]]:
@@ -104,8 +90,10 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
     if b"\t" in content and content.endswith(b"]}}"):
         head, tail = content[:-3].split(b"\t", 1)
         skeleton, texts = head + b"]}}", tail.split(b",\t")
-    document = normalize_digests(parse_json(skeleton))
-    if document["version"] == 1 and not texts:
+    document = parse_json(skeleton)
+    is_version_1 = document["version"] == 1 and not texts
+    document = convert_value(document, VERSION_1_CONTENT if is_version_1 else SKELETON)
+    if is_version_1:
         ((kind, value),) = document["body"].items()
         record_id = hash_parts(b"pastnet/record-id/v1", signer, content)
         return record_id, document, convert_version_1(kind, value)
@@ -121,20 +109,25 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
         version = 6
     require(document["version"] == version, "a record has an unknown version")
     digests, entries = [], []
-    for text in texts:
+    schemas = list_entry_schemas(kind, value, len(texts))
+    require(len(schemas) == len(texts), f"a {kind} has {len(texts)} entries, not {len(schemas)}")
+    for text, schema in zip(texts, schemas, strict=True):
         if match := re.fullmatch(rb'\{"digest":"([0-9a-fA-F]{64})"\}', text):
             digests.append(bytes.fromhex(match[1].decode()))
             entries.append(WITHHELD)
         else:
             digests.append(hash_parts(b"pastnet/entry/v2", text))
-            entries.append(parse_json(text).get("value"))
+            entries.append(convert_value(parse_json(text), schema).get("value"))
     record_id = hash_parts(b"pastnet/record-id/v2", signer, hash_parts(skeleton), *digests)
     return record_id, document, (kind, value, entries)
 
 
 def parse_cell_record(content: bytes) -> Record:
     """Returns an attestation or a declaration with its proof, which is not yet verified."""
-    document = normalize_digests(parse_json(content))
+    document = parse_json(content)
+    document = convert_value(
+        document, ATTESTATION if document["version"] == 3 else CELL_DECLARATION
+    )
     if document["version"] == 3:
         value = document["header"]["attestation"]
         proof = value | {"endorsements": document["body"]["attestation"]}
@@ -142,7 +135,6 @@ def parse_cell_record(content: bytes) -> Record:
         ids = map(bytes.fromhex, value["records"])
         record_id = hash_parts(b"pastnet/attestation/v3", *fields, *ids).hex()
         return Record(value["at_ms"], record_id, "", False, "attestation", value, [], None, proof)
-    require(document["version"] == 2, "a record has an unknown version")
     proof = document["header"]["cell_declaration"] | document["body"]["cell_declaration"]
     proof["cell"] = proof["sensor"] >> 20
     proof["subject"] = proof["sensor"].to_bytes(4) + bytes([CAUSES.index(proof["cause"])])
@@ -163,6 +155,7 @@ def parse_records(text: bytes, fingerprint: bytes) -> Iterator[Record]:
             yield parse_cell_record(content)
             continue
         record_id, document, body = parse_content(signer, content)
+        check_sensor_lists(body[0], body[1], len(body[2]))
         verify_ed25519(signer, hash_parts(b"pastnet/record/v1", fingerprint, record_id), signature)
         is_root = hash_parts(signer) == fingerprint
         identity = document["issued_at_ms"], record_id.hex(), signer.hex(), is_root

@@ -50,6 +50,7 @@ from exhibit_registry import (
     Span,
     parse_records,
 )
+from exhibit_schema import CLAIM, PAGE, convert_value
 from exhibit_series import Channel
 from exhibit_totals import (
     Recalculation,
@@ -66,12 +67,13 @@ VERSION_2_FILES += ["evidence-format.md", "verdicts.md"]
 VERSION_3_MODULES = "encoding", "registry", "verdicts", "frozen_verdicts", "totals"
 VERSION_3_FILES = [f"exhibit_{name}.py" for name in VERSION_3_MODULES]
 VERSION_4_FILES = ["exhibit_series.py", "series-format.md"]
-VERSION_5_FILES = ["exhibit_counter.py"]
+VERSION_5_FILES = ["exhibit_counter.py", "exhibit_schema.py"]
 ALL_FILES = FILES + VERSION_2_FILES + VERSION_3_FILES + VERSION_4_FILES + VERSION_5_FILES
 ALL_FILES += ["totals.csv", "SHA256SUMS"]
 SHORT_NAME = r"[^~]{0,6}~[0-9].{0,4}"  # Windows gives each file such a second name.
 COLUMNS = "site,sensor,index,timestamp,variable,value,unit,verdict,reason,received_at"
 COLUMNS += ",clock_error_ms"
+ACCEPTED = "Accepted: the rows and totals. report.html and the timestamp tokens were not checked"
 
 
 class UnreadableError(Exception):
@@ -158,6 +160,12 @@ class ExhibitFiles:
         if self.archive:
             check_zip_entries(self.archive.infolist(), self.prefix)
 
+    def has_file(self, name: str) -> bool:
+        """Returns whether the exhibit's directory has an entry called name, in any ASCII case."""
+        if self.archive:
+            return self.prefix + name in self.archive.namelist()
+        return any(item.name.lower() == name for item in Path(self.prefix).iterdir())
+
     def open_file(self, name: str) -> BufferedReader:
         path = self.prefix + name
         if self.archive and path in self.archive.namelist():
@@ -197,6 +205,7 @@ class Exhibit:
         self.version = get_integer(claim["version"])
         if self.version not in (1, 2, 3, 4, 5):
             raise UnreadableError(f"exhibit version {self.version} is not supported")
+        claim = convert_value(claim, CLAIM)
         self.ranges = {get_integer(item["sensor"]): get_range(item) for item in claim["ranges"]}
         require(0 < len(self.ranges) == len(claim["ranges"]), "ranges is empty or repeats a sensor")
         self.records = list(parse_records(self.files.read_file("registry.txt"), fingerprint))
@@ -272,7 +281,7 @@ class Exhibit:
                     line = lines.readline(MAX_BYTES + 1)
                     require(len(line) <= MAX_BYTES, f"a line exceeds {MAX_BYTES} bytes")
                     check_text_form("evidence.jsonl", line[-2:])
-                    page = Page(parse_json(line), self.registry)
+                    page = Page(convert_value(parse_json(line), PAGE), self.registry)
                     is_next = (page.sensor, page.range.start) == (sensor, from_ms)
                     require(is_next and from_ms < page.range.stop <= to_ms, "pages do not tile")
                     if page.as_of_ms < page.range.stop:
@@ -356,6 +365,8 @@ class Exhibit:
             expected = (format_totals_header(self.version) + rows).encode()
             require(self.files.read_file("totals.csv") == expected, "totals.csv is wrong")
             print(f"totals: all {len(self.totals)} sites match the evidence")
+        else:
+            require(not self.files.has_file("totals.csv"), "totals.csv is not part of the exhibit")
 
     def verify_manifest(self) -> None:
         names = FILES + VERSION_2_FILES * (self.version > 1) + ["totals.csv"] * bool(self.totals)
@@ -377,7 +388,7 @@ def read_records_file(path: Path) -> tuple[bytes, list[Json]]:
         if text.startswith(b"{"):
             document = parse_json(text)
             require(document["version"] == 1, "its version is not supported")
-            text, pages = document["records"].encode(), document["pages"]
+            text, pages = document["records"].encode(), convert_value(document["pages"], [PAGE])
         check_text_form(str(path), text)
         require(text, "it holds no record")
         is_complete = re.fullmatch(b"(?:[0-9a-fA-F]{64} [0-9a-fA-F]{128} [^\n]*+\n)*+", text)
@@ -479,7 +490,12 @@ def find_effect_start(registry: Registry, record: Record, sensor: int) -> int:
         case "sensor_range" if 0 <= sensor - value["first_sensor"] < len(record.entries):
             return 0
         case "withdrawal":
-            return find_effect_start(registry, registry.records[value["declaration"]], sensor)
+            target = registry.records[value["declaration"]]
+            cleared = [item for item in registry.records.values() if item.proof and target.proof]
+            cleared = [
+                item for item in cleared if item.value.get("subject") == target.value["subject"]
+            ]
+            return min(find_effect_start(registry, item, sensor) for item in (target, *cleared))
         case "declaration" if station := value["subject"].get("station"):
             periods = value["at_ms"] // HOUR_MS, station["last_proven_period"]
             start_ms: int = min(item for item in periods if item is not None) * HOUR_MS
@@ -635,7 +651,6 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
             print(f"newer records as of {format_time(as_of_ms)}")
         if as_of_ms < min(map(max, as_of_times.values())):
             warnings.add("the newer records have no signed as-of time later than the exhibit's")
-    print("report.html and the timestamp tokens were not checked")
     return warnings
 
 
@@ -655,7 +670,7 @@ def main() -> int:
     except (ValueError, LookupError, TypeError, AttributeError, OverflowError) as error:
         print(f"Rejected: {type(error).__name__}: {error}", file=sys.stderr)
         return 1
-    print("\n".join(f"Not accepted: {warning}" for warning in sorted(warnings)) or "Accepted")
+    print("\n".join(f"Not accepted: {warning}" for warning in sorted(warnings)) or ACCEPTED)
     return 3 if warnings else 0
 
 

@@ -37,6 +37,16 @@ pub struct Archive {
     root: RootFingerprint,
 }
 
+/// The context of an error of [`Archive::read_token`] whose object, at this path, is no token.
+#[derive(Debug)]
+pub struct DamagedToken(String);
+
+impl std::fmt::Display for DamagedToken {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "cannot parse {}", self.0)
+    }
+}
+
 /// The name of a cell's record includes its endorsers, since a later copy can replace a void one.
 fn format_record_name(record: &pastnet_evidence::Record) -> String {
     let endorsers =
@@ -251,8 +261,7 @@ impl Archive {
     /// Returns a token, without checking its signature. It covers its seal's statement digest.
     pub async fn read_token(&self, cell: CellId, id: &TokenId) -> Result<Token> {
         let path = id.format_path(cell);
-        Token::parse(&self.store.read_object(&path).await?)
-            .with_context(|| format!("cannot parse {path}"))
+        Token::parse(&self.store.read_object(&path).await?).context(DamagedToken(path))
     }
 
     async fn list_names<N: ObjectName + Ord>(

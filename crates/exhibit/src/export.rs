@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use pastnet_archive::{Archive, SensorReader, TokenId};
+use pastnet_archive::{Archive, DamagedToken, SensorReader, TokenId};
 use pastnet_client::{Client, Page, PageStream, Query};
 use pastnet_evidence::read::{SensorRange, SummaryExcerpt};
 use pastnet_evidence::{Excerpt, Hash, Registry, StatementKind};
@@ -207,13 +207,14 @@ impl<'a> Exporter<'a> {
             && let Some((archive, ids)) = self.archive.zip(self.token_ids.get(&statement.root))
         {
             for id in ids {
-                anchored.timestamp_tokens.push(
-                    archive
-                        .read_token(statement.cell, id)
-                        .await?
-                        .as_bytes()
-                        .to_vec(),
-                );
+                match archive.read_token(statement.cell, id).await {
+                    Ok(token) => anchored.timestamp_tokens.push(token.as_bytes().to_vec()),
+                    // A token affects no verdict, and the report states how many readings have one.
+                    Err(error) if error.is::<DamagedToken>() => {
+                        tracing::warn!("the exhibit omits a timestamp token: {error:#}")
+                    }
+                    Err(error) => return Err(error),
+                }
             }
         }
         Ok(anchored)
@@ -222,5 +223,49 @@ impl<'a> Exporter<'a> {
     async fn finish(self, registry: Arc<Registry>, header: Header) -> Result<Findings> {
         let writer = self.writer;
         tokio::task::spawn_blocking(move || writer.finish(&registry, header)).await?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::read::SegmentId;
+    use pastnet_evidence::test_support::*;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn damaged_token_is_omitted() {
+        let (cell, directory) = (TestCell::new(1), tempfile::tempdir().unwrap());
+        let location = directory.path().to_str().unwrap();
+        let archive = Archive::open(location, cell.registry.fingerprint()).unwrap();
+        let seal = cell.sign_seal(0..5, &[TestReading::at_time(0, START_MS)]);
+        let id = SegmentId {
+            root: seal.statement.root,
+            is_signed: true,
+            first_ms: START_MS,
+            last_ms: START_MS + 1,
+        };
+        (archive
+            .save_token(CELL, id, "local", vec![0x30, 0x82])
+            .await)
+            .unwrap();
+        let mut exporter = Exporter {
+            writer: ExhibitWriter::create(&directory.path().join("exhibit"), false).unwrap(),
+            archive: Some(&archive),
+            range_ms: 0..u64::MAX,
+            listed_cell: None,
+            token_ids: BTreeMap::new(),
+        };
+        let range = SensorRange {
+            sensor: SENSOR,
+            from_ms: 0,
+            to_ms: u64::MAX,
+        };
+        let page = (exporter
+            .create_page(range, Vec::new(), vec![seal.clone()])
+            .await)
+            .unwrap();
+        assert_eq!(exporter.token_ids.len(), 1);
+        assert_eq!(page.excerpts, [seal.into()]);
     }
 }

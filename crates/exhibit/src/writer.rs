@@ -30,6 +30,7 @@ const ENCLOSED_TEXTS: [&str; ENCLOSED_FILES.len()] = [
     include_str!("../../../docs/series-format.md"),
     include_str!("../../../verifier/exhibit_series.py"),
     include_str!("../../../verifier/exhibit_counter.py"),
+    include_str!("../../../verifier/exhibit_schema.py"),
 ];
 
 /// Builds an exhibit in a temporary directory beside the output directory, which appears only

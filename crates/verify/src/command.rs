@@ -62,7 +62,8 @@ pub struct Arguments {
     /// The current records, from `pastnet records` or a gateway (repeatable)
     #[arg(long, value_name = "FILE")]
     records: Vec<PathBuf>,
-    /// Reject the exhibit unless it, or --records, has every declaration until this time
+    /// Reject the exhibit unless it, or --records, has every declaration until this time, and do
+    /// not accept it if readings that arrived by then could fill one of its gaps
     #[arg(long = "as-of", value_name = "TIME", value_parser = parse_time_ms)]
     as_of_ms: Option<u64>,
     /// Root certificates of RFC 3161 authorities, one of which must have timestamped every

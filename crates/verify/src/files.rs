@@ -134,6 +134,20 @@ impl ExhibitFiles {
         })
     }
 
+    /// Returns whether the exhibit's directory has an entry called `name`, in any ASCII case.
+    pub fn has_file(&self, name: &str) -> Result<bool> {
+        Ok(match &self.location {
+            Location::Directory(directory) => fs::read_dir(directory)
+                .map_err(|error| Unreadable::new(directory, error))?
+                .flatten()
+                .any(|entry| entry.file_name().eq_ignore_ascii_case(name)),
+            Location::Zip(path, prefix) => {
+                let entry_name = format!("{prefix}{name}");
+                (open_zip(path)?.file_names().flatten()).any(|other| *other == entry_name)
+            }
+        })
+    }
+
     /// Passes the content of the file `name` to `consume`, which must read all of it.
     pub fn stream_file<T>(
         &self,

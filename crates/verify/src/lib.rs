@@ -44,4 +44,6 @@ pub use records_file::RecordsFile;
 pub use requirements::{Requirements, list_devices};
 pub use stretches::Stretch;
 pub use total_changes::{LabelChange, TotalChange};
-pub use verifier::{VerifyOptions, read_header, verify_exhibit, write_derived_files};
+pub use verifier::{
+    VerifyOptions, read_header, verify_exhibit, write_derived_files, write_derived_files_with,
+};

@@ -27,7 +27,14 @@ fn find_effect_start_ms(registry: &Registry, record: &Record, cell: CellId) -> O
             matches!(end.device, Device::Sensor(_)).then_some(end.at_ms)
         }
         RecordBody::Withdrawal(_) => {
-            find_effect_start_ms(registry, registry.get_parent(record)?, cell)
+            let withdrawn = registry.get_parent(record)?;
+            // The withdrawal of a cell's declaration also clears its earlier ones of that sensor.
+            let cleared = (withdrawn.get_compromise_proof().into_iter())
+                .flat_map(|proof| registry.list_sensor_declarations(proof.claim.sensor))
+                .filter(|declaration| declaration.get_compromise_proof().is_some());
+            (cleared.chain([withdrawn]))
+                .filter_map(|record| find_effect_start_ms(registry, record, cell))
+                .min()
         }
         RecordBody::Amendment(_) if !registry.is_record_effective(record) => {
             Some(record.get_issued_at_ms())

@@ -136,11 +136,52 @@ pub struct Requirements {
     /// These two apply to `sensors` and `sites`, or to every sensor if both are empty.
     pub from_ms: Option<u64>,
     pub to_ms: Option<u64>,
-    /// The time until which the declarations must be known.
+    /// The time until which the declarations, and the readings that could fill a gap, must be known.
     pub as_of_ms: Option<u64>,
 }
 
 impl Requirements {
+    fn is_required(&self, registry: &Registry, sensor: &SensorFindings) -> bool {
+        (self.sensors.is_empty() && self.sites.is_empty())
+            || self.sensors.contains(&sensor.sensor)
+            || (self.sites.iter()).any(|site| registry.list_site_devices(site).contains(&sensor.id))
+    }
+
+    /// Describes a gap that readings could have filled after the exhibit's as-of time and before
+    /// `as_of_ms`. Newer records say nothing about readings.
+    pub(crate) fn describe_open_gap(
+        &self,
+        registry: &Registry,
+        findings: &Findings,
+    ) -> Option<String> {
+        (self.as_of_ms).filter(|as_of_ms| *as_of_ms > findings.as_of_ms)?;
+        let from_ms = self.from_ms.unwrap_or(0);
+        let required_ms = from_ms..self.to_ms.unwrap_or(u64::MAX).max(from_ms + 1);
+        let mut sensors =
+            (findings.sensors.iter()).filter(|sensor| self.is_required(registry, sensor));
+        sensors.find_map(|sensor| {
+            let gap_ms = sensor.missing_ms.overlapping(&required_ms).next_back()?;
+            let limits = registry.list_delivery_limits();
+            // A limit that was stored later does not apply to every receipt since the as-of time.
+            let is_enforced = registry.list_delivery_limits().any(|(record, _)| {
+                (registry.get_stored_time_ms(record, sensor.id.cell()))
+                    .is_some_and(|stored_ms| stored_ms <= findings.as_of_ms)
+            });
+            let max_delay_ms = (limits.map(|(_, limit)| limit.max_delay_ms).max())
+                .filter(|_| is_enforced)
+                .unwrap_or(u64::MAX);
+            (gap_ms.end.saturating_add(max_delay_ms) > findings.as_of_ms).then(|| {
+                format!(
+                    "sensor {:?} has a gap from {} that delayed readings may have filled before --as-of, \
+                     because the readings are known only as of {}; use a new exhibit from the stations",
+                    sensor.sensor,
+                    format_timestamp(gap_ms.start),
+                    format_timestamp(findings.as_of_ms)
+                )
+            })
+        })
+    }
+
     /// `registry` is the newest one that is known.
     pub(crate) fn check(
         &self,
@@ -148,16 +189,10 @@ impl Requirements {
         ranges: &[SensorRange],
         findings: &Findings,
     ) -> Result<()> {
-        let mut required_ids = Vec::new();
         for name in &self.sensors {
-            let sensor = findings
-                .sensors
-                .iter()
-                .find(|sensor| sensor.sensor == *name);
-            required_ids.push(
-                sensor
-                    .with_context(|| format!("it does not include sensor {name:?}"))?
-                    .id,
+            ensure!(
+                findings.sensors.iter().any(|sensor| sensor.sensor == *name),
+                "it does not include sensor {name:?}"
             );
         }
         for site in &self.sites {
@@ -178,10 +213,8 @@ impl Requirements {
                     .any(|range| device_ids.contains(&range.sensor)),
                 "it does not include site {site:?}"
             );
-            required_ids.extend(device_ids);
         }
-        let is_required =
-            |sensor: &&SensorFindings| required_ids.is_empty() || required_ids.contains(&sensor.id);
+        let is_required = |sensor: &&SensorFindings| self.is_required(registry, sensor);
         // One end alone still requires the millisecond next to it.
         let from_ms = (self.from_ms).or(self.to_ms.map(|to_ms| to_ms.saturating_sub(1)));
         let to_ms = (self.to_ms).or(self.from_ms.map(|from_ms| from_ms.saturating_add(1)));

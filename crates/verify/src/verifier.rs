@@ -22,7 +22,7 @@ use crate::manifest::check_manifest;
 use crate::other_rating::{self, OtherRatingIntegrator};
 use crate::page_check::{PageChecker, has_trusted_summaries};
 use crate::records_file::{RecordsFile, collect_listed_ids, find_as_of_ms};
-use crate::report::{self, Plots};
+use crate::report::{self, Plots, Template};
 use crate::requirements::{
     Requirements, check_site, check_total_range, list_missing_margins, list_omitted_devices,
 };
@@ -305,16 +305,36 @@ impl Exhibit {
         self.compare_file(name, |output| Ok(output.write_all(expected.as_bytes())?))
     }
 
-    /// Compares the totals and the report. Returns a warning if the report cannot be compared.
-    fn check_summary_files(&self, derived: &Derived) -> Result<Option<String>> {
+    /// Compares the totals and the report. Returns a warning if the report cannot be compared, and
+    /// adds what it misstates to the findings' corrections.
+    fn check_summary_files(&self, derived: &mut Derived) -> Result<Option<String>> {
         if self.header.totals.is_some() {
             let totals = format_csv(&derived.findings.totals, &self.header.time_zone);
             self.compare_text(TOTALS_FILE, &totals)?;
+        } else {
+            ensure!(
+                !self.files.has_file(TOTALS_FILE)?,
+                "{TOTALS_FILE} is not part of the exhibit, which has no totals; no evidence supports that file"
+            );
         }
         let expected = match &derived.version1_report {
             Some(report) => report,
-            None => match report::accept_template(self.files.read_file(TEMPLATE_FILE)?) {
-                Some(template) => &self.render_report(&template, derived)?,
+            None => match Template::accept(self.files.read_file(TEMPLATE_FILE)?) {
+                Some(template) => {
+                    ensure!(
+                        template.exhibit_version >= self.header.version,
+                        "{TEMPLATE_FILE} is that of exhibit version {}, and cannot describe version {}",
+                        template.exhibit_version,
+                        self.header.version
+                    );
+                    let misstatements = template.list_misstatements(
+                        &self.registry,
+                        &self.header,
+                        &derived.findings,
+                    );
+                    derived.findings.corrections.extend(misstatements);
+                    &self.render_report(&template.text, derived)?
+                }
                 None => {
                     return Ok(Some(format!(
                         "{REPORT_FILE} was not checked, so do not rely on it: {TEMPLATE_FILE} is altered or \
@@ -344,6 +364,15 @@ impl Exhibit {
 /// Derives and writes the rows, totals and report of the exhibit in `directory`, which has its
 /// header, records and evidence.
 pub fn write_derived_files(directory: &Path, fingerprint: RootFingerprint) -> Result<Findings> {
+    write_derived_files_with(directory, fingerprint, report::TEMPLATE)
+}
+
+/// Like [`write_derived_files`], with the report of `template`.
+pub fn write_derived_files_with(
+    directory: &Path,
+    fingerprint: RootFingerprint,
+    template: &str,
+) -> Result<Findings> {
     let exhibit = Exhibit::open(directory, fingerprint)?;
     let mut rows = BufWriter::with_capacity(1 << 20, File::create(directory.join(READINGS_FILE))?);
     let derived = exhibit.derive_rows(None, None, &[], &mut rows)?;
@@ -356,11 +385,8 @@ pub fn write_derived_files(directory: &Path, fingerprint: RootFingerprint) -> Re
             &format_csv(&derived.findings.totals, &exhibit.header.time_zone),
         )?;
     }
-    write_file(TEMPLATE_FILE, report::TEMPLATE)?;
-    write_file(
-        REPORT_FILE,
-        &exhibit.render_report(report::TEMPLATE, &derived)?,
-    )?;
+    write_file(TEMPLATE_FILE, template)?;
+    write_file(REPORT_FILE, &exhibit.render_report(template, &derived)?)?;
     Ok(derived.findings)
 }
 
@@ -400,7 +426,7 @@ pub fn verify_exhibit(
     let other_ratings = (options.other_rating.as_ref()).map_or(Vec::new(), |rating| {
         exhibit.list_other_ratings(rating, &options.requirements.sites)
     });
-    let derived = exhibit.compare_file(READINGS_FILE, |output| {
+    let mut derived = exhibit.compare_file(READINGS_FILE, |output| {
         let newer_registry =
             Some(&newer_registry).filter(|_| newer_registry.len() > exhibit.registry.len());
         exhibit.derive_rows(
@@ -410,7 +436,7 @@ pub fn verify_exhibit(
             output,
         )
     })?;
-    let report_warning = exhibit.check_summary_files(&derived)?;
+    let report_warning = exhibit.check_summary_files(&mut derived)?;
     check_manifest(&exhibit.files, &exhibit.header)?;
 
     let mut findings = derived.findings;
@@ -434,6 +460,7 @@ pub fn verify_exhibit(
                 .to_owned()
         }),
         describe_stale_records(&findings).filter(|_| has_records),
+        (options.requirements).describe_open_gap(&newer_registry, &findings),
         describe_missing_tokens(&findings).filter(|_| options.timestamp_roots.is_some()),
         (exhibit.header.version == 1 && !options.requirements.sites.is_empty()).then(|| {
             "a version 1 exhibit cannot prove that it has every device of a site".to_owned()

@@ -5,6 +5,7 @@ use std::io::{Cursor, Write};
 use std::ops::Range;
 use std::path::Path;
 
+use ed25519_dalek::{Signer, SigningKey};
 use pastnet_evidence::read::{Listing, Selection, SensorRange, Summary, SummaryBody};
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{
@@ -17,6 +18,7 @@ use pastnet_protocol::SensorId;
 use pastnet_verify::format::EvidencePage;
 use pastnet_verify::{Findings, Header, RecordsFile, write_manifest};
 use rand::Rng;
+use sha2::{Digest, Sha256};
 
 pub const DAY_MS: u64 = 86_400_000;
 /// The exhibit of [`History`] has one page for each day.
@@ -270,6 +272,35 @@ pub fn add_service_record(
         }));
         cell.activate_record(&end, at_ms + random.random_range(0..3) * KEY_PERIOD_MS);
     }
+}
+
+/// Returns the line of an operator's record of `kind`, however malformed. `members` are those of its
+/// skeleton before the body, and `values` the JSON texts of its entries.
+pub fn sign_record_text(cell: &TestCell, members: &str, kind: &str, values: &[String]) -> String {
+    let prefix = format!(r#"{{{members},"body":{{"{kind}":["#);
+    let salt = "0".repeat(32);
+    let entries = Vec::from_iter(
+        (values.iter()).map(|value| format!(r#"{{"salt":"{salt}","value":{value}}}"#)),
+    );
+    let hash_parts = |parts: &[&[u8]]| Sha256::digest(parts.concat()).to_vec();
+    let entry_digests = Vec::from_iter(
+        (entries.iter()).flat_map(|entry| hash_parts(&[b"pastnet/entry/v2", entry.as_bytes()])),
+    );
+    let signer = cell.operator_key.get_public_key();
+    let id = hash_parts(&[
+        b"pastnet/record-id/v2",
+        &signer,
+        &hash_parts(&[prefix.as_bytes(), b"]}}"]),
+        &entry_digests,
+    ]);
+    let digest = hash_parts(&[b"pastnet/record/v1", &cell.registry.fingerprint().0, &id]);
+    let key = SigningKey::from_bytes(&cell.operator_key.to_seed());
+    let (signer, signature) = (
+        hex::encode(signer),
+        hex::encode(key.sign(&digest).to_bytes()),
+    );
+    let entries = Vec::from_iter(entries.iter().map(|entry| format!("\t{entry}"))).join(",");
+    format!("{signer} {signature} {prefix}{entries}]}}}}")
 }
 
 /// Replaces the directory `path` with a ZIP file that has its files under `exhibit/`.

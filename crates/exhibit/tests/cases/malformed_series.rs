@@ -1,9 +1,7 @@
 //! Correctly signed series records whose text is at the limits of the format, or beyond them.
 
-use ed25519_dalek::{Signer, SigningKey};
 use pastnet_evidence::decode_records;
 use pastnet_evidence::test_support::*;
-use sha2::{Digest, Sha256};
 
 use super::CaseWriter;
 use super::builder::*;
@@ -91,25 +89,10 @@ fn sign_record_line(cell: &TestCell, &(name, effect, old, new): &Edit) -> String
         1,
         "occurrences of {old} in {name}"
     );
-    let (salt, value) = ("0".repeat(32), value.replace(old, new));
-    let entry = format!(r#"{{"salt":"{salt}","value":{value}}}"#);
-    let header = format!(r#"{{"series":{{"sensors":[{}]}}}}"#, SENSOR.0);
-    let prefix =
-        format!(r#"{{"version":5,"issued_at_ms":{START_MS},"header":{header},"body":{{"series":["#);
-    let key = SigningKey::from_bytes(&cell.operator_key.to_seed());
-    let signer = cell.operator_key.get_public_key();
-    let hash_parts = |parts: &[&[u8]]| Sha256::digest(parts.concat());
-    let skeleton_digest = hash_parts(&[prefix.as_bytes(), b"]}}"]);
-    let entry_digest = hash_parts(&[b"pastnet/entry/v2", entry.as_bytes()]);
-    let id = hash_parts(&[
-        b"pastnet/record-id/v2",
-        &signer,
-        &skeleton_digest,
-        &entry_digest,
-    ]);
-    let digest = hash_parts(&[b"pastnet/record/v1", &cell.registry.fingerprint().0, &id]);
-    let signature = hex::encode(key.sign(&digest).to_bytes());
-    format!("{} {signature} {prefix}\t{entry}]}}}}", hex::encode(signer))
+    let header = format!(r#"{{"sensors":[{}]}}"#, SENSOR.0);
+    let members =
+        format!(r#""version":5,"issued_at_ms":{START_MS},"header":{{"series":{header}}}"#);
+    sign_record_text(cell, &members, "series", &[value.replace(old, new)])
 }
 
 pub fn add_cases(cases: &mut CaseWriter<'_>) {

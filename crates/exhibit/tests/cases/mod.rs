@@ -12,6 +12,7 @@ pub mod gauge;
 mod genuine;
 mod malformed_series;
 mod mutated;
+mod mutated_json;
 mod random;
 pub mod random_series;
 mod random_totals;
@@ -149,6 +150,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
         },
     );
     mutated::add_cases(&mut writer);
+    mutated_json::add_cases(&mut writer);
     random::add_cases(&mut writer);
     random_totals::add_cases(&mut writer);
     forged_series::add_cases(&mut writer);

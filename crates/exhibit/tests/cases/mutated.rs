@@ -50,7 +50,36 @@ fn mutate_lines(lines: &mut Vec<String>, spare_lines: &[&str], random: &mut ChaC
     }
 }
 
-fn read_results(directory: &Path) -> [Vec<u8>; 2] {
+/// Derives the files of the mutated exhibit `name` again, and adds it with the Rust verifier's exit code.
+pub(super) fn add_mutated_case(
+    cases: &mut CaseWriter<'_>,
+    name: &str,
+    true_results: &[Vec<u8>; 2],
+) {
+    let (directory, root) = (
+        &cases.directory.join(name),
+        cases.history.cell.registry.fingerprint(),
+    );
+    if rederive_exhibit(directory, root).is_err() {
+        // With the true rows, only the mutation can make another verifier reject the exhibit.
+        fs::write(directory.join("readings.csv"), &true_results[0]).unwrap();
+    }
+    let exit_code = get_exit_code(&verify_exhibit(directory, root, VerifyOptions::default()));
+    assert!(
+        exit_code != 0 || read_results(directory) == *true_results,
+        "{name} is accepted"
+    );
+    cases.cases.push(Case {
+        directory: name.into(),
+        root,
+        records: None,
+        site: None,
+        expected_exit_code: exit_code,
+        expected_text: "",
+    });
+}
+
+pub(super) fn read_results(directory: &Path) -> [Vec<u8>; 2] {
     ["readings.csv", "totals.csv"].map(|name| fs::read(directory.join(name)).unwrap())
 }
 
@@ -65,10 +94,7 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
         maker.cell.revoke_operator(&[]),
     ];
     let private_text = String::from_utf8(encode_records(&private_records)).unwrap();
-    let (spare_lines, root) = (
-        Vec::from_iter(private_text.lines()),
-        gauge.cell.registry.fingerprint(),
-    );
+    let spare_lines = Vec::from_iter(private_text.lines());
     for seed in 0..CASE_COUNT {
         let (name, random) = (
             format!("mutated-{seed}"),
@@ -93,19 +119,6 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
                 }
             }),
         }
-        drop(rederive_exhibit(directory, root));
-        let exit_code = get_exit_code(&verify_exhibit(directory, root, VerifyOptions::default()));
-        assert!(
-            exit_code != 0 || read_results(directory) == true_results,
-            "{name} is accepted"
-        );
-        cases.cases.push(Case {
-            directory: name.into(),
-            root,
-            records: None,
-            site: None,
-            expected_exit_code: exit_code,
-            expected_text: "",
-        });
+        add_mutated_case(cases, &name, &true_results);
     }
 }

@@ -55,6 +55,7 @@ pub fn add_cases(cases: &mut CaseWriter<'_>) {
     add_registry_cases(cases);
     add_file_cases(cases);
     add_unreadable_cases(cases);
+    add_unsupported_totals_cases(cases);
 }
 
 fn remove_second_day_rows(directory: &Path) {
@@ -496,6 +497,25 @@ fn add_file_cases(cases: &mut CaseWriter<'_>) {
         "does not have the hash",
         |directory, _| fs::write(directory.join("SHA256SUMS"), "").unwrap(),
     );
+}
+
+/// Exhibits without totals, to which the maker has added a file of them.
+fn add_unsupported_totals_cases(cases: &mut CaseWriter<'_>) {
+    for (name, file_name, is_zip) in [
+        ("added-totals", "totals.csv", false),
+        ("added-capitalized-totals", "Totals.csv", false),
+        ("added-totals.zip", "totals.csv", true),
+    ] {
+        let expected = (1, "totals.csv is not part of the exhibit");
+        cases.add_case(name, expected, |path, history| {
+            history.write(path);
+            fs::write(path.join(file_name), "site,total\nweir,1\n").unwrap();
+            if is_zip {
+                replace_with_zip(path);
+            }
+            None
+        });
+    }
 }
 
 /// Exhibits that are neither accepted nor called tampered.

@@ -140,6 +140,21 @@ fn add_record_cases(cases: &mut CaseWriter<'_>) {
         }
     }
     cases.add_case(
+        "unlisted-withdrawal-that-clears-an-earlier-fork",
+        (3, "Unconfirmed record     withdrawal"),
+        |directory, mut history| {
+            let mut earlier_cell = TestCell::new(1);
+            earlier_cell.evolve_keys(START_MS + DAY_MS);
+            history.declare_fork(earlier_cell, 0..5, START_MS + DAY_MS);
+            let pages = history.list_pages();
+            history.cell.evolve_keys(END_MS + DAY_MS);
+            let later = history.cell.add_fork_declaration(0..5, 0, END_MS + DAY_MS);
+            history.cell.withdraw_declaration(&later);
+            write_exhibit(directory, &history.cell, pages);
+            None
+        },
+    );
+    cases.add_case(
         "unlisted-later-declaration",
         (0, "72 verified"),
         |directory, mut history| {

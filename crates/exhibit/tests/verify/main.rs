@@ -134,6 +134,37 @@ fn uncertified_readings_close_no_gap() {
     );
 }
 
+/// The gap ends one day before the readings' as-of time, which is [`END_MS`].
+#[test]
+fn later_as_of_time_needs_the_readings_that_could_fill_a_gap() {
+    for (has_gap, max_delay_ms, as_of_ms, expected_exit_code) in [
+        (true, 7 * DAY_MS, END_MS + DAY_MS, 3),
+        (true, 7 * DAY_MS, END_MS, 0),
+        (true, DAY_MS, END_MS + DAY_MS, 0),
+        (false, 7 * DAY_MS, END_MS + DAY_MS, 0),
+    ] {
+        let (directory, mut history) = (tempfile::tempdir().unwrap(), History::new(1));
+        let limit = RecordBody::DeliveryLimit(DeliveryLimit::new(max_delay_ms));
+        let limit = history.cell.add_root_record(limit);
+        history.cell.activate_record(&limit, END_MS);
+        if has_gap {
+            history.seals[1].clear();
+        }
+        let root = history.write(directory.path()).root_fingerprint;
+        history.cell.evolve_keys(END_MS + DAY_MS);
+        let options = VerifyOptions {
+            records_files: vec![create_records_file(&history.cell, &[SENSOR])],
+            requirements: Requirements {
+                as_of_ms: Some(as_of_ms),
+                ..Requirements::default()
+            },
+            ..VerifyOptions::default()
+        };
+        let result = verify_exhibit(directory.path(), root, options);
+        assert_eq!(get_exit_code(&result), expected_exit_code, "{result:?}");
+    }
+}
+
 #[test]
 fn changed_report_never_passes() {
     let directory = tempfile::tempdir().unwrap();

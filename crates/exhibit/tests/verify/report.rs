@@ -1,5 +1,7 @@
 //! What a reader can recompute from the report alone.
 
+use pastnet_evidence::read::SensorRange;
+
 use super::*;
 
 fn remove_tags(html: &str) -> String {
@@ -189,5 +191,198 @@ fn record_is_late_only_if_a_reading_in_its_range_precedes_its_stored_time() {
         let report = remove_tags(&write_report(&gauge));
         assert!(report.contains(expected), "{report}");
         assert!(report.contains(&format!("of which {late_count} were stored after")));
+    }
+}
+
+/// A discharge of 1 m3/s for 72 hours.
+fn create_flow_gauge() -> Gauge {
+    Gauge::new(
+        History::new(1).cell,
+        "discharge",
+        "m3/s",
+        vec!["1".parse().ok(); 72],
+    )
+}
+
+/// Writes the exhibit of `gauge` with other verified `readings`.
+fn write_readings(
+    directory: &Path,
+    gauge: &Gauge,
+    sealed: &[TestReading],
+    others: Vec<EvidencePage>,
+) {
+    let range = SensorRange {
+        sensor: SENSOR,
+        from_ms: START_MS,
+        to_ms: END_MS,
+    };
+    let page = create_sensor_page(&gauge.cell, range, END_MS, sealed, &[]);
+    let header = Header {
+        sites: vec!["weir".to_owned()],
+        totals: Some(gauge.totals.clone()),
+        ..Header::default()
+    };
+    try_write_exhibit(
+        directory,
+        &gauge.cell,
+        header,
+        [vec![page], others].concat(),
+    )
+    .unwrap();
+}
+
+/// Checks that the report in `directory` has `expected_texts`, and that it is not accepted with the
+/// template of version 4, because of `misstatement`.
+fn check_corrected_report(directory: &Path, expected_texts: &[&str], misstatement: &str) {
+    let report = remove_tags(&read_text(directory, "report.html"));
+    for expected in expected_texts {
+        assert!(report.contains(expected), "{expected} in {report}");
+    }
+    let root = History::new(1).cell.registry.fingerprint();
+    let verify = || verify_exhibit(directory, root, VerifyOptions::default());
+    convert_to_version_4(directory, root);
+    assert_eq!(verify().unwrap().list_objections(), [""; 0]);
+    let template = earlier_versions::read_released_template("v4-stage.zip");
+    pastnet_verify::write_derived_files_with(directory, root, &template).unwrap();
+    pastnet_verify::write_manifest(directory, &pastnet_verify::read_header(directory).unwrap())
+        .unwrap();
+    let objections = verify().unwrap().list_objections().join("; ");
+    assert!(objections.contains(misstatement), "{objections}");
+}
+
+#[test]
+fn fork_of_a_device_outside_the_total_is_not_in_the_volume() {
+    let (directory, mut gauge) = (tempfile::tempdir().unwrap(), create_flow_gauge());
+    let other = pastnet_protocol::SensorId(SENSOR.0 + 100);
+    let definition = pastnet_evidence::Sensor {
+        site: "weir".to_owned(),
+        ..create_sensor("stage")
+    };
+    let batch = pastnet_evidence::SensorBatch::new(other, vec![definition]);
+    gauge.cell.add_operator_record(RecordBody::Sensors(batch));
+    let (readings, range) = (
+        create_day_readings(0),
+        SensorRange {
+            sensor: other,
+            from_ms: 0,
+            to_ms: END_MS,
+        },
+    );
+    add_service_record(&mut gauge.cell, other, (true, END_MS), &mut rand::rng());
+    let forked = TestReading::at_time(0, START_MS + 1).with_received_s(UNCERTIFIED);
+    let page = create_sensor_page(&gauge.cell, range, END_MS, &readings, &[forked]);
+    write_readings(directory.path(), &gauge, &readings, vec![page]);
+    let expected = [
+        "Forked: 1 reading",
+        "The volume uses none of those devices.",
+    ];
+    check_corrected_report(directory.path(), &expected, "depends on a forked device");
+}
+
+#[test]
+fn device_is_described_as_in_the_period() {
+    let (directory, mut gauge) = (tempfile::tempdir().unwrap(), create_flow_gauge());
+    for (from_ms, right) in [(0, "WR-1"), (START_MS + DAY_MS, "WR-2"), (END_MS, "WR-3")] {
+        let value = FieldValue::Attribute("right".to_owned(), right.to_owned());
+        amend_sensor(&mut gauge.cell, SENSOR, Some(from_ms), value);
+    }
+    amend_sensor(
+        &mut gauge.cell,
+        SENSOR,
+        None,
+        FieldValue::Site("canal".to_owned()),
+    );
+    let findings = gauge.write(directory.path());
+    assert!(
+        findings
+            .to_string()
+            .contains(r#"at site "weir", then at site "canal""#)
+    );
+    let expected = [
+        "its right is WR-1 . From 2027-01-16",
+        "its right is WR-2 . It takes",
+        "--site=weir",
+    ];
+    check_corrected_report(directory.path(), &expected, "did not have in the period");
+}
+
+#[test]
+fn readings_without_a_value_are_missing() {
+    let (directory, gauge) = (tempfile::tempdir().unwrap(), create_flow_gauge());
+    let mut readings = Vec::from_iter((0..DAY_COUNT).flat_map(create_day_readings));
+    for reading in &mut readings[50..] {
+        *reading = reading.clone().with_values(&[None]);
+    }
+    write_readings(directory.path(), &gauge, &readings, Vec::new());
+    let expected = [
+        "72 readings of 72 are verified, of which 22 have no value.",
+        "Missing: At weir , 22 verified readings say only that the device had no value.",
+    ];
+    check_corrected_report(directory.path(), &expected, "says that nothing is missing");
+}
+
+#[test]
+fn time_after_a_move_or_a_renaming_is_missing() {
+    for value in [
+        FieldValue::Site("canal".to_owned()),
+        FieldValue::Variable(0, "outflow".to_owned()),
+    ] {
+        let (directory, mut gauge) = (tempfile::tempdir().unwrap(), create_flow_gauge());
+        amend_sensor(&mut gauge.cell, SENSOR, Some(END_MS - DAY_MS), value);
+        gauge.write(directory.path());
+        let expected = "For 24 hours of the period, no included device that measures discharge was registered as in service at weir .";
+        check_corrected_report(
+            directory.path(),
+            &[expected],
+            "says that nothing is missing",
+        );
+    }
+}
+
+#[test]
+fn readings_in_a_counters_margin_are_counted_separately() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut gauge = Gauge::with_register(History::new(1), "", &Vec::from_iter(1000..1020));
+    gauge.totals.boundaries_ms = vec![START_MS, START_MS + 10 * HOUR_MS];
+    gauge.cell.declare_sensor(START_MS + 15 * HOUR_MS);
+    gauge.write(directory.path());
+    let expected = [
+        "it also has 10 readings from before or after the period, 5 of them verified",
+        "10 readings of 10 are verified",
+        "Tainted, late, forked, failed, unproved, waiting: none.",
+    ];
+    check_corrected_report(directory.path(), &expected, "counts 5 unverified rows");
+}
+
+#[test]
+fn figure_has_exact_labels_and_no_mark_without_length() {
+    let mut gauge =
+        Gauge::with_register(History::new(1), "", &Vec::from_iter(98_765_431..98_765_438));
+    gauge.cell.declare_sensor(START_MS + 6 * HOUR_MS);
+    let report = write_report(&gauge);
+    for expected in [
+        ">98765431</text>",
+        ">98765437</text>",
+        r#"d="M83 226H83.5""#,
+    ] {
+        assert!(report.contains(expected), "{expected} in {report}");
+    }
+}
+
+#[test]
+fn period_before_the_installation_or_in_the_future_is_stated_as_requested() {
+    for from_ms in [START_MS - DAY_MS, END_MS + DAY_MS] {
+        let (directory, cell) = (tempfile::tempdir().unwrap(), create_flow_gauge().cell);
+        let range = SensorRange {
+            sensor: SENSOR,
+            from_ms,
+            to_ms: from_ms + HOUR_MS,
+        };
+        let page = create_sensor_page(&cell, range, END_MS, &[], &[]);
+        write_exhibit(directory.path(), &cell, vec![page]);
+        let report = remove_tags(&read_text(directory.path(), "report.html"));
+        let date = &pastnet_rows::format_timestamp(from_ms)[..10];
+        let expected = format!("from {date} 08:00:00 UTC to {date} 09:00:00 UTC , which is");
+        assert!(report.contains(&expected), "{report}");
     }
 }

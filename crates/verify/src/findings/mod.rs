@@ -1,5 +1,6 @@
 //! What a verified exhibit shows, apart from its rows.
 
+mod period_rows;
 mod reading_times;
 mod sensor;
 mod skipped_indices;
@@ -13,6 +14,7 @@ use pastnet_protocol::{CellId, Payload, ReadingRef, SensorId};
 use pastnet_rows::format_timestamp;
 use serde::Serialize;
 
+pub(crate) use self::period_rows::RowCounts;
 pub(crate) use self::reading_times::ReadingExtent;
 use self::sensor::SensorAccumulator;
 pub use self::sensor::{ChangeCause, SensorFindings, VerdictChange};
@@ -256,9 +258,11 @@ impl<'a> FindingsBuilder<'a> {
             unattested_activations: Vec::new(),
             incompleteness: BTreeSet::new(),
         };
+        let period_ms =
+            (header.totals.as_ref()).map_or(0..u64::MAX, |totals| totals.get_range_ms());
         let sensors = ranges
             .iter()
-            .map(|range| SensorAccumulator::new(registry, range));
+            .map(|range| SensorAccumulator::new(registry, range, period_ms.clone()));
         Ok(Self {
             registry,
             header,

@@ -12,6 +12,7 @@ use pastnet_rows::{intersect_ranges, list_descriptions};
 use rangemap::RangeSet;
 use serde::Serialize;
 
+use super::period_rows::{PeriodRowCounter, PeriodRows};
 use super::reading_times::ReadingTimes;
 use super::skipped_indices::SkippedIndexFinder;
 use super::{count_values, find_reading};
@@ -62,7 +63,9 @@ pub struct VerdictChange {
 pub struct SensorFindings {
     pub id: SensorId,
     pub sensor: String,
+    /// Its present site, and the successive ones that it has in its range.
     pub site: String,
+    pub range_sites: Vec<String>,
     pub installed_at_ms: u64,
     /// When the sensor was replaced or retired.
     pub ended_at_ms: Option<u64>,
@@ -102,6 +105,8 @@ pub struct SensorFindings {
     pub(crate) site_row_counts: BTreeMap<(String, &'static str), u64>,
     #[serde(skip)]
     pub(crate) reading_times: ReadingTimes,
+    #[serde(skip)]
+    pub(crate) period_rows: PeriodRows,
 }
 
 /// Accumulates one sensor's findings.
@@ -111,6 +116,7 @@ pub(super) struct SensorAccumulator<'a> {
     descriptions: Vec<(Range<u64>, &'a Sensor)>,
     last_verified_ms: Option<u64>,
     gaps: GapFinder,
+    period_rows: PeriodRowCounter,
     pub skipped_indices: SkippedIndexFinder,
     stretches: BTreeMap<Verdict, StretchFinder>,
     /// By the cause and the previous and the current verdict.
@@ -118,15 +124,24 @@ pub(super) struct SensorAccumulator<'a> {
 }
 
 impl<'a> SensorAccumulator<'a> {
-    pub fn new(registry: &'a Registry, range: &SensorRange) -> Result<Self> {
+    pub fn new(registry: &'a Registry, range: &SensorRange, period_ms: Range<u64>) -> Result<Self> {
         let id = range.sensor;
         let definition = (registry.get_sensor(id))
             .with_context(|| format!("the registry does not define sensor {}", id.0))?;
         let successor = (registry.get_successor(id)).and_then(|id| registry.get_sensor(id));
+        let mut range_sites = Vec::from_iter(
+            list_descriptions(registry, id)
+                .filter(|(range_ms, _)| {
+                    range_ms.start < range.to_ms && range.from_ms < range_ms.end
+                })
+                .map(|(_, description)| description.site.clone()),
+        );
+        range_sites.dedup();
         let findings = SensorFindings {
             id,
             sensor: definition.name.clone(),
             site: definition.site.clone(),
+            range_sites,
             installed_at_ms: definition.installed_at_ms,
             ended_at_ms: (registry.get_end_of_service_ms(id))
                 .or(successor.map(|successor| successor.installed_at_ms)),
@@ -149,6 +164,7 @@ impl<'a> SensorAccumulator<'a> {
             missing_ms: RangeSet::new(),
             site_row_counts: BTreeMap::new(),
             reading_times: ReadingTimes::new(registry, id),
+            period_rows: PeriodRows::default(),
         };
         Ok(Self {
             definition,
@@ -156,6 +172,7 @@ impl<'a> SensorAccumulator<'a> {
             descriptions: list_descriptions(registry, id).collect(),
             last_verified_ms: None,
             gaps: GapFinder::new(0, get_max_hold_ms(definition)),
+            period_rows: PeriodRowCounter::new(period_ms, get_max_hold_ms(definition)),
             skipped_indices: SkippedIndexFinder::default(),
             stretches: BTreeMap::new(),
             changes: BTreeMap::new(),
@@ -187,6 +204,7 @@ impl<'a> SensorAccumulator<'a> {
             let (run, rest) =
                 remaining.split_at(remaining.iter().take_while(is_alike).count().max(1));
             self.add_run(run, &description.site);
+            self.period_rows.add_run(run, &description.site);
             remaining = rest;
         }
         let mut previous = &page.readings;
@@ -362,6 +380,7 @@ pub(super) fn finish_sensors(
     let (mut sensors, mut devices) = (Vec::new(), Vec::new());
     for accumulator in accumulators {
         let mut findings = accumulator.findings;
+        findings.period_rows = accumulator.period_rows.finish();
         findings.changes = accumulator.changes.into_values().collect();
         findings.stretches = (accumulator.stretches.into_values())
             .flat_map(StretchFinder::finish)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pastnet_evidence::{Reading, Registry, Verdict};
-use pastnet_protocol::{Payload, SensorId};
+use pastnet_protocol::{Decimal, Payload, SensorId};
 pub(crate) use pastnet_rows::Extent;
 use pastnet_rows::{Buckets, ChannelSpan, list_channel_spans};
 
@@ -11,7 +11,7 @@ use pastnet_rows::{Buckets, ChannelSpan, list_channel_spans};
 pub(crate) const MAX_PLOTTED_SENSORS: usize = 24;
 
 /// One channel's values by time bucket and verdict.
-pub(crate) type Plot = Buckets<Verdict, (), 1500>;
+pub(crate) type Plot = Buckets<Verdict, Decimal, 1500>;
 
 /// The plots of an exhibit: one for each span of a sensor's channels.
 #[derive(Debug, Default)]
@@ -46,7 +46,7 @@ impl<'a> Plots<'a> {
                 if span.range_ms.contains(&time_ms)
                     && let Some(Some(value)) = payload.values().nth(span.channel)
                 {
-                    plot.add_extent(reading.verdict, Extent::new(time_ms, value.to_f64(), ()));
+                    plot.add_extent(reading.verdict, Extent::new(time_ms, value.to_f64(), value));
                 }
             }
         }

@@ -7,10 +7,14 @@ use pastnet_evidence::{
     Attributes, CompromiseCause, Coordinates, Device, FieldValue, Record, RecordBody, Registry,
     SlotId, Variable,
 };
-use pastnet_protocol::{CellId, SensorId};
+use pastnet_protocol::{CellId, Decimal, SensorId};
 use pastnet_rows::{ChannelSpan, intersect_ranges, list_descriptions};
 use serde::Serialize;
 
+use super::period_facts::{
+    DescriptionFacts, SitePeriodFacts, collect_span_ranges, describe_site_period,
+    list_period_descriptions,
+};
 use super::series_facts::{SeriesRecordFacts, list_series_records};
 use super::{Extent, Plot, Plots};
 use crate::findings::Incompleteness;
@@ -25,7 +29,7 @@ const UNVERIFIED_COLUMN_WIDTH: u64 = 12;
 
 #[derive(Serialize)]
 pub(super) struct Facts<'a> {
-    header: &'a Header,
+    pub header: &'a Header,
     exhibit_id: &'a str,
     root_fingerprint: String,
     as_of_ms: u64,
@@ -46,10 +50,14 @@ pub(super) struct Facts<'a> {
     to_ms: u64,
     /// The range of the totals if there are any, and otherwise `from_ms..to_ms`.
     period_ms: Range<u64>,
+    /// `period_ms`, or the extent of the ranges if no sensor is both installed and complete in them.
+    stated_period_ms: Range<u64>,
+    /// The rows in the period that are not verified.
+    period_stretches: Vec<&'a Stretch>,
     /// By site, and then from the oldest to the newest.
-    sensors: Vec<SensorFacts<'a>>,
+    pub sensors: Vec<SensorFacts<'a>>,
     stretches: Vec<&'a Stretch>,
-    sites: Vec<SiteFacts<'a>>,
+    pub sites: Vec<SiteFacts<'a>>,
     total_sum: Option<String>,
     unannotated_total_sum: Option<String>,
     derived_row_count: u64,
@@ -63,27 +71,32 @@ pub(super) struct Facts<'a> {
 }
 
 #[derive(Serialize)]
-struct SiteFacts<'a> {
-    name: &'a str,
+pub(super) struct SiteFacts<'a> {
+    pub name: &'a str,
     sensor_ids: Vec<SensorId>,
     omitted_device_count: usize,
     stretches: Vec<&'a Stretch>,
-    totals: Option<&'a SiteTotals>,
+    pub totals: Option<&'a SiteTotals>,
     explanation: Option<&'a Explanation>,
     /// The number of rows that have this site, by reason, which is empty for a verified row.
     row_counts: BTreeMap<&'static str, u64>,
     /// The parts of the period in which a device at this site has a gap.
     gap_count: usize,
-    missing_ms: u64,
+    pub missing_ms: u64,
+    pub period: SitePeriodFacts,
 }
 
 #[derive(Serialize)]
-struct SensorFacts<'a> {
+pub(super) struct SensorFacts<'a> {
     #[serde(flatten)]
-    findings: &'a SensorFindings,
+    pub findings: &'a SensorFindings,
     sample_period_ms: u64,
-    coordinates: Option<Coordinates>,
-    attributes: &'a Attributes,
+    /// The present ones. `descriptions` has those of the period.
+    pub coordinates: Option<Coordinates>,
+    pub attributes: &'a Attributes,
+    pub descriptions: Vec<DescriptionFacts<'a>>,
+    /// Whether it measures the variable of a site's totals there, at some time of its range.
+    pub is_totalled: bool,
     figures: Vec<Figure<'a>>,
     amendments: Vec<AmendmentFacts<'a>>,
     records: Vec<RecordFacts<'a>>,
@@ -130,8 +143,11 @@ pub(super) struct RecordFacts<'a> {
 struct Figure<'a> {
     site: &'a str,
     variable: Variable,
+    /// Rounded to about seven digits.
     minimum: String,
     maximum: String,
+    exact_minimum: String,
+    exact_maximum: String,
     /// By verdict: the x, the top and the bottom of each column that has values.
     marks: BTreeMap<&'static str, Vec<[u64; 3]>>,
 }
@@ -144,7 +160,7 @@ fn create_figure<'a>(
         .list_buckets()
         .map(|(_, extent)| extent)
         .reduce(Extent::merge)?;
-    let mut columns: BTreeMap<(&'static str, u64), Extent> = BTreeMap::new();
+    let mut columns: BTreeMap<(&'static str, u64), Extent<Decimal>> = BTreeMap::new();
     for (verdict, extent) in plot.list_buckets() {
         let offset_ms = extent.first_ms.clamp(range_ms.start, range_ms.end) - range_ms.start;
         let x = (u128::from(offset_ms) * u128::from(FIGURE_SIZE)
@@ -174,6 +190,8 @@ fn create_figure<'a>(
         variable: span.variable.clone().into_owned(),
         minimum: (total.minimum as f32).to_string(),
         maximum: (total.maximum as f32).to_string(),
+        exact_minimum: total.points[0].to_string(),
+        exact_maximum: total.points[1].to_string(),
         marks,
     })
 }
@@ -295,7 +313,9 @@ fn list_sites<'a>(
         }
         let gaps_ms = collect_ranges(gaps_ms);
         let totals = findings.totals.iter().find(|totals| totals.site == *name);
+        let devices = Vec::from_iter(included.clone().copied());
         SiteFacts {
+            period: describe_site_period(registry, (name, totals), &devices, &gaps_ms, period_ms),
             name,
             row_counts,
             gap_count: gaps_ms.len(),
@@ -327,7 +347,20 @@ pub(super) fn collect_facts<'a>(
         .max()
         .unwrap_or(0)
         .max(1);
-    let range_ms = starts_ms.min().unwrap_or(0).min(to_ms - 1)..to_ms;
+    let start_ms = starts_ms.min().unwrap_or(0);
+    let range_ms = start_ms.min(to_ms - 1)..to_ms;
+    let period_ms =
+        (header.totals.as_ref()).map_or(range_ms.clone(), |totals| totals.get_range_ms());
+    let stated_period_ms = (sensors.iter().map(|sensor| sensor.from_ms..sensor.to_ms))
+        .reduce(|first, second| first.start.min(second.start)..first.end.max(second.end))
+        .filter(|_| header.totals.is_none() && start_ms >= to_ms)
+        .unwrap_or(period_ms.clone());
+    let is_totalled = |sensor: &SensorFindings| {
+        findings.totals.iter().any(|totals| {
+            collect_span_ranges(registry, sensor, &totals.site, Some(totals))
+                .overlaps(&(sensor.from_ms..sensor.to_ms))
+        })
+    };
     let describe_sensor = |&findings: &&'a SensorFindings| {
         let definition = registry.get_sensor(findings.id)?;
         Some(SensorFacts {
@@ -335,6 +368,8 @@ pub(super) fn collect_facts<'a>(
             sample_period_ms: definition.sample_period_ms,
             coordinates: definition.coordinates,
             attributes: &definition.attributes,
+            descriptions: list_period_descriptions(registry, findings, &stated_period_ms),
+            is_totalled: is_totalled(findings),
             figures: (plots.list_spans(findings.id).iter())
                 .filter_map(|plot| create_figure(plot, &range_ms))
                 .collect(),
@@ -357,8 +392,6 @@ pub(super) fn collect_facts<'a>(
             })
     });
     let parameters = registry.parameters();
-    let period_ms =
-        (header.totals.as_ref()).map_or(range_ms.clone(), |totals| totals.get_range_ms());
     Facts {
         header,
         exhibit_id: &findings.exhibit_id,
@@ -386,9 +419,13 @@ pub(super) fn collect_facts<'a>(
             .iter()
             .flat_map(|sensor| &sensor.stretches)
             .collect(),
-        sites: list_sites(registry, header, findings, &sensors, &period_ms),
+        sites: list_sites(registry, header, findings, &sensors, &stated_period_ms),
+        period_stretches: (sensors.iter())
+            .flat_map(|sensor| &sensor.period_rows.stretches)
+            .collect(),
         period_ms,
         sensors: sensors.iter().filter_map(describe_sensor).collect(),
+        stated_period_ms,
         total_sum: format_sum(&findings.totals),
         unannotated_total_sum: format_unannotated_sum(&findings.totals),
         derived_row_count: findings.derived_row_count,

@@ -7,6 +7,8 @@
 
 mod buckets;
 mod facts;
+mod misstatements;
+mod period_facts;
 mod series_facts;
 mod text;
 
@@ -23,19 +25,40 @@ use crate::{Findings, Header};
 
 /// The template of new exhibits.
 pub(crate) const TEMPLATE: &str = include_str!("report.template");
-/// The SHA-256 hash of every template that has been released, one on each line.
-const RELEASED_TEMPLATE_HASHES: &str = include_str!("released-templates.txt");
+/// A line for every template that has been released: its SHA-256 hash and its exhibit version.
+const RELEASED_TEMPLATES: &str = include_str!("released-templates.txt");
 
-fn is_released(template: &[u8]) -> bool {
-    let hash = hex::encode(Sha256::digest(template));
-    RELEASED_TEMPLATE_HASHES.lines().any(|line| line == hash)
+/// A released template. No other is ever executed.
+pub(crate) struct Template {
+    pub text: String,
+    /// The version that it was written for. It omits what later versions add to an exhibit.
+    pub exhibit_version: u32,
 }
 
-/// Returns `template` if it is a released one. No other is ever executed.
-pub(crate) fn accept_template(template: Vec<u8>) -> Option<String> {
-    String::from_utf8(template)
-        .ok()
-        .filter(|template| is_released(template.as_bytes()))
+impl Template {
+    /// Returns the template with the content `bytes` if it is a released one.
+    pub fn accept(bytes: Vec<u8>) -> Option<Self> {
+        let hash = hex::encode(Sha256::digest(&bytes));
+        let version = (RELEASED_TEMPLATES.lines()).find_map(|line| line.strip_prefix(&hash))?;
+        Some(Self {
+            text: String::from_utf8(bytes).ok()?,
+            exhibit_version: version.trim().parse().ok()?,
+        })
+    }
+
+    /// Describes what its report states falsely about the exhibit with `findings`.
+    pub fn list_misstatements(
+        &self,
+        registry: &Registry,
+        header: &Header,
+        findings: &Findings,
+    ) -> Vec<String> {
+        if self.exhibit_version >= 5 {
+            return Vec::new();
+        }
+        let facts = facts::collect_facts(registry, header, findings, &Plots::default());
+        misstatements::list_misstatements(&self.text, &facts)
+    }
 }
 
 /// Returns the report as one HTML document without scripts or external resources.
@@ -85,8 +108,9 @@ mod tests {
 
     #[test]
     fn present_template_is_listed_as_released() {
-        assert!(
-            is_released(TEMPLATE.as_bytes()),
+        assert_eq!(
+            Template::accept(TEMPLATE.into()).map(|template| template.exhibit_version),
+            Some(crate::format::VERSION),
             "add {} to released-templates.txt",
             hex::encode(Sha256::digest(TEMPLATE))
         );

@@ -174,11 +174,12 @@ impl fmt::Display for Findings {
             writeln!(output, "{label:<22} {text}")?;
         }
         for sensor in &self.sensors {
-            writeln!(
-                output,
-                "\nSensor {:?} at site {:?}",
-                sensor.sensor, sensor.site
-            )?;
+            let sites = sensor
+                .range_sites
+                .iter()
+                .map(|site| format!("site {site:?}"));
+            let sites = Vec::from_iter(sites).join(", then at ");
+            writeln!(output, "\nSensor {:?} at {sites}", sensor.sensor)?;
             for (label, text) in describe_sensor(sensor) {
                 writeln!(output, "  {label:<20} {text}")?;
             }
