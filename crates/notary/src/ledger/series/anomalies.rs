@@ -1,10 +1,11 @@
 //! What a series shows of a captured station or a stolen sensor, without proving either.
 
 use pastnet_evidence::SlotSet;
+use pastnet_protocol::Payload;
 
 use super::Series;
 use crate::ledger::Rules;
-use crate::ledger::row::Source;
+use crate::ledger::row::{Row, Source};
 
 /// A reading is early if it follows its predecessor by less than the sample period over this.
 const EARLY_DIVISOR: u64 = 4;
@@ -36,17 +37,41 @@ impl ScheduleWatch {
     }
 }
 
+fn is_closing_block(row: &Row) -> bool {
+    Payload::decode(row.reading().payload).is_ok_and(|payload| payload.is_closing())
+}
+
 impl Series {
-    /// Returns the timestamp of the newest reading. One that awaits its witness counts only within a
-    /// window of `last_reading_ms`, so that forged blocks cannot hide a silent sensor.
+    /// Returns the timestamp of the newest reading with values. One that awaits its witness counts only
+    /// within a window of the last binding or sealed one, so that forged blocks cannot hide a silent sensor.
     pub fn find_newest_timestamp_ms(&self) -> u64 {
         let window_length = self.layout.window_length;
-        let limit_ms = self.last_reading_ms + u64::from(window_length) * self.sample_period_ms;
+        // A checkpoint restores `last_reading_ms` only from the rows that are not pruned.
+        let sealed_ms = self.closed_ranges().last().map_or(0, |range| range.last_ms);
+        let binding_ms = self.last_reading_ms.max(sealed_ms);
+        let limit_ms = binding_ms + u64::from(window_length) * self.sample_period_ms;
         let newest_rows = self.rows.iter().rev().take(window_length.into());
         (newest_rows
+            .filter(|row| !is_closing_block(row))
             .map(|row| row.timestamp_ms)
             .filter(|time_ms| *time_ms <= limit_ms))
-        .fold(self.last_reading_ms, u64::max)
+        .fold(self.skip_closing_blocks(binding_ms), u64::max)
+    }
+
+    /// Returns the timestamp of the reading before the closing blocks that end at `binding_ms`, if
+    /// there are any and that reading is in memory, and else `binding_ms`.
+    fn skip_closing_blocks(&self, binding_ms: u64) -> u64 {
+        let last_index = self.last_binding_index;
+        let first_index = last_index.saturating_sub(self.layout.window_length.into());
+        let rows = self.get_rows(first_index, last_index).iter();
+        let is_closed =
+            (rows.clone()).any(|row| row.timestamp_ms == binding_ms && is_closing_block(row));
+        let earlier_rows = rows
+            .filter(|row| is_closed && row.timestamp_ms <= binding_ms && !is_closing_block(row));
+        earlier_rows
+            .map(|row| row.timestamp_ms)
+            .max()
+            .unwrap_or(binding_ms)
     }
 
     /// Returns true if the sensor has recently sent readings far faster than its sample period.

@@ -344,6 +344,32 @@ fn pruned_readings_still_exclude_forks_and_backdating() {
 }
 
 #[test]
+fn newest_timestamp_is_restored_from_a_closed_range_without_rows() {
+    let mut ledger = create_ledger();
+    let rows = create_window(&[0, 1, 2].map(get_sample), SlotId(1));
+    ledger.restore_closed(SENSOR, &[Row::get_span(&rows)], &[]);
+    assert_eq!(ledger.series[0].find_newest_timestamp_ms(), get_sample(2).1);
+}
+
+#[test]
+fn newest_timestamp_is_not_that_of_a_closing_block() {
+    let mut ledger = create_ledger();
+    let mut rows = create_window(&(0..=6).map(get_sample).collect::<Vec<_>>(), SlotId(1));
+    let payload = Payload::encode(ClockError::from_ms(4000), 0, &[]).unwrap();
+    for index in 7..=9 {
+        let reading = ReadingRef {
+            index,
+            timestamp_ms: get_sample(7).1 - 1,
+            payload: &payload,
+        };
+        rows.push(Row::new(reading, None, Source::Origin(SlotId(1)), 0));
+    }
+    ledger.mark_sealed(&LeafRef::parse(&encode_leaf(&rows, 5)).unwrap());
+    ledger.prune_sealed();
+    assert_eq!(ledger.series[0].find_newest_timestamp_ms(), get_sample(6).1);
+}
+
+#[test]
 fn certificate_with_an_earlier_time_outlives_a_seal() {
     let mut ledger = create_ledger();
     let blocks = create_window(&[get_sample(0)], SlotId(1));
