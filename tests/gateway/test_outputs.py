@@ -392,8 +392,7 @@ def compare_selected_rows(
     assert normalize_rows(gateway.fetch_rows("readings", selection | {"limit": 97})) == expected
 
     verified = select_rows(selected, {"verdict": "verified"})
-    last_indices = {row["sensor"]: row["index"] for row in verified}
-    latest = [row for row in verified if row["index"] == last_indices[row["sensor"]]]
+    latest = list({(row["sensor"], row["variable"]): row for row in verified}.values())
     assert normalize_rows(gateway.fetch_rows("latest", selection)) == normalize_rows(latest)
 
     values = defaultdict(list)

@@ -1,10 +1,13 @@
 //! The latest verified row of each sensor and variable.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::State;
 use futures::{StreamExt, TryStreamExt, stream};
-use pastnet_evidence::Reading;
+use pastnet_client::rows::{SensorSeries, SeriesFilter};
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Reading, Registry};
 use pastnet_protocol::SensorId;
 use tokio::task::block_in_place;
 
@@ -21,7 +24,20 @@ use crate::state::Gateway;
 /// The sensors of one cell whose latest reading is searched for at one time.
 const CONCURRENT_SEARCH_COUNT: usize = 8;
 
-type LatestReadings = Vec<(SensorId, Option<Reading>)>;
+/// A reading, and the variables for which it is the sensor's latest.
+struct LatestReading {
+    sensor: SensorId,
+    variables: BTreeSet<String>,
+    reading: Reading,
+}
+
+/// The latest readings of one cell, with the registry that names their variables.
+struct CellReadings {
+    readings: Vec<LatestReading>,
+    registry: Arc<Registry>,
+    attestation: Attestation,
+    has_searched: bool,
+}
 
 /// The latest verified row of each sensor and variable
 ///
@@ -56,7 +72,7 @@ pub async fn get_latest(
             sensors.map(|sensors| find_latest_readings(&gateway, &selection, sensors)),
         )
         .await?;
-        if !cells.iter().any(|(.., has_searched)| *has_searched) {
+        if !cells.iter().any(|cell| cell.has_searched) {
             break;
         }
     }
@@ -65,11 +81,20 @@ pub async fn get_latest(
             options.create_writer(&selection, Vec::new())?,
             selection.attestation,
         );
-        let registry = gateway.client.get_registry();
-        for (readings, cell_attestation, _) in cells {
-            attestation.merge(&cell_attestation);
-            for (sensor, reading) in readings {
-                writer.write_readings(&registry, sensor, reading.as_slice())?;
+        for cell in cells {
+            attestation.merge(&cell.attestation);
+            for LatestReading {
+                sensor,
+                variables,
+                reading,
+            } in cell.readings
+            {
+                // The reading is in a selected range, so its site needs no filter.
+                writer = writer.with_series(SeriesFilter {
+                    variables,
+                    ..Default::default()
+                });
+                writer.write_readings(&cell.registry, sensor, &[reading])?;
             }
         }
         let (fields, body) = finish_rows(&gateway, writer, &attestation)?;
@@ -77,21 +102,48 @@ pub async fn get_latest(
     })
 }
 
-/// Returns the latest readings of `sensors`, which are of one cell, and whether any needed a search.
+/// Groups the variables of `sensor` that `filter` selects by the ranges in which they have rows. The
+/// groups differ after a renaming, and where a rating starts or ends.
+fn group_variables(
+    registry: &Registry,
+    filter: &SeriesFilter,
+    sensor: SensorId,
+) -> Vec<(Vec<SensorRange>, BTreeSet<String>)> {
+    let spans = filter.select_spans(&SensorSeries::new(registry, sensor));
+    let mut groups = Vec::<(Vec<SensorRange>, BTreeSet<String>)>::new();
+    for name in BTreeSet::from_iter(spans.iter().map(|span| &span.variable.name)) {
+        let own_filter = SeriesFilter {
+            sites: filter.sites.clone(),
+            sensors: filter.sensors.get(&sensor).into_iter().copied().collect(),
+            variables: [name.clone()].into(),
+        };
+        let ranges = own_filter.list_ranges(registry, sensor, &(0..u64::MAX));
+        match groups.iter_mut().find(|(known, _)| *known == ranges) {
+            Some((_, names)) => _ = names.insert(name.clone()),
+            None => groups.push((ranges, [name.clone()].into())),
+        }
+    }
+    groups
+}
+
+/// Returns the latest readings of `sensors`, which are of one cell.
 async fn find_latest_readings(
     gateway: &Gateway,
     selection: &RowSelection,
     sensors: &[SensorId],
-) -> ApiResult<(LatestReadings, Attestation, bool)> {
+) -> ApiResult<CellReadings> {
     let (cell, mut attestation) = (
         gateway.replica.get_cell(sensors[0].cell())?,
         Attestation::default(),
     );
     let snapshot = &cell.take_snapshot(&mut attestation).await;
-    let (mut readings, mut searches) = (LatestReadings::new(), Vec::new());
-    for &sensor in sensors {
+    let (mut readings, mut searches) = (Vec::new(), Vec::new());
+    let groups = sensors.iter().flat_map(|&sensor| {
+        let groups = group_variables(&snapshot.registry, &selection.series, sensor);
+        groups.into_iter().map(move |group| (sensor, group))
+    });
+    for (sensor, (ranges, variables)) in Vec::from_iter(groups) {
         // The replica keeps only a sensor's latest reading, which can be of another site or variable.
-        let ranges = selection.list_ranges(sensor);
         let is_whole =
             matches!(ranges[..], [range] if (range.from_ms, range.to_ms) == (0, u64::MAX));
         let is_selected = |reading: &Reading| {
@@ -103,7 +155,11 @@ async fn find_latest_readings(
             .get_latest(sensor, &mut attestation)
             .filter(|reading| reading.iter().all(is_selected))
         {
-            Some(reading) => readings.push((sensor, reading)),
+            Some(reading) => readings.extend(reading.map(|reading| LatestReading {
+                sensor,
+                variables,
+                reading,
+            })),
             None => searches.push(async move {
                 let compromise_ms = snapshot.registry.get_compromise_time_ms(sensor);
                 let (mut reading, mut attestation) = (None, Attestation::default());
@@ -129,7 +185,12 @@ async fn find_latest_readings(
                 if is_whole && attestation.has_quorum() {
                     snapshot.set_latest(sensor, reading.as_ref());
                 }
-                ApiResult::Ok((sensor, reading, attestation))
+                let latest = reading.map(|reading| LatestReading {
+                    sensor,
+                    variables,
+                    reading,
+                });
+                ApiResult::Ok((latest, attestation))
             }),
         }
     }
@@ -138,10 +199,23 @@ async fn find_latest_readings(
         .try_collect())
     .await?;
     let has_searched = !found.is_empty();
-    for (sensor, reading, search_attestation) in found {
+    for (latest, search_attestation) in found {
         attestation.merge(&search_attestation);
-        readings.push((sensor, reading));
+        readings.extend(latest);
     }
-    readings.sort_by_key(|(sensor, _)| *sensor);
-    Ok((readings, attestation, has_searched))
+    let get_key = |latest: &LatestReading| (latest.sensor, latest.reading.index);
+    readings.sort_by_key(get_key);
+    readings.dedup_by(|latest, previous| {
+        let is_same = get_key(latest) == get_key(previous);
+        if is_same {
+            previous.variables.append(&mut latest.variables);
+        }
+        is_same
+    });
+    Ok(CellReadings {
+        readings,
+        registry: snapshot.registry.clone(),
+        attestation,
+        has_searched,
+    })
 }

@@ -350,3 +350,31 @@ fn a_remote_gateway_resends_rows_for_each_record_and_keeps_records_across_a_cras
         Value::from(vec![json!(["pending", rating]); 4])
     );
 }
+
+#[test]
+fn latest_has_a_renamed_variable_and_one_whose_rating_has_ended() {
+    let cluster = start_replayed_cluster();
+    let [_, _, third, _] = query_timestamps(&cluster, "a");
+    sign_record(&cluster, &format!("{RATING} --to {third}"));
+    fs::write(
+        cluster.get_path("amended.csv"),
+        "id,variables\nb,register\n",
+    )
+    .unwrap();
+    run_words(&cluster, "add --sensors-file amended.csv --update --yes");
+    wait_until("a new reading has the new name", || {
+        run_words(&cluster, "replay values.csv --sensor b --column a --yes");
+        let (rows, _) = cluster.query_rows(&["--sensor", "b"]);
+        rows.last().unwrap()["variable"] == "register"
+    });
+    wait_until_verified(&cluster);
+    let (rows, _) = cluster.query_rows(&["--sensor", "a", "--sensor", "b"]);
+    let expected = ["discharge", "stage", "volume", "register"].map(|name| {
+        rows.iter()
+            .rfind(|row| row["variable"] == name)
+            .unwrap()
+            .clone()
+    });
+    let latest = fetch_ok(&cluster, "/api/v1/latest?sensor=a&sensor=b&format=jsonl");
+    assert_eq!(latest.parse_rows(), expected);
+}
