@@ -36,7 +36,7 @@ def test_tls_and_tokens_protect_every_path(cluster: Cluster) -> None:
     tokens_file.chmod(0o600)
     cluster.run_command("up")
 
-    url = cluster.get_status()["gateway_url"].replace("http://", "https://")
+    url = cluster.get_status()["gateway_url"]
     certificate = str(cluster.gateway_directory / "tls.pem")
     for path in [
         "/",

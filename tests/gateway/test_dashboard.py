@@ -9,8 +9,8 @@ import shlex
 import shutil
 import signal
 import zipfile
-from collections.abc import Iterator
-from datetime import datetime, timedelta
+from collections.abc import Callable, Iterator
+from datetime import UTC, datetime, timedelta
 from math import sin
 from pathlib import Path
 from typing import Any
@@ -34,6 +34,17 @@ CanvasRenderingContext2D.prototype.fillText = function (text, ...rest) {
   fillText.call(this, text, ...rest);
 };
 }"""
+
+HAS_LINE_AT_FRACTION = """(chart, fraction) => {
+const canvas = chart.querySelector("canvas");
+const area = chart.querySelector(".u-over").getBoundingClientRect();
+const x = area.left - canvas.getBoundingClientRect().left + fraction * area.width;
+const { data } = canvas.getContext("2d").getImageData(Math.round(x), 0, 1, canvas.height);
+// Everything but a line is grey.
+return data.some((red, index) => index % 4 === 0 && data[index + 1] - red > 40);
+}"""
+STUB_START_MS = 1_600_000_000_000
+STUB_RANGE = {"from": "2020-09-13T12:26:40Z", "to": "2020-09-13T12:26:50Z"}
 
 
 def write_tables(directory: Path) -> None:
@@ -114,6 +125,29 @@ def download_file(page: Page, label: str) -> Download:
 def search_for(page: Page, text: str) -> None:
     page.get_by_role("combobox", name="Search").fill(text)
     page.keyboard.press("Enter")
+
+
+def edit_responses(page: Page, path: str, edit: Callable[[Any, str], None]) -> None:
+    """Calls `edit` with the body and the URL of each later response of the endpoint `path`."""
+
+    def handle_route(route: Route) -> None:
+        body = route.fetch().json()
+        edit(body, route.request.url)
+        route.fulfill(body=json.dumps(body))
+
+    page.route(f"**/{path}?*", handle_route)
+
+
+def create_point(offset_s: int, value: str, unit: str, verdict: str = "verified") -> dict[str, Any]:
+    """Returns a plot's point at `offset_s` in STUB_RANGE."""
+    return dict.fromkeys(["claimed_value", "qualifier", "rating"]) | {
+        "index": offset_s,
+        "timestamp_ms": STUB_START_MS + offset_s * 1000,
+        "value": value,
+        "corrected_value": value,
+        "unit": unit,
+        "verdict": verdict,
+    }
 
 
 def test_map_to_sensor_to_tainted_reading_to_exhibit(
@@ -249,11 +283,9 @@ def test_download_is_of_the_present_sensor_and_variable(url: str) -> None:
 def test_plot_has_the_whole_range_and_distinct_ticks(
     cluster: Cluster, url: str, rows: list[Any]
 ) -> None:
-    def scale_values(route: Route) -> None:
-        plot = route.fetch().json()
+    def scale_values(plot: Any, _url: str) -> None:  # noqa: ANN401
         for index, point in enumerate(plot["points"]):
             point["value"] = point["corrected_value"] = ["0.0009", "0.0015"][index % 2]
-        route.fulfill(body=json.dumps(plot))
 
     last_time = datetime.fromisoformat(rows[-1]["timestamp"])
     outage_time = last_time + timedelta(seconds=5)
@@ -261,7 +293,7 @@ def test_plot_has_the_whole_range_and_distinct_ticks(
     declare(cluster, outage_time.isoformat(), "Found missing", "--sensor", "gauge-8")
     with open_dashboard(url) as page:
         page.evaluate(RECORD_CANVAS_TEXT)
-        page.route("**/plot?*", scale_values)
+        edit_responses(page, "plot", scale_values)
         page.clock.set_system_time(last_time + timedelta(minutes=10))
         search_for(page, "gauge-8")
         page.wait_for_function("() => canvasTexts.includes('compromised')")
@@ -271,6 +303,56 @@ def test_plot_has_the_whole_range_and_distinct_ticks(
             r"flow from .* to (.{16}).*\. The last gap .* to (.{16}).*", description
         )
         assert ends and ends[1] == ends[2]
+        page.unroute_all(behavior="ignoreErrors")
+
+
+def test_line_breaks_while_the_sensor_has_another_unit(url: str) -> None:
+    units = ["l/s"] * 4 + ["cfs"] * 2 + ["l/s"] * 4
+    points = [create_point(offset_s, "18", unit) for offset_s, unit in enumerate(units)]
+    with open_dashboard(url) as page:
+        edit_responses(page, "plot", lambda plot, _: plot.update(points=points))
+        page.goto(f"{url}#{urlencode({'sensor': 'gauge-2', **STUB_RANGE})}")
+        chart = page.locator(".chart").first
+        wait_until("the line is drawn", lambda: chart.evaluate(HAS_LINE_AT_FRACTION, 0.15))
+        assert not chart.evaluate(HAS_LINE_AT_FRACTION, 0.45)
+        page.unroute_all(behavior="ignoreErrors")
+
+
+def test_download_ends_at_the_shown_time_after_a_field_had_the_focus(url: str) -> None:
+    with open_dashboard(url, "sensor=gauge-2&range=1+h") as page:
+        field = page.get_by_label("To", exact=True)
+        field.focus()
+        field.blur()
+        end = (datetime.now(UTC) + timedelta(minutes=10)).replace(second=1, microsecond=0)
+        page.clock.set_fixed_time(end)
+        expect(field).to_have_value(f"{end:%Y-%m-%dT%H:%M:%S}")
+        name = download_file(page, "Download CSV").suggested_filename
+        assert name.endswith(f"_{end:%Y-%m-%dT%H%M%S}Z.csv")
+
+
+def test_download_error_disappears_when_the_quorum_returns(url: str) -> None:
+    with open_dashboard(url, "sensor=gauge-2") as page:
+        edit_responses(page, "map", lambda body, _: body["cell_health"][0].update(serving_count=0))
+        page.route("**/readings?*", lambda route: route.fulfill(status=503))
+        for _ in range(2):
+            with page.expect_response("**/map?*"):
+                pass
+        page.get_by_role("button", name="Download CSV").click()
+        expect(page.get_by_role("alert")).to_contain_text("a cell has no quorum")
+        page.unroute_all(behavior="ignoreErrors")
+        expect(page.get_by_role("alert")).to_have_count(0)
+
+
+def test_opened_enclosure_has_no_advice_to_withdraw(url: str) -> None:
+    declaration = {"id": "gauge-2", "cause": "tamper", "remedy": ["declare"]}
+    times = {"suspect_from_ms": STUB_START_MS, "compromised_at_ms": STUB_START_MS + 1000}
+    with open_dashboard(url, "sensor=gauge-2") as page:
+        edit_responses(
+            page, "map", lambda body, _: body.update(cell_declarations=[declaration | times])
+        )
+        notice = page.locator("#series .notice", has_text="enclosure was opened")
+        expect(notice).to_contain_text("pastnet declare")
+        assert "withdraw" not in notice.inner_text()
         page.unroute_all(behavior="ignoreErrors")
 
 
@@ -376,6 +458,14 @@ def test_amended_sensor_keeps_its_old_unit_name_and_site(cluster: Cluster, url: 
         expect(page.locator(".plot .legend")).to_contain_text(re.compile("^0 verified"))
 
 
+def test_former_site_is_found_and_its_sensor_is_marked_as_moved(url: str) -> None:
+    with open_dashboard(url, "site=reach-60&site=new+weir") as page:
+        expect(page.locator(".plot")).to_have_count(2)
+        assert page.locator("#series").inner_text().count("has moved to new weir") == 1
+        search_for(page, "reach-60")
+        expect(page.locator("#series .title")).to_have_text("reach-60")
+
+
 def test_derived_variable_and_qualifiers_are_marked(cluster: Cluster, url: str) -> None:
     rows = cluster.query_rows("--sensor", "gauge-80", "--variable", "stage")
 
@@ -411,6 +501,19 @@ def test_derived_variable_and_qualifiers_are_marked(cluster: Cluster, url: str) 
         check_view(page, "derived")
         page.get_by_label("Kind of the totals").select_option("counter")
         expect(page.get_by_role("alert")).to_contain_text("cfs")
+
+
+def test_rating_that_the_plot_has_before_the_sensor_gets_its_stage(url: str) -> None:
+    def remove_ratings(sensor: Any, _url: str) -> None:  # noqa: ANN401
+        for span in sensor["spans"]:
+            span["ratings"] = []
+
+    with open_dashboard(url) as page:
+        edit_responses(page, "sensors/gauge-80", remove_ratings)
+        page.goto(f"{url}#sensor=gauge-80&variable=discharge")
+        expect(page.locator(".adjustments")).to_contain_text("Derived with 1 rating")
+        page.unroute_all(behavior="ignoreErrors")
+        expect(page.locator(".adjustments")).to_contain_text("Derived from stage with 1 rating")
 
 
 def test_cloned_sensor_has_a_link_a_warning_and_a_remedy(cluster: Cluster, url: str) -> None:
@@ -464,6 +567,46 @@ def test_registry_changes_are_marked(cluster: Cluster, url: str) -> None:
         assert "\nspare,'=1+1,44.3,-114,\n" in text
 
 
+def test_pointer_selects_among_devices_with_readings_at_one_time(url: str) -> None:
+    def replace_points(plot: Any, request_url: str) -> None:  # noqa: ANN401
+        value, verdict = ("97", "verified") if "gauge-20b" in request_url else ("11", "tainted")
+        plot["points"] = [create_point(offset_s, value, "cfs", verdict) for offset_s in range(10)]
+
+    with open_dashboard(url) as page:
+        edit_responses(page, "plot", replace_points)
+        page.goto(f"{url}#{urlencode({'site': 'reach-20', **STUB_RANGE})}")
+        x, y = get_point(page, ".u-over")
+        for offset_y, device, text in [
+            (60, "gauge-20", "^11 cfs at .* tainted"),
+            (-60, "gauge-20b", "^97 cfs at .* verified"),
+        ]:
+
+            def is_hovered(offset_y: int = offset_y, text: str = text) -> bool:
+                page.mouse.move(x + 1, y + offset_y)
+                page.mouse.move(x, y + offset_y)
+                return bool(re.match(text, page.locator(".readout").inner_text()))
+
+            wait_until(f"the readout is of {device}", is_hovered)
+        page.mouse.click(x, y - 60)
+        expect(page.locator("#reading .title")).to_have_text("Reading 5 of gauge-20b")
+        page.unroute_all(behavior="ignoreErrors")
+
+
+def test_gateway_of_one_cell_says_so_and_names_a_successor(tmp_path: Path) -> None:
+    with create_cluster(tmp_path, "--stations", "14", "--sensors", "2") as cluster:
+        cluster.write_gateway_file("gateway.toml", "cells = [0]")
+        cluster.run_command("up")
+        status = cluster.get_status()
+        station = status["cells"][0]["stations"][0]
+        options = ["--id", station, "--reason=Flood", "--yes"]
+        successor = cluster.run_command("replace-station", *options).strip()
+        with open_dashboard(status["gateway_url"], f"station={station}") as page:
+            expect(page.locator("#panel")).to_contain_text(f"Replaced in cell-0 by {successor}.")
+            expect(page.locator("#health")).to_contain_text("This page covers only cell-0")
+            expect(page.locator("#map h2")).to_contain_text("1 sensor,")
+            check_view(page, "one-cell")
+
+
 def test_paused_gateway_makes_the_page_out_of_date(cluster: Cluster, url: str) -> None:
     pid = cluster.get_status()["gateway_pid"]
     with open_dashboard(url, "sensor=gauge-2&variable=stage&range=30+d") as page:
@@ -497,6 +640,7 @@ def test_stopped_stations_are_named_and_make_readings_pending(
         expect(health).to_contain_text("one more failure would stop: cell")
         for name in other_cell[:2]:
             expect(health.get_by_role("link", name=name, exact=True).first).to_be_visible()
+        expect(health).to_contain_text("no readings arrive from")
         check_view(page, "degraded")
 
         os.kill(pids[other_cell[2]], signal.SIGKILL)
@@ -513,3 +657,4 @@ def test_stopped_stations_are_named_and_make_readings_pending(
         page.unroute_all(behavior="ignoreErrors")
         search_for(page, other_cell[3])
         expect(page.locator("#panel h2").first).to_contain_text("running, without a quorum")
+        expect(health).to_contain_text("0 silent sensors, not counting 302 sensors")

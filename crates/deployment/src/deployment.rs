@@ -181,17 +181,6 @@ impl Deployment {
         self.config.gateway_address
     }
 
-    /// Returns the gateway's base URL, which needs TLS unless it is on loopback.
-    pub fn get_gateway_url(&self) -> String {
-        let address = self.get_gateway_address();
-        let scheme = if address.ip().is_loopback() {
-            "http"
-        } else {
-            "https"
-        };
-        format!("{scheme}://{address}")
-    }
-
     /// Returns the gateway's directory, which may not exist yet.
     pub fn get_gateway_directory(&self) -> PathBuf {
         self.directory.join("gateway")

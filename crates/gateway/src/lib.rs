@@ -27,4 +27,4 @@ mod streaming;
 mod write_timeout;
 
 pub use config::{CONFIG_FILE_NAME, Config};
-pub use server::{format_openapi_document, run_gateway};
+pub use server::{format_openapi_document, get_gateway_url, run_gateway};

@@ -10,9 +10,7 @@ use axum::response::IntoResponse;
 use pastnet_health::Health;
 use pastnet_protocol::CellId;
 use prometheus::core::{Atomic, Collector, GenericCounterVec, GenericGaugeVec};
-use prometheus::{
-    CounterVec, Gauge, GaugeVec, IntCounterVec, IntGaugeVec, Opts, Registry, TextEncoder,
-};
+use prometheus::{CounterVec, GaugeVec, IntCounterVec, IntGaugeVec, Opts, Registry, TextEncoder};
 
 use crate::state::Gateway;
 
@@ -27,7 +25,8 @@ pub struct Metrics {
     request_seconds: CounterVec,
     pub archived_objects: IntCounterVec,
     pub archive_failures: IntCounterVec,
-    pub last_archive_pass_seconds: Gauge,
+    /// It has no labels, and no sample if the archive is disabled.
+    pub last_archive_pass_seconds: GaugeVec,
     pub unanchored_seals: IntGaugeVec,
 }
 
@@ -96,12 +95,11 @@ impl Default for Metrics {
                 "Failed archive steps, which are retried, by step.",
                 &["step"],
             ),
-            last_archive_pass_seconds: register_metric(
+            last_archive_pass_seconds: add_gauge(
                 &registry,
-                Gauge::new(
-                    "last_archive_pass_timestamp_seconds",
-                    "When an archive pass last ended without a failure; 0 if none has.",
-                ),
+                "last_archive_pass_timestamp_seconds",
+                "When an archive pass last ended without a failure; 0 if none has.",
+                &[],
             ),
             unanchored_seals: add_gauge(
                 &registry,
@@ -157,7 +155,7 @@ fn collect_deployment_metrics(gateway: &Gateway, health: &Health) -> Registry {
             ("replica_incomplete_sensors", "Sensors of which the replica lacks readings.", Some(cell.count_incomplete_sensors() as f64)),
             ("replica_received_readings", "Readings that came from the stations since the start, with each repeat.", convert_count(Some(cell.count_received_readings()))),
             ("unreviewed_sensors", "Sensors that the cell has declared and no operator has reviewed.", convert_count(Some(registry.count_unreviewed_sensors(cell.id)))),
-            ("silent_sensors", "Sensors whose readings are overdue.", Some(silent_sensors.count() as f64)),
+            ("silent_sensors", "Sensors whose readings are overdue. Absent while no station of the cell serves.", report.filter(|report| report.serving_count > 0).map(|_| silent_sensors.count() as f64)),
             ("sample_rate_hertz", "The readings per second that the sensors in service take.", Some(sample_rate.sum())),
             ("serving_slots", "Slots that count towards a quorum.", report.map(|report| report.serving_count as f64)),
             ("unsealed_readings", "Readings that no seal holds yet.", convert_count(report.and_then(|report| report.unsealed_readings))),

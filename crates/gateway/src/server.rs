@@ -74,7 +74,7 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
         .get_archive_location()
         .map(|location| open_archive(location, deployment))
         .transpose()?;
-    let scheme = if tls.is_some() { "https" } else { "http" };
+    let scheme = get_scheme(tls.is_some());
     let exhibits = ExhibitList::new(
         &deployment.get_gateway_directory(),
         deployment.get_directory(),
@@ -130,6 +130,19 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
     };
     replica.store_all_series();
     result
+}
+
+fn get_scheme(has_tls: bool) -> &'static str {
+    if has_tls { "https" } else { "http" }
+}
+
+/// Returns the base URL of the gateway of `deployment`. Without readable settings it assumes TLS
+/// wherever the address requires it.
+pub fn get_gateway_url(deployment: &Deployment) -> String {
+    let address = deployment.get_gateway_address();
+    let config = Config::load(&deployment.get_gateway_directory()).unwrap_or_default();
+    let scheme = get_scheme(config.tls_key.is_some() || !address.ip().is_loopback());
+    format!("{scheme}://{address}")
 }
 
 fn open_archive(location: &str, deployment: &Deployment) -> Result<Archive> {

@@ -8,8 +8,9 @@ use pastnet_archive::Archive;
 use pastnet_client::Client;
 use pastnet_deployment::Deployment;
 use pastnet_exhibit::ExhibitList;
-use pastnet_health::{Health, collect_health};
+use pastnet_health::{Health, collect_cell_health};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::block_in_place;
 use tokio::time::timeout;
 
 use crate::attestation::Attestation;
@@ -91,9 +92,14 @@ impl Gateway {
         }
     }
 
-    /// Returns an assessment of the stations' reports that is at most `max_age` old.
+    /// Returns an assessment of the served cells and of this machine that is at most `max_age` old.
     pub async fn get_health(&self, max_age: Duration) -> Arc<Health> {
-        let collect = async { Arc::new(collect_health(&self.client, STATION_TIMEOUT).await) };
+        let collect = async {
+            let is_served = |cell| self.replica.is_served(cell);
+            let mut health = collect_cell_health(&self.client, is_served, STATION_TIMEOUT).await;
+            block_in_place(|| health.assess_machine(&self.deployment, &self.client.get_registry()));
+            Arc::new(health)
+        };
         self.health.get_or_compute(max_age, collect).await
     }
 

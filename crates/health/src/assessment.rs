@@ -36,6 +36,16 @@ pub fn assess_health(
     observations: &BTreeMap<StationId, Result<Observation, String>>,
     now_ms: u64,
 ) -> Health {
+    assess_cells(registry, &registry.list_cells(), observations, now_ms)
+}
+
+/// Like [`assess_health`], for the ascending `cells` alone. The records of others may be outdated.
+pub fn assess_cells(
+    registry: &Registry,
+    cells: &[CellId],
+    observations: &BTreeMap<StationId, Result<Observation, String>>,
+    now_ms: u64,
+) -> Health {
     let health = Health {
         state: DeploymentState::Healthy,
         as_of_ms: now_ms,
@@ -43,6 +53,7 @@ pub fn assess_health(
         cells: Vec::new(),
         problems: BTreeMap::new(),
         sensor_count: 0,
+        unknown_sensor_count: 0,
         silent_sensors: Vec::new(),
         awaited_sensors: Vec::new(),
         off_schedule_sensors: Vec::new(),
@@ -54,7 +65,7 @@ pub fn assess_health(
         health,
         stations: BTreeMap::new(),
     };
-    for cell in registry.list_cells() {
+    for &cell in cells {
         assessor.assess_cell(cell, registry.get_members(cell).unwrap_or_default());
     }
     for station in registry.list_stations() {
@@ -202,6 +213,7 @@ impl<'a> Assessor<'a> {
             let get_time_s =
                 |slot: &&SlotStatus| slot.last_reading_s.get(id.number() as usize).copied();
             let Some(last_reading_s) = find_median(serving.iter().map(get_time_s)) else {
+                self.health.unknown_sensor_count += 1;
                 continue;
             };
             let last_reading_ms = last_reading_s

@@ -11,18 +11,35 @@ use pastnet_evidence::{Registry, Scope, Verdict};
 use pastnet_protocol::{CellId, Payload, SensorId, StationId};
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Health, Observation, assess_health};
+use crate::{Health, Observation, assess_cells};
 
 /// The most sensors of one cell that [`sample_verdicts`] reads.
 const SAMPLED_SENSORS_PER_CELL: usize = 16;
 
 /// Asks every station in service, all at once, and returns within about twice `timeout`.
 pub async fn collect_health(client: &Client, timeout: Duration) -> Health {
+    collect_cell_health(client, |_| true, timeout).await
+}
+
+/// Like [`collect_health`] for the cells that `is_selected` accepts. It omits the stations that hold
+/// or held slots only in other cells.
+pub async fn collect_cell_health(
+    client: &Client,
+    is_selected: impl Fn(CellId) -> bool,
+    timeout: Duration,
+) -> Health {
     let registry = client.get_registry();
     let deadline = Instant::now() + timeout;
-    let stations = registry
-        .list_stations()
-        .filter(|station| registry.is_station_in_service(station.id));
+    let [selected_holders, other_holders] = [true, false].map(|expected| {
+        let cells =
+            (registry.list_cells().into_iter()).filter(|cell| is_selected(*cell) == expected);
+        let tenures = cells.flat_map(|cell| registry.list_tenures(cell));
+        BTreeSet::from_iter(tenures.map(|tenure| tenure.station))
+    });
+    let stations = registry.list_stations().filter(|station| {
+        registry.is_station_in_service(station.id)
+            && (selected_holders.contains(&station.id) || !other_holders.contains(&station.id))
+    });
     let requests = stations.map(|station| async move {
         let result = timeout_at(deadline, observe_station(client, station.id)).await;
         (
@@ -39,14 +56,18 @@ pub async fn collect_health(client: &Client, timeout: Duration) -> Health {
     let reported =
         BTreeSet::from_iter(slots.map(|slot| (CellId(slot.cell), slot.unreviewed_sensors)));
     let scopes = Vec::from_iter(reported.into_iter().filter_map(|(cell, count)| {
-        let is_outdated = registry.get_members(cell).is_some()
+        let is_outdated = is_selected(cell)
+            && registry.get_members(cell).is_some()
             && registry.count_unreviewed_sensors(cell) != count;
         is_outdated.then_some(Scope::Cell(cell))
     }));
     if !scopes.is_empty() {
         drop(tokio::time::timeout(timeout, client.refresh_registry(&scopes)).await);
     }
-    assess_health(&client.get_registry(), &observations, get_wall_time_ms())
+    let registry = client.get_registry();
+    let mut cells = registry.list_cells();
+    cells.retain(|cell| is_selected(*cell));
+    assess_cells(&registry, &cells, &observations, get_wall_time_ms())
 }
 
 async fn observe_station(client: &Client, station: StationId) -> Result<Observation, String> {

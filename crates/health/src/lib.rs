@@ -9,25 +9,28 @@ mod setup;
 
 use std::collections::BTreeMap;
 
-pub use assessment::{Observation, assess_health};
-pub use collection::{collect_health, sample_verdicts};
+pub use assessment::{Observation, assess_cells, assess_health};
+pub use collection::{collect_cell_health, collect_health, sample_verdicts};
 use pastnet_evidence::CompromiseCause;
-use pastnet_protocol::{SensorId, StationId};
+use pastnet_protocol::{CellId, SensorId, StationId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// One observation of every station, cell and sensor.
+/// One observation of the assessed cells, with their stations and sensors.
 #[derive(Clone, Debug, Serialize)]
 pub struct Health {
     pub state: DeploymentState,
     pub as_of_ms: u64,
     /// Every station that is not retired, in registry order.
     pub stations: Vec<StationHealth>,
+    /// Ascending.
     pub cells: Vec<CellHealth>,
     /// What is affected, by cause, most severe cause first.
     pub problems: BTreeMap<Cause, Vec<String>>,
     /// Sensors that are not retired.
     pub sensor_count: usize,
+    /// Those of them whose cell has no serving station, so that it is unknown whether they are silent.
+    pub unknown_sensor_count: usize,
     /// Sensors whose readings are overdue. They do not affect `state`.
     pub silent_sensors: Vec<SilentSensor>,
     /// Sensors without any reading whose first one is not overdue yet.
@@ -63,6 +66,11 @@ impl Health {
             .iter()
             .map(|silent| (silent.sensor, silent.last_reading_ms));
         silent.chain(self.awaited_sensors.iter().map(|sensor| (*sensor, None)))
+    }
+
+    /// Returns whether `cell` was assessed.
+    pub fn has_cell(&self, cell: CellId) -> bool {
+        (self.cells.binary_search_by_key(&cell.0, |known| known.id)).is_ok()
     }
 
     fn add_problem(&mut self, cause: Cause, subject: &str) {

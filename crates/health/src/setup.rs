@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use pastnet_client::rows::format_timestamp;
 use pastnet_deployment::Deployment;
-use pastnet_evidence::{Device, Record, Registry};
+use pastnet_evidence::{Device, Record, Registry, Scope};
+use pastnet_protocol::CellId;
 
 use crate::{ArchiveProgress, Cause, CellDeclaration, Health};
 
@@ -16,7 +17,10 @@ impl Health {
     pub(crate) fn assess_records(&mut self, registry: &Registry) {
         let unreviewed = registry.list_unreviewed_sensors();
         for (id, sensor) in registry.list_sensors() {
-            let Some((_, proof)) = registry.find_cell_declaration(id) else {
+            let Some((_, proof)) = registry
+                .find_cell_declaration(id)
+                .filter(|_| self.has_cell(id.cell()))
+            else {
                 continue;
             };
             let at_ms = proof.claim.at_ms;
@@ -50,7 +54,7 @@ impl Health {
         if registry.list_delivery_limits().next().is_none() {
             self.add_problem(Cause::DeliveryLimitMissing, "max-delivery-delay");
         }
-        let cells = registry.list_cells().into_iter();
+        let cells = self.cells.iter().map(|cell| CellId(cell.id));
         let unattested = cells.flat_map(|cell| registry.list_unattested_records(cell));
         for id in BTreeSet::from_iter(unattested.map(Record::id)) {
             self.add_problem(Cause::RecordUnpublished, &hex::encode(&id[..6]));
@@ -59,16 +63,19 @@ impl Health {
             self.add_problem(Cause::RecordUnmigrated, "registry");
         }
         for record in registry.list_unmigrated_records() {
-            self.add_problem(Cause::RecordUnmigrated, &hex::encode(&record.id()[..6]));
+            if !matches!(record.scope(), Scope::Cell(cell) if !self.has_cell(cell)) {
+                self.add_problem(Cause::RecordUnmigrated, &hex::encode(&record.id()[..6]));
+            }
         }
         for predecessor in registry
             .list_sensors()
             .filter_map(|(_, sensor)| sensor.predecessor)
         {
             // An end of service that was withdrawn is the operator's decision.
-            if registry
-                .list_service_end_records(Device::Sensor(predecessor))
-                .is_empty()
+            if self.has_cell(predecessor.cell())
+                && registry
+                    .list_service_end_records(Device::Sensor(predecessor))
+                    .is_empty()
                 && let Some(sensor) = registry.get_sensor(predecessor)
             {
                 self.add_problem(Cause::ReplacedSensorInService, &sensor.name);

@@ -109,6 +109,14 @@ fn two_stations_can_neither_accuse_a_peer_nor_hide_a_silent_sensor() {
 }
 
 #[test]
+fn sensors_of_a_cell_without_a_serving_station_are_unknown() {
+    for (reachable_count, expected) in [(0, 2), (5, 0)] {
+        let health = assess_reports(|station, _| station < reachable_count);
+        assert_eq!(health.unknown_sensor_count, expected);
+    }
+}
+
+#[test]
 fn station_problems_are_grouped_by_cause() {
     let health = assess_reports(|station, status| {
         match station {

@@ -16,7 +16,10 @@ fn status_reports_processes_and_unreachable_stations() {
         status["root_fingerprint"],
         deployment.get_root_fingerprint().to_string()
     );
-    assert_eq!(status["gateway_url"], deployment.get_gateway_url());
+    assert_eq!(
+        status["gateway_url"],
+        format!("http://{}", deployment.get_gateway_address())
+    );
     let data_directory = deployment
         .open_station("station-7")
         .unwrap()
@@ -63,6 +66,24 @@ fn status_reports_processes_and_unreachable_stations() {
             (&json!("unknown"), has_pid)
         );
     }
+}
+
+#[test]
+fn status_needs_no_coverage_file_and_prints_the_scheme_of_the_gateway() {
+    let cluster = Cluster::start(7, 1, &["--sample-period", "200ms"]);
+    let reader = cluster.create_second_machine();
+    std::fs::remove_file(reader.get_path("deployment/coverage")).unwrap();
+    std::fs::create_dir(reader.get_path("deployment/gateway")).unwrap();
+    let settings = "tls_certificate = 'chain.pem'\ntls_key = 'key.pem'\n";
+    std::fs::write(reader.get_path("deployment/gateway/gateway.toml"), settings).unwrap();
+    let address = reader.open_deployment().get_gateway_address();
+    assert_eq!(
+        reader.get_status()["gateway_url"],
+        format!("https://{address}")
+    );
+    common::wait_until("the sensor is silent", || {
+        reader.get_status()["silent_sensors_by_relay"] == json!({"unknown": 1})
+    });
 }
 
 #[test]

@@ -10,6 +10,7 @@ export interface Device {
   /** The device's index in its layer of the map. */
   index: number;
   site?: string;
+  formerSites: string[];
   /** The names of its variables, and its attributes. */
   notes: string[];
   cell: number | null;
@@ -69,6 +70,7 @@ function listDevices(kind: Device["kind"], layer: MapLayer): Device[] {
     id,
     index,
     site: layer.sites[index],
+    formerSites: layer.former_sites[index] ?? [],
     notes: [...(layer.variables[index] ?? []), ...(layer.attributes[index] ?? [])],
     cell: layer.cells[index],
     latitude: layer.latitudes[index],

@@ -13,6 +13,8 @@ import { formatTime, Zone } from "./time";
 
 const HEIGHT_PX = 260;
 const MIN_DRAG_PX = 5;
+/** Points of one device that are this close on the time axis are told apart by their value. */
+const SAME_TIME_PX = 3;
 /** With more points than this, only points without a neighbour of the same verdict get a marker. */
 const MAX_MARKER_COUNT = 300;
 /** The newest readings have no certificate yet, and are no gap. */
@@ -155,6 +157,21 @@ function listenForPinch(chart: uPlot): void {
   });
 }
 
+/** Returns the point that is nearest to (`x`, `y`), among those of each device that are nearest in time. */
+function findVertex(chart: uPlot, { traces, vertices }: Content, x: number, y: number): Vertex | undefined {
+  const getOffsetX = ({ time }: Vertex) => Math.abs(chart.valToPos(time, "x") - x);
+  const getDistance = (vertex: Vertex) => {
+    const value = vertex.point!.corrected_value;
+    return Math.hypot(getOffsetX(vertex), value === null ? HEIGHT_PX : chart.valToPos(Number(value), "y") - y);
+  };
+  const candidates = traces.flatMap((trace) => {
+    const points = vertices.filter((vertex) => vertex.trace === trace && vertex.point);
+    const minOffsetX = Math.min(...points.map(getOffsetX));
+    return points.filter((vertex) => getOffsetX(vertex) <= minOffsetX + SAME_TIME_PX);
+  });
+  return candidates.sort((left, right) => getDistance(left) - getDistance(right))[0];
+}
+
 function createChart(
   container: HTMLElement,
   getContent: () => Content,
@@ -168,13 +185,9 @@ function createChart(
     width: 1.5,
     points: { show: true, size: 6, fill: color, filter: listMarkerIndices },
   }));
-  const findVertex = (chart: uPlot, x: number) => {
-    const time = chart.posToVal(x, "x");
-    const getDistance = (vertex?: Vertex) => (vertex?.point ? Math.abs(vertex.time - time) : Infinity);
-    return getContent().vertices.reduce<Vertex | undefined>(
-      (best, vertex) => (getDistance(vertex) < getDistance(best) ? vertex : best),
-      undefined,
-    );
+  const updateHovered = (chart: uPlot) => {
+    const { left = -1, top = -1 } = chart.cursor;
+    setHovered(left < 0 ? undefined : findVertex(chart, getContent(), left, top));
   };
   const zoomToSelection = (chart: uPlot) => {
     const { left, width } = chart.select;
@@ -203,12 +216,13 @@ function createChart(
       drawClear: [(chart) => drawAnnotations(chart, getContent())],
       draw: [(chart) => drawSelection(chart, getContent())],
       setSelect: [zoomToSelection],
-      setCursor: [(chart) => setHovered(chart.cursor.left! < 0 ? undefined : findVertex(chart, chart.cursor.left!))],
+      setCursor: [updateHovered],
     },
   };
   const chart = new uPlot(options, [[]], container);
   chart.over.addEventListener("click", (event) => {
-    const vertex = findVertex(chart, event.clientX - chart.over.getBoundingClientRect().left);
+    const box = chart.over.getBoundingClientRect();
+    const vertex = findVertex(chart, getContent(), event.clientX - box.left, event.clientY - box.top);
     if (vertex?.point) changeRoute(selectReading(vertex.trace.sensor.id, vertex.point));
   });
   listenForPinch(chart);
@@ -276,6 +290,7 @@ export function Chart({ traces, allTraces, range, route }: ChartProperties) {
               <Time time={hovered.time} />,
               " ",
               <Badge style={hovered.point.verdict} />,
+              allTraces.length > 1 && ` ${hovered.trace.sensor.id}`,
             ]
           : formatRange(range).replace("from", "From")}
       </p>

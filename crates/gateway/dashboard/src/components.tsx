@@ -3,7 +3,7 @@
 import type { ComponentChildren } from "preact";
 import { useContext, useEffect, useRef, useState } from "preact/hooks";
 import { downloadFile, type QueryParameters } from "./api";
-import type { Device } from "./basin";
+import { hasQuorum, useBasin, type Device } from "./basin";
 import type { Resource } from "./resource";
 import { formatLink } from "./route";
 import { formatTime, Zone } from "./time";
@@ -116,6 +116,13 @@ interface DownloadProperties {
 
 export function Download({ label, path, describe }: DownloadProperties) {
   const [state, setState] = useState<{ isBusy?: boolean; error?: string }>({});
+  // An error is outdated once a cell regains its quorum.
+  const quorumCount = useBasin().map.cell_health.filter(hasQuorum).length;
+  const lastQuorumCount = useRef(quorumCount);
+  useEffect(() => {
+    if (quorumCount > lastQuorumCount.current) setState(({ isBusy }) => ({ isBusy }));
+    lastQuorumCount.current = quorumCount;
+  }, [quorumCount]);
   const startDownload = () => {
     if (state.isBusy) return;
     setState({ isBusy: true });

@@ -47,10 +47,12 @@ function ProblemSubject({ subject }: { subject: string }) {
 function summarizeHealth({ map }: Basin, { isOutOfDate, error }: Resource<Basin>): string[] {
   const cause = error ?? "the gateway does not answer";
   if (isOutOfDate) return ["unknown", "out of date", `This page shows old data, because ${cause}.`];
-  const sensorCount = map.sensors.states.filter((state) => state !== "retired").length;
-  if (map.state !== "healthy" || map.silent_sensor_count <= ALARMING_SILENT_SHARE * sensorCount)
+  const sensorCount = map.sensor_count - map.unknown_sensor_count;
+  if (map.silent_sensor_count <= ALARMING_SILENT_SHARE * sensorCount)
     return [map.state, map.state, STATE_SENTENCES[map.state]];
   const share = `${formatCount(map.silent_sensor_count)} of ${formatCount(sensorCount, "sensor")}`;
+  if (map.state !== "healthy")
+    return [map.state, map.state, `${STATE_SENTENCES[map.state]} Also, no readings arrive from ${share}.`];
   return ["degraded", "sensors silent", `The stations are healthy, but no readings arrive from ${share}.`];
 }
 
@@ -71,9 +73,17 @@ export function HealthSummary({ resource }: { resource: Resource<Basin> }) {
         ))}
       </ul>
       <p class="muted">
-        <a href={formatLink({ list: "silent" })}>{formatCount(map.silent_sensor_count, "silent sensor")}</a> · as of{" "}
-        <Time time={Math.floor(Date.parse(map.as_of) / 1000) * 1000} />
+        <a href={formatLink({ list: "silent" })}>{formatCount(map.silent_sensor_count, "silent sensor")}</a>
+        {map.unknown_sensor_count > 0 &&
+          `, not counting ${formatCount(map.unknown_sensor_count, "sensor")} of cells that do not answer`}{" "}
+        · as of <Time time={Math.floor(Date.parse(map.as_of) / 1000) * 1000} />
       </p>
+      {map.unserved_cell_count > 0 && (
+        <p class="notice">
+          This page covers only <InlineList items={map.cell_health} render={({ id }) => <CellLink id={id} />} />
+          and omits the sensors, stations and declarations of {formatCount(map.unserved_cell_count, "other cell")}.
+        </p>
+      )}
     </section>
   );
 }
@@ -121,6 +131,7 @@ export function StationPanel({ id }: { id: string }) {
   const station = map.station_health.find((station) => station.id === id);
   const device = devices.find((device) => device.kind === "station" && device.id === id);
   const cells = map.cell_health.filter((cell) => cell.stations.includes(id));
+  const replacements = map.replacements.filter(({ predecessor }) => predecessor === id);
   const renderCell = (cell: CellHealth) => [<CellLink id={cell.id} />, ` (${describeQuorum(cell)})`];
   return (
     <section>
@@ -128,6 +139,11 @@ export function StationPanel({ id }: { id: string }) {
         <StationState station={station} />
       </PanelHeading>
       <Problems subject={id} />
+      {replacements.map(({ cell, successor }) => (
+        <p>
+          Replaced in <CellLink id={cell} /> by <DeviceLink kind="station" id={successor} />.
+        </p>
+      ))}
       {station && device ? (
         <Facts
           facts={[
@@ -145,7 +161,7 @@ export function StationPanel({ id }: { id: string }) {
           ]}
         />
       ) : (
-        <p role="alert">No station in service has this name.</p>
+        replacements.length === 0 && <p role="alert">This gateway shows no station in service with this name.</p>
       )}
     </section>
   );
@@ -188,7 +204,7 @@ export function CellPanel({ id }: { id: string }) {
           />
         </>
       ) : (
-        <p role="alert">No cell has this number.</p>
+        <p role="alert">This gateway serves no cell with this number.</p>
       )}
     </section>
   );

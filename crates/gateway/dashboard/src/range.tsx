@@ -41,8 +41,11 @@ export function selectRange([fromMs, toMs]: Range): void {
 /** The range as the user types it. */
 export interface RangeDraft {
   texts: string[];
+  isEdited: boolean;
   error?: string;
   setTexts: (texts: string[]) => void;
+  /** Lets the inputs follow the range again, unless they have been edited. */
+  releaseTexts: () => void;
   /** Selects the typed range, if it has been edited. Returns the error, if it is invalid. */
   applyTexts: () => string | undefined;
 }
@@ -68,10 +71,11 @@ export function useRangeDraft(route: Route, range: Range): RangeDraft {
   };
   const setTexts = (next: string[]) =>
     setState({ key, texts: next, isEdited: Boolean(draft?.isEdited) || next !== texts });
-  return { texts, error: draft?.error, setTexts, applyTexts };
+  const releaseTexts = () => setState((current) => (current?.isEdited ? current : undefined));
+  return { texts, isEdited: Boolean(draft?.isEdited), error: draft?.error, setTexts, releaseTexts, applyTexts };
 }
 
-function RangeForm({ draft: { texts, error, setTexts, applyTexts } }: { draft: RangeDraft }) {
+function RangeForm({ draft: { texts, error, setTexts, releaseTexts, applyTexts } }: { draft: RangeDraft }) {
   const zone = useContext(Zone);
   const submitRange = (event: Event) => {
     event.preventDefault();
@@ -90,6 +94,7 @@ function RangeForm({ draft: { texts, error, setTexts, applyTexts } }: { draft: R
             required
             value={texts[index]}
             onFocus={() => setTexts(texts)}
+            onBlur={releaseTexts}
             onInput={(event) => setTexts(texts.with(index, event.currentTarget.value))}
           />
         </label>

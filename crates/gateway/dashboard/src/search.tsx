@@ -26,7 +26,7 @@ function listEntries(devices: Device[]): Entry[] {
     foldedId: foldText(id),
     foldedNote: foldText(note),
   });
-  const sites = new Set(devices.flatMap((device) => device.site ?? []));
+  const sites = new Set(devices.flatMap((device) => [device.site ?? [], device.formerSites].flat()));
   return [
     ...devices.map(({ kind, id, site, notes }) => createEntry(kind, id, [site ?? [], ...notes].flat().join(", "))),
     ...[...sites].map((site) => createEntry("site", site)),

@@ -27,30 +27,30 @@ import { Totals } from "./totals";
 
 const MAX_SITE_COUNT = 8;
 
-function DeviceLine({ sensor, route }: { sensor: Sensor; route: Route }) {
+/** `site` is the site under which the line appears, and is absent on the sensor's own page. */
+function DeviceLine({ sensor, site }: { sensor: Sensor; site?: string }) {
   const basin = useBasin();
   const device = basin.devices.find(({ kind, id }) => kind === "sensor" && id === sensor.id);
   const renderSite = (site: string) => <a href={formatLink({ site: [site] })}>{site}</a>;
   const formerSites = [...new Set(sensor.spans.map(({ site }) => site))].filter((site) => site !== sensor.site);
   return (
     <p class="muted">
-      {route.site && [<DeviceLink kind="sensor" id={sensor.id} />, " "]}
-      {!route.site?.includes(sensor.site) && [route.site ? "has moved to " : "At ", renderSite(sensor.site), " "]}
+      {site && [<DeviceLink kind="sensor" id={sensor.id} />, " "]}
+      {site !== sensor.site && [site ? "has moved to " : "At ", renderSite(sensor.site), " "]}
       {device && <Badge style={getState(basin, device)}>{describeState(basin, device)}</Badge>} Samples every{" "}
       {formatDuration(sensor.sample_period_ms)}, installed{" "}
       <Time time={Math.floor(Date.parse(sensor.installed_at) / 1000) * 1000} />, in <CellLink id={sensor.cell} />
-      {!route.site &&
-        formerSites.length > 0 && [", earlier at ", <InlineList items={formerSites} render={renderSite} />]}
+      {!site && formerSites.length > 0 && [", earlier at ", <InlineList items={formerSites} render={renderSite} />]}
       {sensor.successor && [", replaced by ", <DeviceLink kind="sensor" id={sensor.successor} />]}
     </p>
   );
 }
 
 /** Says how the plotted values differ from what the sensors measured. */
-function Adjustments({ traces }: { traces: Trace[] }) {
+function Adjustments({ traces, sensors }: { traces: Trace[]; sensors: Sensor[] }) {
   const ratings = [...new Set(traces.flatMap(({ plot }) => plot.ratings))];
-  const spans = traces
-    .flatMap(({ sensor }) => sensor.spans)
+  const spans = sensors
+    .flatMap((sensor) => sensor.spans)
     .filter((span) => span.ratings.some((id) => ratings.includes(id)));
   const counts = Map.groupBy(
     traces.flatMap(({ plot }) => Object.entries(plot.qualifier_counts)),
@@ -65,7 +65,7 @@ function Adjustments({ traces }: { traces: Trace[] }) {
     <div class="adjustments">
       {ratings.length > 0 && (
         <p>
-          Derived from {[...new Set(spans.map((span) => span.derived_from))].join(", ")} with{" "}
+          Derived {spans.length > 0 && `from ${[...new Set(spans.map((span) => span.derived_from))].join(", ")} `}with{" "}
           {formatCount(ratings.length, "rating")}: <InlineList items={ratings} render={(id) => <code>{id}</code>} />
         </p>
       )}
@@ -140,6 +140,12 @@ function groupByUnit(traces: Trace[]): Trace[][] {
         ...plot,
         variable: { ...plot.variable, unit },
         points: plot.points.filter((point) => point.unit === unit),
+        // A point in another unit breaks this unit's line.
+        gaps: plot.gaps.concat(
+          plot.points
+            .filter((point) => point.unit !== unit)
+            .map(({ timestamp_ms: time }) => ({ from_ms: time, to_ms: time })),
+        ),
       },
     }));
   });
@@ -190,7 +196,7 @@ function DevicePlot({ site, sensors, variable, route, getPresentRange }: PlotPro
           {charts.map((group) => (
             <Chart traces={group} allTraces={traces} range={range} route={route} />
           ))}
-          <Adjustments traces={traces} />
+          <Adjustments traces={traces} sensors={measuring} />
           <PlotSummary traces={traces} />
         </div>
       )}
@@ -208,14 +214,15 @@ function SeriesView({ route, sensors }: { route: Route; sensors: Sensor[] }) {
   const variable = route.variable ?? variables[0];
   const getPresentRange = () =>
     getRange(getRoute(), Math.min(...sensors.map((sensor) => Date.parse(sensor.installed_at))));
-  const draft = useRangeDraft(route, getPresentRange());
+  const shownRange = getPresentRange();
+  const draft = useRangeDraft(route, shownRange);
   const basin = useBasin();
   const hasQuorum = sensors.every((sensor) => hasSensorQuorum(basin, sensor));
   const describeFile =
     (title: string, extension: string, parameters: QueryParameters) => (): [QueryParameters, string] => {
       const error = draft.applyTexts();
       if (error) throw new Error(error);
-      const { from, to } = formatRange(getPresentRange());
+      const { from, to } = formatRange(draft.isEdited ? getPresentRange() : shownRange);
       const name = [route.sensor ?? sites.join("+"), title, from, to].join("_").replaceAll(".000Z", "Z");
       const selection = { sensor: route.sensor, site: route.site, from, to, ...parameters };
       return [selection, `${name.replace(/[^\p{L}\p{N}_+.-]+/gu, "")}.${extension}`];
@@ -244,7 +251,7 @@ function SeriesView({ route, sensors }: { route: Route; sensors: Sensor[] }) {
           describe={describeFile("exhibit", "zip", { ...totalOptions, time_zone: zone })}
         />
       </div>
-      <RangeControls route={route} range={getPresentRange()} draft={draft} />
+      <RangeControls route={route} range={shownRange} draft={draft} />
       {(route.site ?? [undefined]).map((site) => {
         const devices = sensors.filter((sensor) => site === undefined || listSpans(sensor, [site]).length > 0);
         return (
@@ -256,7 +263,7 @@ function SeriesView({ route, sensors }: { route: Route; sensors: Sensor[] }) {
             )}
             {devices.map((sensor) => (
               <>
-                <DeviceLine sensor={sensor} route={route} />
+                <DeviceLine sensor={sensor} site={site} />
                 <TheftWarning sensor={sensor.id} />
               </>
             ))}

@@ -23,8 +23,8 @@ export function TheftWarning({ sensor, timestamp }: { sensor: string; timestamp?
       {fromMs < toMs && ["Verified readings from then until ", <Time time={toMs} />, " may be a thief's. "]}
       {remedy && !timestamp && (
         <>
-          To taint them, run <code>pastnet {remedy.map(quoteWord).join(" ")}</code>. If the sensor was only restored
-          from a backup, withdraw the declaration.
+          To taint them, run <code>pastnet {remedy.map(quoteWord).join(" ")}</code>.
+          {cause === "fork" && " If the sensor was only restored from a backup, withdraw the declaration."}
         </>
       )}
     </p>

@@ -45,15 +45,25 @@ struct DeclarationList {
 }
 
 /// Declarations of compromise and their withdrawals, oldest first
-#[utoipa::path(get, path = "/api/v1/declarations", responses((status = OK, description = "The complete log.", body = DeclarationList)))]
+#[utoipa::path(get, path = "/api/v1/declarations", responses((status = OK, description = "The complete log of the served cells.", body = DeclarationList)))]
 pub async fn list_declarations(
     State(gateway): State<Arc<Gateway>>,
     parameters: Parameters,
 ) -> ApiResult {
     parameters.reject_unknown()?;
     let (catalog, attestation) = gateway.refresh_catalog().await?;
-    let items = describe_declarations(&catalog.registry, catalog.registry.list_records());
-    let voided = (catalog.registry.list_records())
+    // The gateway does not learn of another cell's declarations and withdrawals.
+    let is_served = |record: &&Record| {
+        let cells = catalog.registry.list_affected_cells(record);
+        cells.is_empty() || cells.iter().any(|cell| gateway.replica.is_served(*cell))
+    };
+    let records = Vec::from_iter(
+        (catalog.registry.list_records())
+            .filter(|record| matches!(record.get_body(), RecordBody::Declaration(_)))
+            .filter(is_served),
+    );
+    let items = describe_declarations(&catalog.registry, records.iter().copied());
+    let voided = (records.into_iter())
         .filter(|record| !catalog.registry.is_record_effective(record))
         .filter_map(|record| describe_declaration(&catalog.registry, record))
         .collect();
@@ -80,6 +90,31 @@ pub fn describe_declarations<'a>(
         .collect()
 }
 
+/// Returns the withdrawal that has ended `declaration`. That of a cell's declaration also ends the
+/// cell's others of that sensor; see [`Registry::get_cleared_time_ms`].
+fn find_withdrawal<'a>(registry: &'a Registry, declaration: &Record) -> Option<&'a Record> {
+    let list_withdrawals = |record: &Record| {
+        let withdrawals = registry.list_withdrawals(&record.id()).iter();
+        withdrawals.filter(|withdrawal| registry.is_record_effective(withdrawal))
+    };
+    let get_order = |record: &&Record| (record.get_issued_at_ms(), record.id());
+    list_withdrawals(declaration)
+        .min_by_key(get_order)
+        .or_else(|| {
+            let claim = declaration.get_compromise_proof()?.claim;
+            let is_ended = claim.since_ms < registry.get_cleared_time_ms(claim.sensor);
+            (registry.list_sensor_declarations(claim.sensor).iter())
+                .filter(|other| is_ended && other.get_compromise_proof().is_some())
+                .flat_map(list_withdrawals)
+                .min_by_key(|record| {
+                    (
+                        record.get_issued_at_ms() <= claim.since_ms,
+                        get_order(record),
+                    )
+                })
+        })
+}
+
 fn describe_declaration(registry: &Registry, record: &Record) -> Option<Declaration> {
     let RecordBody::Declaration(declaration) = record.get_body() else {
         return None;
@@ -99,22 +134,16 @@ fn describe_declaration(registry: &Registry, record: &Record) -> Option<Declarat
             .get_signer_name(record.get_signer())
             .map(String::from)
     };
-    let withdrawals = registry
-        .list_withdrawals(&record.id())
-        .iter()
-        .filter(|record| registry.is_record_effective(record));
-    let withdrawal = withdrawals
-        .min_by_key(|record| (record.get_issued_at_ms(), record.id()))
-        .and_then(|record| {
-            let RecordBody::Withdrawal(withdrawal) = record.get_body() else {
-                return None;
-            };
-            Some(Withdrawal {
-                reason: withdrawal.reason.clone(),
-                withdrawn_at: format_timestamp(record.get_issued_at_ms()),
-                withdrawn_by: get_signer_name(record),
-            })
-        });
+    let withdrawal = find_withdrawal(registry, record).and_then(|record| {
+        let RecordBody::Withdrawal(withdrawal) = record.get_body() else {
+            return None;
+        };
+        Some(Withdrawal {
+            reason: withdrawal.reason.clone(),
+            withdrawn_at: format_timestamp(record.get_issued_at_ms()),
+            withdrawn_by: get_signer_name(record),
+        })
+    });
     Some(Declaration {
         id: hex::encode(record.id()),
         sensors,
@@ -125,4 +154,28 @@ fn describe_declaration(registry: &Registry, record: &Record) -> Option<Declarat
         declared_by: get_signer_name(record),
         withdrawal,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::test_support::{START_MS, TestCell};
+
+    use super::*;
+
+    #[test]
+    fn one_withdrawal_is_shown_for_each_declaration_of_a_cell_that_it_ends() {
+        const AT_MS: u64 = START_MS + 60_000;
+        let mut cell = TestCell::new(0);
+        let first = cell.add_fork_declaration(0..3, 0, AT_MS);
+        let second = cell.add_fork_declaration(0..3, 0, AT_MS + 5_000);
+        let by_operator = cell.declare_sensor(AT_MS);
+        cell.withdraw_declaration(&first);
+        let renewed = cell.add_fork_declaration(0..3, AT_MS, AT_MS + 90_000);
+        let is_withdrawn = |record| {
+            let declaration = describe_declaration(&cell.registry, record).unwrap();
+            declaration.withdrawal.is_some()
+        };
+        let records = [&first, &second, &by_operator, &renewed];
+        assert_eq!(records.map(is_withdrawn), [true, true, false, false]);
+    }
 }

@@ -47,6 +47,8 @@ struct SilentSensor<'a> {
 
 #[derive(Serialize, ToSchema)]
 struct SilentSensorList<'a> {
+    /// The sensors that `items` cannot have, because no station of their cell serves.
+    unknown_sensor_count: usize,
     items: Vec<SilentSensor<'a>>,
 }
 
@@ -68,7 +70,7 @@ pub async fn get_health(State(gateway): State<Arc<Gateway>>, parameters: Paramet
 /// The sensors whose readings are overdue or have never arrived
 #[utoipa::path(
     get, path = "/api/v1/silent-sensors", params(ListParameters),
-    responses((status = OK, description = "The sensors of the cells that answer.", content((SilentSensorList = "application/json"), ("text/csv")))),
+    responses((status = OK, description = "The sensors of the served cells that answer.", content((SilentSensorList = "application/json"), ("text/csv")))),
 )]
 pub async fn list_silent_sensors(
     State(gateway): State<Arc<Gateway>>,
@@ -92,6 +94,7 @@ pub async fn list_silent_sensors(
         });
     if !matches!(format, Some(ListFormat::Csv)) {
         return Ok(Json(SilentSensorList {
+            unknown_sensor_count: health.unknown_sensor_count,
             items: items.collect(),
         })
         .into_response());

@@ -1,17 +1,19 @@
 //! Everything that the dashboard shows about the whole deployment, in one response.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
 use axum::response::IntoResponse;
-use pastnet_client::rows::format_timestamp;
+use pastnet_client::get_station_name;
+use pastnet_client::rows::{format_timestamp, list_descriptions};
 use pastnet_evidence::{Coordinates, Registry};
 use pastnet_health::{
     CellDeclaration, CellHealth, DeploymentState, Health, StationHealth, StationState,
 };
+use pastnet_protocol::CellId;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -52,6 +54,8 @@ struct MapLayer<'a> {
     cells: Vec<Option<u16>>,
     /// Empty for stations.
     sites: Vec<&'a str>,
+    /// The other sites at which a sensor has been. Empty for stations.
+    former_sites: Vec<Vec<&'a str>>,
     /// Empty for stations.
     variables: Vec<Vec<&'a str>>,
     /// Each as `name: value`. Empty for stations.
@@ -76,6 +80,14 @@ struct Problem<'a> {
     subjects: &'a [String],
 }
 
+/// A change of the station that holds a slot.
+#[derive(Serialize, ToSchema)]
+struct StationReplacement {
+    cell: u16,
+    predecessor: String,
+    successor: String,
+}
+
 #[derive(Serialize, ToSchema)]
 struct BasinMap<'a> {
     #[schema(format = DateTime)]
@@ -90,6 +102,13 @@ struct BasinMap<'a> {
     cell_health: &'a [CellHealth],
     station_health: &'a [StationHealth],
     cell_declarations: &'a [CellDeclaration],
+    replacements: Vec<StationReplacement>,
+    /// The cells that this gateway does not serve. The response omits their sensors and stations.
+    unserved_cell_count: usize,
+    /// Those that are not retired.
+    sensor_count: usize,
+    /// Those of them that may or may not be silent, because no station of their cell serves.
+    unknown_sensor_count: usize,
     /// The length of `/api/v1/silent-sensors`.
     silent_sensor_count: usize,
     stations: MapLayer<'a>,
@@ -129,11 +148,35 @@ pub async fn get_map(State(gateway): State<Arc<Gateway>>, mut parameters: Parame
         cell_health: &health.cells,
         station_health: &health.stations,
         cell_declarations: &health.cell_declarations,
+        replacements: list_replacements(registry, &health),
+        unserved_cell_count: (registry.list_cells().into_iter())
+            .filter(|cell| !gateway.replica.is_served(*cell))
+            .count(),
+        sensor_count: health.sensor_count,
+        unknown_sensor_count: health.unknown_sensor_count,
         silent_sensor_count: health.list_unreported_sensors().count(),
         stations: build_station_layer(registry, &health, needs_layout),
-        sensors: build_sensor_layer(&catalog, &health, needs_layout),
+        sensors: build_sensor_layer(&gateway, &catalog, &health, needs_layout),
     };
     Ok(Json(map).into_response())
+}
+
+fn list_replacements(registry: &Registry, health: &Health) -> Vec<StationReplacement> {
+    let list_cell_replacements = |cell: u16| {
+        let tenures = registry.list_tenures(CellId(cell));
+        tenures.iter().filter_map(move |tenure| {
+            let next = (tenures.iter())
+                .filter(|next| next.slot == tenure.slot && next.generation > tenure.generation)
+                .min_by_key(|next| next.generation)?;
+            Some(StationReplacement {
+                cell,
+                predecessor: get_station_name(registry, tenure.station),
+                successor: get_station_name(registry, next.station),
+            })
+        })
+    };
+    let cells = health.cells.iter().map(|cell| cell.id);
+    cells.flat_map(list_cell_replacements).collect()
 }
 
 fn build_station_layer<'a>(
@@ -165,6 +208,7 @@ fn build_station_layer<'a>(
 }
 
 fn build_sensor_layer<'a>(
+    gateway: &Gateway,
     catalog: &'a Catalog,
     health: &Health,
     needs_layout: bool,
@@ -175,7 +219,8 @@ fn build_sensor_layer<'a>(
         .filter(|cell| cell.serving_count >= cell.quorum_size)
         .map(|cell| cell.id)
         .collect();
-    for (id, sensor) in registry.list_sensors() {
+    let sensors = registry.list_sensors();
+    for (id, sensor) in sensors.filter(|(id, _)| gateway.replica.is_served(id.cell())) {
         layer.states.push(match unreported.get(&id) {
             _ if registry.get_compromise_time_ms(id).is_some() => MarkerState::Declared,
             _ if registry.is_sensor_retired(id) => MarkerState::Retired,
@@ -187,6 +232,9 @@ fn build_sensor_layer<'a>(
         if needs_layout {
             layer.add_marker(&sensor.name, sensor.coordinates, Some(id.cell().0));
             layer.sites.push(&sensor.site);
+            let sites = list_descriptions(registry, id).map(|(_, description)| &*description.site);
+            let former_sites = BTreeSet::from_iter(sites.filter(|site| *site != sensor.site));
+            layer.former_sites.push(Vec::from_iter(former_sites));
             let attributes = sensor.attributes.iter();
             layer.attributes.push(
                 attributes

@@ -96,7 +96,10 @@ impl Archiver {
     pub async fn run_forever(self) {
         let mut cells = BTreeMap::new();
         let set_last_pass = |time_ms: u64| {
-            (self.gateway.metrics.last_archive_pass_seconds).set(time_ms as f64 / 1000.0);
+            let gauge = &self.gateway.metrics.last_archive_pass_seconds;
+            gauge
+                .with_label_values::<&str>(&[])
+                .set(time_ms as f64 / 1000.0);
         };
         self.authorities
             .iter()

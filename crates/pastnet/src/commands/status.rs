@@ -11,6 +11,7 @@ use pastnet_client::Client;
 use pastnet_deployment::Deployment;
 use pastnet_deployment::time::format_duration;
 use pastnet_evidence::{DeliveryLimit, Registry};
+use pastnet_gateway::get_gateway_url;
 use pastnet_health::{
     ArchiveProgress, Cause, CellHealth, DeploymentState, Health, SilentSensor, StationHealth,
     StationState, collect_health, sample_verdicts,
@@ -56,6 +57,7 @@ struct StatusReport<'a> {
     stations: Vec<StationEntry<'a>>,
     cells: &'a [CellHealth],
     sensor_count: usize,
+    unknown_sensor_count: usize,
     silent_sensors: &'a [SilentSensor],
     off_schedule_sensors: &'a [String],
     /// Silent sensors by the name of their nearest audible station.
@@ -88,16 +90,17 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         state: health.state,
         as_of_ms: health.as_of_ms,
         root_fingerprint: deployment.get_root_fingerprint().to_string(),
-        gateway_url: deployment.get_gateway_url(),
+        gateway_url: get_gateway_url(&deployment),
         gateway_pid: Service::for_gateway(&deployment).find_pid()?,
         problems: &health.problems,
         remedies: list_remedies(&arguments.deployment, &health),
         stations: list_stations(&deployment, &health)?,
         cells: &health.cells,
         sensor_count: health.sensor_count,
+        unknown_sensor_count: health.unknown_sensor_count,
         silent_sensors: &health.silent_sensors,
         off_schedule_sensors: &health.off_schedule_sensors,
-        silent_sensors_by_relay: count_by_relay(&deployment, &client.get_registry(), &health)?,
+        silent_sensors_by_relay: count_by_relay(&deployment, &client.get_registry(), &health),
         sampled_verdicts,
         archive: ArchiveProgress::load(&deployment.get_gateway_directory()),
     };
@@ -178,19 +181,25 @@ fn count_by_relay(
     deployment: &Deployment,
     registry: &Registry,
     health: &Health,
-) -> Result<BTreeMap<String, usize>> {
+) -> BTreeMap<String, usize> {
     let mut counts = BTreeMap::new();
     if !health.silent_sensors.is_empty() {
-        let coverage = deployment.load_coverage()?;
+        // A reader's directory has no `coverage` file.
+        let coverage = (deployment.load_coverage())
+            .inspect_err(|error| {
+                tracing::warn!("the silent sensors' relays are unknown: {error:#}")
+            })
+            .ok();
         for silent in &health.silent_sensors {
-            let relay = coverage.get_audible_stations(silent.sensor).first();
+            let relay = (coverage.as_ref())
+                .and_then(|coverage| coverage.get_audible_stations(silent.sensor).first());
             let relay = relay.and_then(|relay| registry.get_station(*relay));
             *counts
                 .entry(relay.map_or("unknown", |relay| &relay.name).to_owned())
                 .or_default() += 1;
         }
     }
-    Ok(counts)
+    counts
 }
 
 fn format_report(report: &StatusReport<'_>) -> String {
@@ -233,6 +242,10 @@ fn format_report(report: &StatusReport<'_>) -> String {
     let gateway_process = report
         .gateway_pid
         .map_or("not running here".to_owned(), |pid| format!("pid {pid}"));
+    let unknown_sensors = match report.unknown_sensor_count {
+        0 => String::new(),
+        count => format!(", {count} unknown"),
+    };
     let lines = [
         ("State", format!("{:?}", report.state).to_lowercase()),
         ("Root fingerprint", report.root_fingerprint.clone()),
@@ -252,7 +265,7 @@ fn format_report(report: &StatusReport<'_>) -> String {
         (
             "Sensors",
             format!(
-                "{} of {} silent",
+                "{} of {} silent{unknown_sensors}",
                 report.silent_sensors.len(),
                 report.sensor_count
             ),

@@ -8,6 +8,7 @@ use anyhow::Result;
 use pastnet_client::rows::format_timestamp;
 use pastnet_deployment::Deployment;
 use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_gateway::get_gateway_url;
 use pastnet_supervisor::{Service, start_services};
 
 use crate::arguments::{DeploymentArgument, parse_duration};
@@ -68,7 +69,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         services.len() - started_count
     );
     if arguments.services.includes_gateway() {
-        println!("Gateway: {}", deployment.get_gateway_url());
+        println!("Gateway: {}", get_gateway_url(&deployment));
     }
     Ok(ExitCode::SUCCESS)
 }

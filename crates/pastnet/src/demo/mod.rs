@@ -15,6 +15,7 @@ use pastnet_client::Reading;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{RecordBody, Verdict};
 use pastnet_fleet::{Fleet, Pace, RunOptions, Sensor, TakenReading};
+use pastnet_gateway::get_gateway_url;
 use pastnet_protocol::{Decimal, KEY_PERIOD_MS, Payload, SensorId};
 use pastnet_supervisor::kill_service;
 use pastnet_table::logger::LoggerColumn;
@@ -55,7 +56,7 @@ pub fn run_demo(keep_running: bool) -> Result<()> {
             .next()
             .unwrap_or_else(|| "pastnet".to_owned());
         print_heading("The cluster is still running");
-        print_text(&format!("Dashboard: {}\n", deployment.get_gateway_url()));
+        print_text(&format!("Dashboard: {}\n", get_gateway_url(&deployment)));
         print_text(&format!(
             "export PASTNET_DEPLOYMENT={}\n\
              {program} query --sensor discharge\n\
