@@ -44,6 +44,24 @@ def check_last_reading():
     check_condition(entry["last_reading"], f"the sensor has 3 verified readings: {entry}")
 
 
+def check_closing_block():
+    """A sealed closing block is not a sensor's last reading. control: there is none.
+
+    As with a window length above 3, the seal prunes the reading before the closing block.
+    """
+    cluster = start_cluster(HEADER + "slow,weir,stage,m,1m\n")
+    feed = SensorFeed(cluster, 0, "slow", int(time.time()) - 1800, 60)
+    feed.send_values([2] * 3)
+    blocks = [] if IS_CONTROL else [feed.sensor.create_block((feed.next_time_s - 10) * 1000, [])]
+    for _ in range(4):
+        if blocks:
+            feed.sensor.send_blocks(blocks)
+        time.sleep(3)
+    entries = require_condition(cluster.get_status()["silent_sensors"], "no sensor is silent")
+    excess_ms = entries[0]["last_reading_ms"] - (feed.next_time_s - 60) * 1000
+    check_condition(excess_ms == 0, f"the last reading is stated {excess_ms} ms too late")
+
+
 def check_duplicate_declaration():
     """A withdrawal that ends both of a cell's declarations of a fork is shown for both.
 
@@ -136,5 +154,9 @@ def check_absent_column():
 
 
 run_selected_check(
-    check_last_reading, check_duplicate_declaration, check_other_cell, check_absent_column
+    check_last_reading,
+    check_closing_block,
+    check_duplicate_declaration,
+    check_other_cell,
+    check_absent_column,
 )
