@@ -56,7 +56,7 @@ pub fn run_demo(keep_running: bool) -> Result<()> {
             .next()
             .unwrap_or_else(|| "pastnet".to_owned());
         print_heading("The cluster is still running");
-        print_text(&format!("Dashboard: {}\n", get_gateway_url(&deployment)));
+        print_text(&format!("Dashboard: {}\n", get_gateway_url(deployment)));
         print_text(&format!(
             "export PASTNET_DEPLOYMENT={}\n\
              {program} query --sensor discharge\n\
