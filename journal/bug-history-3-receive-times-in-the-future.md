@@ -14,6 +14,6 @@ and lost `verified` to any declaration.
 **Still open.** Until the true time reaches their keys' period, these stations endorse nothing, so the cell makes no declaration of its own and attests no record. An endorsement counts only
 within one period of its time, so that stolen keys cannot backdate a declaration and taint verified readings. A verifier cannot tell a key that evolved early from one that was stolen later, and a station
 cannot tell three days ahead from three days without power, after which it must erase its keys. Lifting the rule would therefore give that power to thieves. Replacing the stations ends it, as does waiting.
-A captured member that withholds or delays its testimony while two others are down also brings back the bound.
+A captured member that states a late time while two others are down also brings back the bound.
 
 **Cost.** Each seal of that time is overdue, and keeps its testimony.
