@@ -124,7 +124,7 @@ HEADERS: dict[str, Schema] = {
     "migration": {"listed_records": [Digest]},
     "rekeys": {"cell": U16},
     "reader": NAMED_KEY,
-    "sensor_range": ExactMembers(first_sensor=U32),
+    "sensor_range": ExactMembers(first_sensor=U32, key_epoch=Omissible(U16)),
     "sites": {"cell": U16, "sites": [[U32]]},
     "amendment": {"sensors": [U32], "corrected_from_ms": Nullable(U64)},
     "series": object,  # Its keys are exact, and Registry checks them.
