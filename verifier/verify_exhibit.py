@@ -50,6 +50,7 @@ from exhibit_registry import (
     Span,
     parse_records,
 )
+from exhibit_renewal import CERTIFICATION_DELAY_MS, Renewals, Renewed
 from exhibit_schema import CLAIM, PAGE, convert_value
 from exhibit_series import Channel
 from exhibit_totals import (
@@ -60,14 +61,13 @@ from exhibit_totals import (
 from exhibit_verdicts import Evaluation, Page, Quorum, Verdict
 
 MAX_BYTES = 256 << 20  # Of a line of evidence, and of any other file but readings.csv.
-CERTIFICATION_DELAY_MS = 60_000
 FILES = ["evidence.jsonl", "exhibit.json", "readings.csv", "registry.txt", "report.html"]
 VERSION_2_FILES = ["report.template", "verify_exhibit.py", "exhibit-format.md"]
 VERSION_2_FILES += ["evidence-format.md", "verdicts.md"]
 VERSION_3_MODULES = "encoding", "registry", "verdicts", "frozen_verdicts", "totals"
 VERSION_3_FILES = [f"exhibit_{name}.py" for name in VERSION_3_MODULES]
 VERSION_4_FILES = ["exhibit_series.py", "series-format.md"]
-VERSION_5_FILES = ["exhibit_counter.py", "exhibit_schema.py"]
+VERSION_5_FILES = ["exhibit_counter.py", "exhibit_schema.py", "exhibit_renewal.py"]
 ALL_FILES = FILES + VERSION_2_FILES + VERSION_3_FILES + VERSION_4_FILES + VERSION_5_FILES
 ALL_FILES += ["totals.csv", "SHA256SUMS"]
 SHORT_NAME = r"[^~]{0,6}~[0-9].{0,4}"  # Windows gives each file such a second name.
@@ -324,8 +324,8 @@ class Exhibit:
                 self.warnings.add(f"under a corrected rule, the rows of sensor {name!r} change")
         return rows
 
-    def verify_rows(self) -> Iterator[tuple[Page, list[Reading]]]:
-        """Compares readings.csv with the evidence. Yields each page with its verified readings."""
+    def verify_rows(self) -> Iterator[tuple[Page, dict[Reading, Verdict]]]:
+        """Compares readings.csv with the evidence. Yields each page with its verdicts."""
         header = COLUMNS + ",claimed_value" * (self.version > 1)
         header += ",qualifier,corrected_value,rating" * (self.version > 3) + "\n"
         row_counts: Counter[str] = Counter()
@@ -339,20 +339,18 @@ class Exhibit:
                     else FrozenEvaluation(page, self.registry, self.version, self.version > 1)
                 )
                 evaluation.check_delivery()
-                verified = []
                 verdicts = evaluation.compute_verdicts()
                 self.update_completeness(page, verdicts)
                 for reading, verdict in verdicts.items():
                     if verdict.verdict == "verified":
                         require(last_indices[page.sensor] < reading.number, "two pages conflict")
                         last_indices[page.sensor] = reading.number
-                        verified.append(reading)
                     if evaluation.is_omitted(reading, verdict):
                         continue
                     for row in map(str.encode, self.list_rows(page.sensor, reading, verdict)):
                         require(rows.read(len(row)) == row, f"readings.csv lacks the row {row!r}")
                         row_counts[verdict.verdict] += 1
-                yield page, verified
+                yield page, verdicts
             require(not rows.read(1), "readings.csv has rows without evidence")
         print(f"rows: {dict(row_counts)}")
 
@@ -380,22 +378,23 @@ class Exhibit:
         print("exhibit id", hash_parts(b"pastnet/exhibit-id/v1", *parts)[:16].hex("-", 4))
 
 
-def read_records_file(path: Path) -> tuple[bytes, list[Json]]:
-    """Returns the record lines and the pages of a file of newer records."""
+def read_records_file(path: Path) -> tuple[bytes, list[Json], list[Json]]:
+    """Returns the record lines, the pages and the evidence of a file of newer records."""
     with path.open("rb") as file:
-        text, pages = file.read(MAX_BYTES), []
+        text, pages, evidence = file.read(MAX_BYTES), [], []
     try:
         if text.startswith(b"{"):
             document = parse_json(text)
-            require(document["version"] == 1, "its version is not supported")
+            require(document["version"] in (1, 2), "its version is not supported")
             text, pages = document["records"].encode(), convert_value(document["pages"], [PAGE])
+            evidence = convert_value(document.get("evidence", []), [PAGE])
         check_text_form(str(path), text)
         require(text, "it holds no record")
         is_complete = re.fullmatch(b"(?:[0-9a-fA-F]{64} [0-9a-fA-F]{128} [^\n]*+\n)*+", text)
         require(is_complete, "it is not a record file")
     except (ValueError, LookupError, AttributeError) as error:
         raise UnreadableError(f"{path}: {error}") from None
-    return text, pages
+    return text, pages, evidence
 
 
 def reevaluate_page(exhibit: Exhibit, page: Page, registry: Registry) -> dict[Reading, Verdict]:
@@ -406,20 +405,21 @@ def reevaluate_page(exhibit: Exhibit, page: Page, registry: Registry) -> dict[Re
 
 
 def list_verified(
-    exhibit: Exhibit, page: Page, registry: Registry, verified: list[Reading]
+    exhibit: Exhibit, page: Page, registry: Registry, verified: list[Reading], renewed: Renewed
 ) -> list[Reading]:
     """Returns the readings that are verified under registry. verified are the exhibit's own."""
     if registry is exhibit.registry:
         return verified
     verdicts = reevaluate_page(exhibit, page, registry)
-    return [reading for reading, item in verdicts.items() if item.verdict == "verified"]
+    current = {reading for reading, item in verdicts.items() if item.verdict == "verified"}
+    return sorted(current.union(renewed or ()))
 
 
 def list_warnings(
-    exhibit: Exhibit, page: Page, verified: list[Reading], newer: Registry
+    exhibit: Exhibit, page: Page, verified: list[Reading], newer: Registry, renewed: Renewed
 ) -> Iterator[str]:
     name = exhibit.registry.find_sensor(page.sensor).name
-    if not page.is_trusted(newer):
+    if renewed is None and not page.is_trusted(newer):
         yield "completeness is unproven: at most k summaries have a trusted signature"
     for recovery in exhibit.registry.list_values("recovery"):
         if (
@@ -435,6 +435,7 @@ def list_warnings(
         verdicts = reevaluate_page(exhibit, page, registry)
         for reading in verified:
             is_verified = reading in verdicts and verdicts[reading].verdict == "verified"
+            is_verified = is_verified or (registry is newer and reading in (renewed or ()))
             if parse_values(reading.payload) and not is_verified:
                 yield f"under {cause}, a row of sensor {name!r} is no longer verified"
     registries = exhibit.registry, newer
@@ -572,7 +573,7 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
     """Prints the findings and returns the warnings. Raises an exception to reject the exhibit."""
     files = [read_records_file(path) for path in arguments.records]
     exhibit = Exhibit(arguments.path, arguments.root)
-    records = [record for text, _ in files for record in parse_records(text, arguments.root)]
+    records = [record for text, _, _ in files for record in parse_records(text, arguments.root)]
     newer = Registry(exhibit.records + records, arguments.root)
     try:
         newer.check_disclosure(set(exhibit.ranges))
@@ -586,25 +587,36 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
         causes["the newer records"] = newer
     recalculations = [Recalculation(totals, causes) for totals in exhibit.totals]
     listed_ids: dict[int, set[str]] = defaultdict(set)
-    for page, verified in exhibit.verify_rows():
+    renewals = Renewals([page for _, _, pages in files for page in pages], newer)
+    has_newer_records = "the newer records" in causes
+    is_superseded = not all(quorum.is_trusted(newer) for quorum in exhibit.record_pages)
+    if is_superseded and not has_newer_records:
+        warnings.add("completeness is unproven: a record page is not trusted")
+    for quorum in exhibit.record_pages:
+        listed_ids[quorum.sensor] |= quorum.list_common_record_ids(newer.k + 1)
+    for page, verdicts in exhibit.verify_rows():
+        verified = [reading for reading, item in verdicts.items() if item.verdict == "verified"]
+        renewed = renewals.renew_page(page, verdicts) if has_newer_records else None
+        is_superseded = is_superseded or renewed is not None
         listed_ids[page.sensor] |= page.list_common_record_ids(exhibit.registry.k + 1)
-        warnings.update(list_warnings(exhibit, page, verified, newer))
+        warnings.update(list_warnings(exhibit, page, verified, newer, renewed))
         as_of_times[page.sensor].append(page.as_of_ms)
         for totals in exhibit.totals:
             totals.add_page(page.sensor, page.range, page.as_of_ms, verified)
         if recalculations:
             readings = {
-                cause: list_verified(exhibit, page, registry, verified)
+                cause: list_verified(exhibit, page, registry, verified, renewed)
                 for cause, registry in causes.items()
             }
             for recalculation in recalculations:
                 recalculation.add_page(page.sensor, page.range, page.as_of_ms, readings)
     exhibit.verify_totals()
-    quorums = [Quorum(page, newer) for _, pages in files for page in pages]
-    for quorum in quorums + exhibit.record_pages:
+    quorums = [Quorum(page, newer) for _, pages, _ in files for page in pages]
+    quorums = [quorum for quorum in quorums if quorum.is_trusted(newer)]
+    if is_superseded:
+        listed_ids.clear()
+    for quorum in quorums:
         listed_ids[quorum.sensor] |= quorum.list_common_record_ids(newer.k + 1)
-    if not all(quorum.is_trusted(newer) for quorum in exhibit.record_pages):
-        warnings.add("completeness is unproven: a record page is not trusted")
     for site in exhibit.sites:
         warnings.update(list_omitted_devices(exhibit, newer, site, max(complete_times.values())))
     sensors = set(exhibit.ranges)
@@ -645,7 +657,7 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
             warnings.add("a version 1 exhibit cannot prove that it has every device of a site")
     print(f"complete as of {format_time(min(map(min, as_of_times.values())))}")
     if files:
-        trusted = [(item.sensor, item.as_of_ms) for item in quorums if item.is_trusted(newer)]
+        trusted = [(item.sensor, item.as_of_ms) for item in quorums]
         as_of_ms = min(dict(sorted(trusted)).get(sensor, -1) for sensor in exhibit.ranges)
         if as_of_ms >= 0:
             print(f"newer records as of {format_time(as_of_ms)}")

@@ -1,13 +1,14 @@
 //! Chooses the registry records that leave the observatory.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use pastnet_client::{Client, Query};
 use pastnet_evidence::{Hash, Record, Registry};
 use pastnet_protocol::SensorId;
-use pastnet_verify::RecordsFile;
 use pastnet_verify::format::EvidencePage;
+use pastnet_verify::{RecordsFile, VerifyOptions, verify_exhibit};
 
 use crate::export::{read_quorum_page, split_page};
 use crate::refresh_sites;
@@ -47,23 +48,63 @@ pub(crate) async fn read_record_pages(
         return Ok(Vec::new());
     }
     // No reading has this timestamp, so the summaries disclose nothing but record ids.
+    read_pages(client, Query::new(sensors, u64::MAX - 1, u64::MAX)).await
+}
+
+async fn read_pages(client: &Client, query: Query) -> Result<Vec<EvidencePage>> {
     let query = Query {
         keep_evidence: true,
-        ..Query::new(sensors, u64::MAX - 1, u64::MAX)
+        ..query
     };
     let (mut stream, mut pages) = (client.read(query), Vec::new());
     while let Some(page) = read_quorum_page(client, &mut stream).await? {
         pages.extend(
-            split_page(page)
-                .into_iter()
-                .map(|(range, summaries, _)| EvidencePage {
-                    range,
-                    summaries,
-                    excerpts: Vec::new(),
-                }),
+            (split_page(page).into_iter()).map(|(range, summaries, excerpts)| EvidencePage {
+                range,
+                summaries,
+                excerpts: excerpts.into_iter().map(Into::into).collect(),
+            }),
         );
     }
     Ok(pages)
+}
+
+/// Returns [`export_records`] for `sensors`, which include those of the exhibit at `path`, with the
+/// current evidence for the ranges whose signatures those records void.
+pub async fn export_exhibit_records(
+    client: &Client,
+    path: &Path,
+    sensors: &[SensorId],
+    may_disclose: bool,
+) -> Result<RecordsFile> {
+    let file = export_records(client, sensors, may_disclose).await?;
+    let registry = client.get_registry();
+    let mut tenures = (sensors.iter()).flat_map(|sensor| registry.list_tenures(sensor.cell()));
+    if !tenures.any(|tenure| {
+        tenure.until_ms.is_some()
+            || !registry
+                .list_station_declarations(tenure.station)
+                .is_empty()
+    }) {
+        return Ok(file);
+    }
+    let (path, fingerprint) = (path.to_owned(), registry.fingerprint());
+    let options = VerifyOptions {
+        records_files: vec![file.clone()],
+        ..VerifyOptions::default()
+    };
+    let result =
+        tokio::task::spawn_blocking(move || verify_exhibit(&path, fingerprint, options)).await?;
+    let result = result.inspect_err(|error| tracing::warn!("cannot verify the exhibit: {error:#}"));
+    let mut evidence = Vec::new();
+    for range in result.map_or(Vec::new(), |findings| findings.voided_ranges) {
+        let query = Query::new(vec![range.sensor], range.from_ms, range.to_ms);
+        evidence.extend(read_pages(client, query).await?);
+    }
+    match evidence.is_empty() {
+        true => Ok(file),
+        false => export_records_with(client, sensors, evidence, may_disclose).await,
+    }
 }
 
 /// Returns the current records about `sensors` and the other devices of their sites, with a quorum's
@@ -71,6 +112,15 @@ pub(crate) async fn read_record_pages(
 pub async fn export_records(
     client: &Client,
     sensors: &[SensorId],
+    may_disclose: bool,
+) -> Result<RecordsFile> {
+    export_records_with(client, sensors, Vec::new(), may_disclose).await
+}
+
+async fn export_records_with(
+    client: &Client,
+    sensors: &[SensorId],
+    evidence: Vec<EvidencePage>,
     may_disclose: bool,
 ) -> Result<RecordsFile> {
     let mut pages = read_record_pages(client, sensors.to_vec()).await?;
@@ -91,7 +141,10 @@ pub async fn export_records(
     let other_devices = (devices.iter().copied())
         .filter(|id| !sensors.contains(id) && registry.get_sensor(*id).is_some());
     pages.extend(read_record_pages(client, other_devices.collect()).await?);
-    let summaries = pages.iter().flat_map(|page| &page.summaries);
+    let summaries = pages
+        .iter()
+        .chain(&evidence)
+        .flat_map(|page| &page.summaries);
     let listed_ids = summaries
         .flat_map(|summary| summary.record_ids.clone())
         .collect();
@@ -103,5 +156,6 @@ pub async fn export_records(
             may_disclose,
         )?,
         pages,
+        evidence,
     })
 }

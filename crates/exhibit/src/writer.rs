@@ -31,6 +31,7 @@ const ENCLOSED_TEXTS: [&str; ENCLOSED_FILES.len()] = [
     include_str!("../../../verifier/exhibit_series.py"),
     include_str!("../../../verifier/exhibit_counter.py"),
     include_str!("../../../verifier/exhibit_schema.py"),
+    include_str!("../../../verifier/exhibit_renewal.py"),
 ];
 
 /// Builds an exhibit in a temporary directory beside the output directory, which appears only

@@ -21,7 +21,7 @@ pub const REPORT_FILE: &str = "report.html";
 pub const TEMPLATE_FILE: &str = "report.template";
 pub const MANIFEST_FILE: &str = "SHA256SUMS";
 /// The second verifier and the format description. Only their hashes are checked.
-pub const ENCLOSED_FILES: [&str; 13] = [
+pub const ENCLOSED_FILES: [&str; 14] = [
     "verify_exhibit.py",
     "exhibit-format.md",
     "evidence-format.md",
@@ -35,6 +35,7 @@ pub const ENCLOSED_FILES: [&str; 13] = [
     "exhibit_series.py",
     "exhibit_counter.py",
     "exhibit_schema.py",
+    "exhibit_renewal.py",
 ];
 
 /// Returns those of [`ENCLOSED_FILES`] that an exhibit of `version` has.

@@ -21,6 +21,7 @@ mod page_check;
 mod publication;
 mod record_status;
 mod records_file;
+mod renewal;
 mod report;
 mod requirements;
 mod series_records;

@@ -16,6 +16,7 @@ use crate::anchors::Anchors;
 use crate::findings::ChangeCause;
 use crate::format::EvidencePage;
 use crate::frozen_rules::{self, Rules};
+use crate::renewal::Renewals;
 
 /// What pages are checked against.
 #[derive(Clone, Copy)]
@@ -23,6 +24,7 @@ pub(crate) struct PageChecker<'a> {
     pub registry: &'a Registry,
     /// `registry` together with the newer records, if any were given.
     pub newer_registry: Option<&'a Registry>,
+    pub renewals: Option<&'a Renewals>,
     pub timestamp_roots: Option<&'a TrustedRoots>,
     /// The verdict rules of an exhibit of format 1 or 2.
     pub frozen_rules: Option<Rules>,
@@ -45,6 +47,8 @@ pub(crate) struct CheckedPage {
     pub still_has_trusted_summaries: bool,
     /// For each recovery of the cell, whether all summaries are from before it.
     pub precedes_recoveries: Vec<bool>,
+    /// Whether the evidence of the newer records confirms the page.
+    pub is_renewed: bool,
     /// See [`list_confirmed_ids`].
     pub listed_record_ids: Vec<Hash>,
     pub key_periods: Option<RangeInclusive<u32>>,
@@ -62,6 +66,7 @@ pub fn evaluate_page(
     let checker = PageChecker {
         registry,
         newer_registry: None,
+        renewals: None,
         timestamp_roots: None,
         frozen_rules: None,
         uses_quorum_time: true,
@@ -141,7 +146,7 @@ impl PageChecker<'_> {
             .iter()
             .flat_map(|excerpt| &excerpt.signatures)
             .map(|signature| signature.period);
-        Ok(CheckedPage {
+        let mut page = CheckedPage {
             range,
             as_of_ms: evaluation.as_of_ms,
             reevaluations: later_registries
@@ -174,7 +179,12 @@ impl PageChecker<'_> {
             ),
             readings: evaluation.readings,
             has_corrected_rows: false,
-        })
+            is_renewed: false,
+        };
+        if let Some(renewals) = self.renewals {
+            renewals.renew_page(&mut page);
+        }
+        Ok(page)
     }
 }
 

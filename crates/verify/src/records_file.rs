@@ -10,7 +10,8 @@ use crate::format::EvidencePage;
 use crate::page_check::{check_summaries, has_trusted_summaries, list_confirmed_ids};
 use crate::record_status::ListedIds;
 
-const VERSION: u32 = 1;
+/// The version of a file with evidence. One without has version 1.
+const VERSION: u32 = 2;
 
 /// The output of `pastnet records`, or a plain record file, which has no pages.
 #[derive(Clone, Debug, Default)]
@@ -18,6 +19,8 @@ pub struct RecordsFile {
     pub records: Vec<Record>,
     /// For each sensor, `q` summaries of any range. They name the records that their signers held.
     pub pages: Vec<EvidencePage>,
+    /// Current pages for [`crate::Findings::voided_ranges`].
+    pub evidence: Vec<EvidencePage>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -25,39 +28,50 @@ struct RecordsJson {
     version: u32,
     records: String,
     pages: Vec<EvidencePage>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    evidence: Vec<EvidencePage>,
 }
 
 impl RecordsFile {
     pub fn encode(self) -> Vec<u8> {
         let json = RecordsJson {
-            version: VERSION,
+            version: if self.evidence.is_empty() { 1 } else { VERSION },
             records: String::from_utf8(encode_records(&self.records)).expect("records are text"),
             pages: self.pages,
+            evidence: self.evidence,
         };
         serde_json::to_vec(&json).expect("the file has only strings and integers")
     }
 
     /// Parses either kind of file, without checking signatures.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let (records, pages) = if bytes.starts_with(b"{") {
+        let (records, pages, evidence) = if bytes.starts_with(b"{") {
             let json: RecordsJson = serde_json::from_slice(bytes)?;
             ensure!(
-                json.version == VERSION,
+                (1..=VERSION).contains(&json.version),
                 Unreadable(format!(
-                    "version {} is not supported; expected {VERSION}",
+                    "version {} is not supported; expected 1 to {VERSION}",
                     json.version
                 ))
             );
-            (decode_records(json.records.as_bytes())?, json.pages)
+            (
+                decode_records(json.records.as_bytes())?,
+                json.pages,
+                json.evidence,
+            )
         } else {
             check_text_form("the records", bytes)?;
-            (decode_records(bytes)?, Vec::new())
+            (decode_records(bytes)?, Vec::new(), Vec::new())
         };
         ensure!(
             !records.is_empty(),
             Unreadable("the file holds no record".to_owned())
         );
-        Ok(Self { records, pages })
+        Ok(Self {
+            records,
+            pages,
+            evidence,
+        })
     }
 }
 

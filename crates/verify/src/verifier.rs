@@ -22,6 +22,7 @@ use crate::manifest::check_manifest;
 use crate::other_rating::{self, OtherRatingIntegrator};
 use crate::page_check::{PageChecker, has_trusted_summaries};
 use crate::records_file::{RecordsFile, collect_listed_ids, find_as_of_ms};
+use crate::renewal::Renewals;
 use crate::report::{self, Plots, Template};
 use crate::requirements::{
     Requirements, check_site, check_total_range, list_missing_margins, list_omitted_devices,
@@ -172,15 +173,17 @@ impl Exhibit {
     /// Checks every page and writes its rows to `output`.
     fn derive_rows(
         &self,
-        newer_registry: Option<&Registry>,
+        newer_records: Option<(&Registry, &Renewals)>,
         timestamp_roots: Option<&TrustedRoots>,
         other_ratings: &[SeriesEntry],
         output: impl Write,
     ) -> Result<Derived<'_>> {
         let (registry, header) = (&self.registry, &self.header);
+        let (newer_registry, renewals) = newer_records.unzip();
         let checker = PageChecker {
             registry,
             newer_registry,
+            renewals,
             timestamp_roots,
             uses_quorum_time: header.version > 4,
             frozen_rules: match header.version {
@@ -248,7 +251,12 @@ impl Exhibit {
             ));
         }
         for page in &header.record_pages {
-            if !has_trusted_summaries(newer_registry, page.range, &page.summaries) {
+            if has_trusted_summaries(newer_registry, page.range, &page.summaries) {
+                continue;
+            }
+            if newer_records.is_some() {
+                findings.has_superseded_summaries = true;
+            } else {
                 let cell = page.range.sensor.cell();
                 (findings.completeness_warnings)
                     .insert(Incompleteness::UntrustedSummaries { cell }.to_string());
@@ -401,16 +409,14 @@ pub fn verify_exhibit(
     let exhibit = Exhibit::open(path, fingerprint)?;
     let ranges = &exhibit.header.ranges;
     let has_records = !options.records_files.is_empty();
-    let (records, pages): (Vec<_>, Vec<_>) = (options.records_files.into_iter())
-        .map(|file| (file.records, file.pages))
-        .unzip();
-    let pages = pages.concat();
+    let (mut records, mut pages, mut evidence) = (Vec::new(), Vec::new(), Vec::new());
+    for file in options.records_files {
+        records.extend(file.records);
+        pages.extend(file.pages);
+        evidence.extend(file.evidence);
+    }
     let add_records = || {
-        let records = exhibit
-            .registry
-            .list_records()
-            .cloned()
-            .chain(records.concat());
+        let records = exhibit.registry.list_records().cloned().chain(records);
         let registry = Registry::from_disclosed_records(fingerprint, records.collect())?;
         (registry.check_disclosure(&exhibit.header.list_sensors())).map_err(|error| {
             Unreadable(format!(
@@ -422,15 +428,17 @@ pub fn verify_exhibit(
     };
     let (newer_registry, records_as_of_ms) =
         add_records().context("the newer records are invalid")?;
+    let renewals = Renewals::new(&newer_registry, evidence);
+    pages.retain(|page| has_trusted_summaries(&newer_registry, page.range, &page.summaries));
 
     let other_ratings = (options.other_rating.as_ref()).map_or(Vec::new(), |rating| {
         exhibit.list_other_ratings(rating, &options.requirements.sites)
     });
     let mut derived = exhibit.compare_file(READINGS_FILE, |output| {
-        let newer_registry =
-            Some(&newer_registry).filter(|_| newer_registry.len() > exhibit.registry.len());
+        let newer_records = Some((&newer_registry, &renewals))
+            .filter(|_| newer_registry.len() > exhibit.registry.len());
         exhibit.derive_rows(
-            newer_registry,
+            newer_records,
             options.timestamp_roots.as_ref(),
             &other_ratings,
             output,

@@ -126,6 +126,7 @@ pub fn create_records_file(cell: &TestCell, sensors: &[SensorId]) -> RecordsFile
     RecordsFile {
         records: cell.registry.disclose_records([], sensors).unwrap(),
         pages: sensors.iter().map(create_empty_page).collect(),
+        evidence: Vec::new(),
     }
 }
 

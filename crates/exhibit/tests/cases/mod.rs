@@ -17,6 +17,7 @@ mod random;
 pub mod random_series;
 mod random_totals;
 mod recovery;
+mod renewed;
 pub mod sites;
 mod tampered;
 mod unpublished;
@@ -141,6 +142,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     cell_records::add_cases(&mut writer);
     colliding_ids::add_cases(&mut writer);
     sites::add_cases(&mut writer);
+    renewed::add_cases(&mut writer);
     writer.add_case(
         "dispute",
         (0, "12 unverifiable (conflict)"),

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
-use pastnet_exhibit::export_records;
+use pastnet_exhibit::{export_exhibit_records, export_records};
 use pastnet_protocol::SensorId;
 use pastnet_verify::read_header;
 
@@ -76,14 +76,15 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     for site in sites {
         sensors.extend(registry.list_site_sensors(&site));
     }
-    let bytes = connection
-        .runtime
-        .block_on(export_records(
-            &connection.client,
-            &sensors,
-            arguments.disclose_locations,
-        ))?
-        .encode();
+    let (client, may_disclose) = (&connection.client, arguments.disclose_locations);
+    let exhibit_path = (arguments.exhibit.as_ref().map(Path::new)).filter(|path| path.exists());
+    let export = async {
+        match exhibit_path {
+            Some(path) => export_exhibit_records(client, path, &sensors, may_disclose).await,
+            None => export_records(client, &sensors, may_disclose).await,
+        }
+    };
+    let bytes = connection.runtime.block_on(export)?.encode();
     match &arguments.output {
         Some(path) => {
             fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))?

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::Result;
+use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry, RootFingerprint, get_period_start_ms};
 use pastnet_protocol::{CellId, Payload, ReadingRef, SensorId};
 use pastnet_rows::format_timestamp;
@@ -24,6 +25,7 @@ use crate::page_check::CheckedPage;
 use crate::publication::list_unlisted_records;
 use crate::record_status::{ListedIds, RecordStatus, list_record_statuses};
 use crate::records_file::collect_listed_ids;
+use crate::renewal::find_voided_range;
 use crate::totals::SiteTotals;
 use crate::{Header, LabelChange, OtherRatingTotals, TotalChange};
 
@@ -101,6 +103,13 @@ pub struct Findings {
     pub(crate) incompleteness: BTreeSet<Incompleteness>,
     #[serde(skip)]
     listed_record_ids: ListedIds,
+    /// The ranges whose signatures the newer records void, and that they do not renew.
+    #[serde(skip)]
+    pub voided_ranges: Vec<SensorRange>,
+    /// Whether the newer records stand in for some of the exhibit's summaries, whose lists of
+    /// records then confirm nothing.
+    #[serde(skip)]
+    pub(crate) has_superseded_summaries: bool,
 }
 
 impl Findings {
@@ -137,6 +146,13 @@ impl Findings {
                 .map(|text| format!("completeness is unproven: {text}")),
         );
         objections.extend(self.list_missing_proofs());
+        if !objections.is_empty() && !self.voided_ranges.is_empty() {
+            objections.push(
+                "the newer records void some of the signatures; given the exhibit's path, `pastnet records` \
+                 adds the stations' current proofs of those times"
+                    .to_owned(),
+            );
+        }
         objections.extend(self.warnings.iter().cloned());
         objections
     }
@@ -174,6 +190,9 @@ impl Findings {
         sites: impl IntoIterator<Item = &'a String>,
         later_listed_ids: ListedIds,
     ) {
+        if self.has_superseded_summaries {
+            self.listed_record_ids.clear();
+        }
         self.listed_record_ids.extend(later_listed_ids);
         self.unlisted_records =
             list_unlisted_records(registry, &self.sensors, sites, &self.listed_record_ids);
@@ -257,6 +276,8 @@ impl<'a> FindingsBuilder<'a> {
             other_rating_totals: Vec::new(),
             unattested_activations: Vec::new(),
             incompleteness: BTreeSet::new(),
+            voided_ranges: Vec::new(),
+            has_superseded_summaries: false,
         };
         let period_ms =
             (header.totals.as_ref()).map_or(0..u64::MAX, |totals| totals.get_range_ms());
@@ -282,6 +303,8 @@ impl<'a> FindingsBuilder<'a> {
             let (earliest_ms, latest_ms) = findings.key_periods_ms.unwrap_or((start_ms, end_ms));
             findings.key_periods_ms = Some((earliest_ms.min(start_ms), latest_ms.max(end_ms)));
         }
+        findings.voided_ranges.extend(find_voided_range(page));
+        findings.has_superseded_summaries |= page.is_renewed;
         let cell = page.range.sensor.cell();
         let untrusted = Incompleteness::UntrustedSummaries { cell };
         if !page.has_trusted_summaries {

@@ -1,0 +1,103 @@
+//! Exhibits whose signers were replaced, with records that have the present members' evidence.
+
+use pastnet_evidence::test_support::*;
+use pastnet_evidence::{Excerpt, UNCERTIFIED};
+use pastnet_protocol::Decimal;
+use pastnet_verify::RecordsFile;
+use pastnet_verify::format::EvidencePage;
+
+use super::CaseWriter;
+use super::builder::*;
+
+const UNPROVEN: &str = "Completeness unproven";
+const LATER_MS: u64 = END_MS + DAY_MS;
+/// The members after stations 0 to 2 are replaced.
+const PRESENT_STATIONS: [u16; 5] = [3, 4, 5, 6, 7];
+
+/// Returns the page of all days in which `stations` list `seals` and `unsealed`.
+fn create_whole_page(
+    cell: &TestCell,
+    (stations, as_of_ms): ([u16; 5], u64),
+    unsealed: &[TestReading],
+    seals: Vec<Excerpt>,
+) -> EvidencePage {
+    let listing = create_listing(unsealed, &seals);
+    let summaries =
+        stations.map(|station| cell.sign_summary(station, START_MS..END_MS, as_of_ms, &listing));
+    EvidencePage {
+        summaries: (summaries.iter())
+            .flat_map(|summary| summary.extract_excerpts(|range| range.sensor == SENSOR))
+            .collect(),
+        ..create_page(cell, START_MS..END_MS, as_of_ms, &listing, seals)
+    }
+}
+
+pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
+    for (variant, expected) in [
+        ("genuine", (0, "24 verified")),
+        ("without-evidence", (3, UNPROVEN)),
+        ("by-retired-keys", (3, UNPROVEN)),
+        ("omitted-reading", (3, UNPROVEN)),
+        ("downgraded-reading", (3, UNPROVEN)),
+        ("altered-reading", (3, UNPROVEN)),
+        ("invented-reading", (3, "verified -> unsupported")),
+        (
+            "unpublished-declaration",
+            (3, "Unconfirmed record     declaration"),
+        ),
+    ] {
+        cases.add_case(
+            &format!("renewed-{variant}"),
+            expected,
+            |directory, History { mut cell, .. }| {
+                let (mut genuine, mut unsealed) = (create_day_readings(0), Vec::new());
+                let (mut stated, mut maker) = (genuine.clone(), cell.clone());
+                match variant {
+                    "omitted-reading" => drop(stated.remove(5)),
+                    "downgraded-reading" => {
+                        unsealed.push(stated.remove(5).with_received_s(UNCERTIFIED))
+                    }
+                    "altered-reading" => {
+                        stated[5] = stated[5].clone().with_values(&[Some(Decimal::new(9, 0))])
+                    }
+                    "invented-reading" => drop(genuine.pop()),
+                    "unpublished-declaration" => drop(maker.declare_sensor(END_MS - 1)),
+                    _ => {}
+                }
+                let retired = ([0, 1, 2, 3, 4], END_MS);
+                let page = create_whole_page(
+                    &maker,
+                    retired,
+                    &unsealed,
+                    vec![maker.sign_seal(0..5, &stated)],
+                );
+                write_exhibit(directory, &maker, vec![page]);
+
+                for slot in 0..3 {
+                    cell.replace_station(slot, u16::from(slot) + 7, END_MS + 1, &[]);
+                }
+                cell.evolve_keys(LATER_MS);
+                let seals = vec![cell.sign_seal(PRESENT_STATIONS, &genuine)];
+                let page =
+                    create_whole_page(&cell, (PRESENT_STATIONS, LATER_MS), &[], seals.clone());
+                let evidence = match variant {
+                    "without-evidence" => Vec::new(),
+                    "by-retired-keys" => vec![create_whole_page(&cell, retired, &[], seals)],
+                    _ => vec![page],
+                };
+                let pages = vec![create_whole_page(
+                    &cell,
+                    (PRESENT_STATIONS, LATER_MS),
+                    &[],
+                    Vec::new(),
+                )];
+                let file = RecordsFile {
+                    pages,
+                    evidence,
+                    ..create_records_file(&cell, &[SENSOR])
+                };
+                Some(file.encode())
+            },
+        );
+    }
+}
