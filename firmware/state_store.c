@@ -1,7 +1,7 @@
 /* States are appended to the current segment. A record is a header, which is programmed last, and
  * the state. Once both read back, the previous state is programmed to zeros, or its segment is erased
- * if the new record began the next one. A reset can therefore leave keys only in the current
- * segment and its two neighbours, and loading erases all three. */
+ * if the new record began another one. A segment whose first record does not read back is skipped.
+ * A reset, or a write that fails, can leave keys in another segment, which a sweep then destroys. */
 #include "state_store.h"
 
 #include "flash.h"
@@ -9,6 +9,8 @@
 #define HEADER_BYTES 4u
 #define CHUNK_WORDS 16u
 #define CHUNK_BYTES (4u * CHUNK_WORDS)
+/* Limits the energy spent on a segment that can be neither erased nor programmed. */
+#define MAX_SWEEP_ATTEMPTS 16u
 
 typedef struct {
     uint32_t segment;
@@ -22,6 +24,10 @@ static record current, pending;
 static bool is_segment_closed;
 /* Whether every word of the pending record has read back correctly so far. */
 static bool is_pending_intact;
+/* The segments after the current one that have failed since the last commit. */
+static uint32_t failed_segment_count;
+/* While this is positive, a segment other than the current one may hold keys. */
+static uint32_t remaining_sweep_count;
 static uint32_t chunk[CHUNK_WORDS];
 
 static uint32_t round_up_to_word(uint32_t length) { return (length + 3) & ~3u; }
@@ -69,10 +75,57 @@ static __attribute__((noinline)) bool load_record(pastnet_sensor *sensor, record
     return is_loaded;
 }
 
+/* Whether each word of the `length` bytes at `address` equals `expected_word`. */
+static bool is_range_filled(uint32_t address, uint32_t length, uint32_t expected_word) {
+    bool is_filled = true;
+    for (uint32_t offset = 0; offset < length && is_filled; offset += CHUNK_BYTES) {
+        uint32_t chunk_length = length - offset < CHUNK_BYTES ? length - offset : CHUNK_BYTES;
+        flash_read(address + offset, chunk, chunk_length);
+        for (uint32_t word = 0; word < chunk_length / 4; word++) {
+            is_filled &= chunk[word] == expected_word;
+        }
+    }
+    clear_words(chunk, CHUNK_WORDS);
+    return is_filled;
+}
+
+static bool is_segment_filled(uint32_t segment, uint32_t expected_word) {
+    return is_range_filled(segment * FLASH_SEGMENT_BYTES, FLASH_SEGMENT_BYTES, expected_word);
+}
+
+/* Programs the `length` bytes at `address` to zeros. Returns whether they read back as such. */
+static bool zero_range(uint32_t address, uint32_t length) {
+    clear_words(chunk, CHUNK_WORDS);
+    for (uint32_t offset = 0; offset < length; offset += CHUNK_BYTES) {
+        uint32_t chunk_length = length - offset < CHUNK_BYTES ? length - offset : CHUNK_BYTES;
+        flash_program(address + offset, chunk, chunk_length);
+    }
+    return is_range_filled(address, length, 0);
+}
+
+/* Erases `segment`, or zeroes it if a bit does not erase. Returns whether either reads back. */
+static bool destroy_segment(uint32_t segment) {
+    flash_erase_segment(segment);
+    return is_segment_filled(segment, UINT32_MAX) ||
+           zero_range(segment * FLASH_SEGMENT_BYTES, FLASH_SEGMENT_BYTES);
+}
+
+/* Destroys the data in all segments but the current one. */
+static void sweep_segments(void) {
+    bool is_complete = true;
+    for (uint32_t distance = 1; distance < flash_segment_count; distance++) {
+        uint32_t segment = get_later_segment(distance);
+        is_complete &= is_segment_filled(segment, UINT32_MAX) || is_segment_filled(segment, 0) ||
+                       destroy_segment(segment);
+    }
+    remaining_sweep_count = is_complete ? 0 : remaining_sweep_count - 1;
+}
+
 bool store_load_state(pastnet_sensor *sensor) {
     uint64_t save_count = 0;
     current = (record){0, 0, 0};
     is_segment_closed = true;
+    remaining_sweep_count = MAX_SWEEP_ATTEMPTS;
     for (uint32_t segment = 0; segment < flash_segment_count; segment++) {
         record last = find_last_record(segment);
         if (load_record(sensor, last) && pastnet_get_save_count(sensor) >= save_count) {
@@ -88,23 +141,12 @@ bool store_load_state(pastnet_sensor *sensor) {
     return true;
 }
 
-/* Only a segment that was never used, or whose last write failed, can fail this. */
-static bool is_segment_erased(uint32_t segment) {
-    for (uint32_t offset = 0; offset < FLASH_SEGMENT_BYTES; offset += CHUNK_BYTES) {
-        flash_read(segment * FLASH_SEGMENT_BYTES + offset, chunk, CHUNK_BYTES);
-        for (uint32_t word = 0; word < CHUNK_WORDS; word++) {
-            if (chunk[word] != UINT32_MAX) return false;
-        }
-    }
-    return true;
-}
-
 void store_begin_copy(void) {
     pending = (record){current.segment, get_end_offset(current), 0};
     if (is_segment_closed ||
         pending.offset + HEADER_BYTES + PASTNET_MAX_STATE_BYTES > FLASH_SEGMENT_BYTES) {
-        pending = (record){get_later_segment(1), 0, 0};
-        if (!is_segment_erased(pending.segment)) flash_erase_segment(pending.segment);
+        pending = (record){get_later_segment(1 + failed_segment_count), 0, 0};
+        if (!is_segment_filled(pending.segment, UINT32_MAX)) flash_erase_segment(pending.segment);
     }
     clear_words(chunk, CHUNK_WORDS);
     is_pending_intact = true;
@@ -140,17 +182,24 @@ bool store_commit_copy(void) {
     uint32_t header = encode_header(pending.length);
     program_and_verify(get_state_address(pending) - HEADER_BYTES, &header, HEADER_BYTES);
     is_segment_closed = !is_pending_intact;
-    if (!is_pending_intact) return false;
-    if (pending.segment != current.segment) {
-        flash_erase_segment(current.segment);
-    } else {
-        uint32_t length = round_up_to_word(current.length);
-        for (uint32_t offset = 0; offset < length; offset += CHUNK_BYTES) {
-            uint32_t chunk_length = length - offset < CHUNK_BYTES ? length - offset : CHUNK_BYTES;
-            flash_program(get_state_address(current) + offset, chunk, chunk_length);
+    bool is_new_segment = pending.segment != current.segment;
+    if (!is_pending_intact) {
+        if (is_new_segment) {
+            if (!destroy_segment(pending.segment)) remaining_sweep_count = MAX_SWEEP_ATTEMPTS;
+            failed_segment_count = (failed_segment_count + 1) % (flash_segment_count - 1);
         }
+        return false;
     }
+    record previous = current;
     current = pending;
+    failed_segment_count = 0;
+    if (!is_new_segment) {
+        is_segment_closed =
+            !zero_range(get_state_address(previous), round_up_to_word(previous.length));
+    } else if (!destroy_segment(previous.segment)) {
+        remaining_sweep_count = MAX_SWEEP_ATTEMPTS;
+    }
+    if (remaining_sweep_count > 0) sweep_segments();
     return true;
 }
 
@@ -160,8 +209,9 @@ static void append_bytes(void *context, const uint8_t *bytes, size_t length) {
 }
 
 void store_save_state(pastnet_sensor *sensor) {
+    /* A closed segment may still hold the previous state. The next copy erases that segment. */
     do {
         store_begin_copy();
         pastnet_save_state(sensor, append_bytes, NULL);
-    } while (!store_commit_copy());
+    } while (!store_commit_copy() || is_segment_closed);
 }

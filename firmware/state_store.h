@@ -9,7 +9,8 @@
 /* Loads the newest intact state and destroys all others. Returns false if there is none. Call it
  * first after each reset. */
 bool store_load_state(pastnet_sensor *sensor);
-/* Repeats the write until it reads back correctly, because no frame may be sent before that. */
+/* Repeats the write, in successive segments, until it reads back correctly, because no frame may be
+ * sent before that. */
 void store_save_state(pastnet_sensor *sensor);
 
 /* The steps of store_save_state, for a state that arrives byte by byte. Bytes beyond

@@ -1,5 +1,5 @@
 /* Runs the firmware's store and SPI driver on a model of a W25Q16JV that loses power at any command,
- * leaving it partly done, or whose supply sags so that programming fails silently.
+ * leaving it partly done, whose supply sags so that writes fail silently, or that has worn bits.
  * The sensor library is replaced by states that are easy to find. */
 #include <assert.h>
 #include <setjmp.h>
@@ -8,6 +8,7 @@
 #include <string.h>
 
 #include "board.h"
+#include "flash.h"
 #include "state_store.h"
 
 enum { CHIP_BYTES = 2 << 20, SECTOR_BYTES = 4096, PAGE_BYTES = 256, RATED_ERASURES = 100000 };
@@ -24,6 +25,10 @@ static long writes_until_failure = -1;
 static long writes_until_sag = -1;
 /* The number of writes for which a sag lasts. */
 static long sag_length;
+/* Whether programming and erasing have no effect at all during a sag. */
+static bool is_sag_total;
+/* A bitmap of the segments in which the highest bit of the first word does not erase. */
+static uint32_t worn_segments;
 static jmp_buf reset;
 static size_t state_length;
 
@@ -55,6 +60,7 @@ void board_select_flash(bool is_selected) {
     bool is_interrupted = writes_until_failure-- == 0;
     writes_until_sag -= writes_until_sag > 0;
     bool is_sagging = writes_until_sag == 0 && sag_length-- > 0;
+    if (is_sagging && is_sag_total) return;
     int density = rand() % 9;
     uint32_t address = get_command_address();
     if (command[0] == 0x20) {
@@ -62,6 +68,11 @@ void board_select_flash(bool is_selected) {
         for (unsigned offset = 0; offset < SECTOR_BYTES; offset++) {
             chip[address + offset] |= get_reached_bits(is_interrupted, density);
         }
+        uint32_t segment = address / FLASH_SEGMENT_BYTES;
+        if (segment < 32 && worn_segments >> segment & 1) {
+            chip[segment * FLASH_SEGMENT_BYTES + 3] &= 0x7F;
+        }
+        assert(erase_counts[address / SECTOR_BYTES] <= RATED_ERASURES);
     } else {
         assert(command[0] == 0x02);
         for (unsigned index = 4; index < length; index++) {
@@ -116,6 +127,7 @@ static void test_power_failures(void) {
     state_length = 1100;
     provision_sensor(0);
     saved_count = 1;
+    failure_count = 0;
     setjmp(reset);
     bool is_last_run = ++failure_count > 4000;
     /* Half of the failures hit the recovery from the previous one. */
@@ -154,6 +166,23 @@ static void test_sagging_supply(void) {
     }
 }
 
+/* The first save after a sag must leave no earlier key, without a reset. */
+static void test_failed_key_erasure(void) {
+    state_length = 1100;
+    provision_sensor(0xFF);
+    is_sag_total = true;
+    for (int round = 0; round < 500; round++) {
+        for (int save = 0; save < round % 14; save++) store_save_state(&sensor);
+        writes_until_sag = rand() % 30;
+        sag_length = 1 + rand() % 400;
+        store_save_state(&sensor);
+        writes_until_sag = -1;
+        store_save_state(&sensor);
+        assert_only_key_in_flash(sensor.opaque[0]);
+    }
+    is_sag_total = false;
+}
+
 static void test_wear(size_t length) {
     state_length = length;
     provision_sensor(0xFF);
@@ -170,6 +199,10 @@ static void test_wear(size_t length) {
 int main(void) {
     test_power_failures();
     test_sagging_supply();
+    test_failed_key_erasure();
+    worn_segments = 0x10F0008;
+    test_power_failures();
+    worn_segments = 0;
     test_wear(1350);
     test_wear(3800);
 }
