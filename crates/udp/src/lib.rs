@@ -10,6 +10,7 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 
+use pastnet_protocol::Fragment;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 
 /// Buffers per `recvmmsg` call.
@@ -135,13 +136,18 @@ impl BatchSocket {
     }
 
     /// Sends the queued datagrams, with one call for those of equal destination and length, so
-    /// their order can change. A datagram that the socket does not take is lost.
+    /// their order can change. Fragments keep theirs, because a receiver reassembles one datagram per
+    /// sensor at a time. A datagram that the socket does not take is lost.
     pub fn flush_datagrams(&mut self) -> SendTotals {
         let mut totals = SendTotals::default();
         let get_key = |(destination, range): &(SocketAddr, Range<usize>)| {
             (range.len(), destination.port(), *destination)
         };
-        self.queue.sort_by_key(get_key);
+        self.queue.sort_by_cached_key(|entry| {
+            let (length, port, destination) = get_key(entry);
+            let is_whole = Fragment::parse(&self.queued_bytes[entry.1.clone()]).is_err();
+            (is_whole.then_some(length), port, destination)
+        });
         for group in self
             .queue
             .chunk_by(|first, second| get_key(first) == get_key(second))
@@ -195,6 +201,8 @@ impl AsFd for BatchSocket {
 #[cfg(test)]
 mod tests {
     use std::time::{Duration, Instant};
+
+    use pastnet_protocol::{SensorId, split_datagram};
 
     use super::*;
 
@@ -254,6 +262,26 @@ mod tests {
         server.flush_datagrams();
         for (client, expected) in clients {
             assert_eq!(client.recv_from(&mut [0; 8]).unwrap(), (3, expected));
+        }
+    }
+
+    #[test]
+    fn fragments_of_successive_datagrams_keep_their_order() {
+        let mut sender = BatchSocket::bind(([127, 0, 0, 1], 0).into(), 1 << 20).unwrap();
+        let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
+        (receiver.set_read_timeout(Some(Duration::from_secs(30)))).unwrap();
+        let mut fragments = Vec::new();
+        for datagram in [[1; 60], [2; 60]] {
+            split_datagram(SensorId(0), &datagram, 0, |fragment| {
+                sender.queue_datagram(receiver.local_addr().unwrap(), fragment);
+                fragments.push(fragment.to_vec());
+            });
+        }
+        assert_eq!(sender.flush_datagrams().sent_datagrams, 4);
+        for expected in fragments {
+            let mut buffer = [0; 64];
+            let length = receiver.recv(&mut buffer).unwrap();
+            assert_eq!(buffer[..length], expected);
         }
     }
 
