@@ -10,6 +10,8 @@ use crate::SensorConfig;
 
 /// A frame carries a challenge this often, which bounds how far drift widens the upper bound.
 const CHALLENGE_INTERVAL_MS: u64 = 600_000;
+/// A sensor without a clock waits at least this long for one.
+pub(crate) const SYNCHRONIZATION_WAIT_MS: u32 = 480_000;
 
 /// All offsets are Unix milliseconds minus the local monotonic time.
 #[derive(Clone, Copy)]
@@ -18,7 +20,8 @@ pub(crate) struct Clock {
     estimate_offset: i64,
     lower_offset: i64,
     upper_offset: i64,
-    /// The local time at which the bounds were last narrowed.
+    /// The local time at which the bounds were last narrowed. While they are not valid, the local
+    /// time at which the wait for them ends, or 0 once it has.
     updated_at: u64,
     /// The local time from which frames carry a challenge. 0 asks for one even without a block.
     challenge_at: u64,
@@ -36,7 +39,7 @@ impl Clock {
             estimate_offset: earliest_ms as i64 - now as i64,
             lower_offset: 0,
             upper_offset: 0,
-            updated_at: 0,
+            updated_at: now + SYNCHRONIZATION_WAIT_MS as u64,
             challenge_at: 0,
             is_known: false,
             unproven_slots: 0,
@@ -55,6 +58,18 @@ impl Clock {
             is_known: true,
             unproven_slots: 0,
         }
+    }
+
+    /// Ends the wait of an unknown clock if [`SYNCHRONIZATION_WAIT_MS`] have passed at `now`.
+    pub fn advance_wait(&mut self, now: u64) {
+        if !self.is_known && now >= self.updated_at {
+            self.updated_at = 0;
+        }
+    }
+
+    /// Whether the clock is unknown, and its wait had not ended at the last [`Self::advance_wait`].
+    pub fn is_waiting(&self) -> bool {
+        !self.is_known && self.updated_at > 0
     }
 
     /// Asks for a challenge, because `slot` has new keys.

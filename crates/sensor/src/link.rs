@@ -6,13 +6,14 @@ use core::ops::Range;
 use pastnet_protocol::{FrameDigest, LinkTag, MAX_SLOTS};
 
 use crate::SensorConfig;
+use crate::clock::SYNCHRONIZATION_WAIT_MS;
 use crate::round_trip::RoundTrip;
 use crate::route::Router;
 
 const MAX_IN_FLIGHT: usize = 4;
 /// The other attempts are kept for fresh blocks.
 const MAX_BACKLOG_IN_FLIGHT: usize = 2;
-/// The timeout of a backlog frame doubles within this range. A custody receipt sets it to the end.
+/// The timeout of a backlog frame doubles within this range. A custody receipt can set it to the end.
 const BACKLOG_TIMEOUTS_MS: Range<u32> = 6_000..48_000;
 /// A backlog frame that is acked within this time has met no congestion.
 const MAX_PROMPT_ROUND_TRIP_MS: u64 = 3_000;
@@ -32,10 +33,8 @@ const MIN_BACKOFF_LIMIT_MS: u32 = 4_000;
 /// On LoRa, whose channel all sensors share, the backoff reaches the sample period up to this.
 const MAX_SHARED_CHANNEL_TIMEOUT_MS: u64 = 900_000;
 const TIMEOUT_UNIT_MS: u32 = 20;
-/// A sensor without a clock waits about this long for one, and for at least
-/// [`MIN_SYNCHRONIZATION_FAILURES`] timeouts. With 40% loss each way and two dead origins, one restart
-/// in a million takes longer.
-const SYNCHRONIZATION_WAIT_MS: u32 = 480_000;
+/// A sensor without a clock waits for the timeouts that fit in [`SYNCHRONIZATION_WAIT_MS`], and for at
+/// least this many. With 40% loss each way and two dead origins, one restart in a million takes longer.
 const MIN_SYNCHRONIZATION_FAILURES: u32 = 6;
 const MAX_SYNCHRONIZATION_TIMEOUT_MS: u32 = 10_000;
 const EXCLUSION_S: u16 = 600;
@@ -259,12 +258,22 @@ impl Link {
         }
     }
 
-    /// Chooses the origin of the next frame.
-    pub fn choose_origin(&mut self, wall_ms: u64, config: &SensorConfig) -> u8 {
+    /// The bitmap of the origins of the recorded backlog frames that held the block at `index` and timed out.
+    pub fn get_failed_backlog_slots(&self, index: u32) -> u16 {
+        (self.attempts.iter())
+            .filter(|attempt| {
+                (attempt.kind, attempt.state) == (AttemptKind::Backlog, AttemptState::TimedOut)
+                    && attempt.indices().contains(&index)
+            })
+            .fold(0, |slots, attempt| slots | 1 << attempt.origin)
+    }
+
+    /// Chooses the origin of the next frame, preferably none of `failed_slots`.
+    pub fn choose_origin(&mut self, wall_ms: u64, failed_slots: u16, config: &SensorConfig) -> u8 {
         // Otherwise one failed origin would get both backlog frames during its turn.
         let avoided_slots = (self.attempts.iter())
             .filter(|attempt| attempt.is_active_backlog() && config.has_small_radio())
-            .fold(self.excluded_slots, |slots, attempt| {
+            .fold(self.excluded_slots | failed_slots, |slots, attempt| {
                 slots | 1 << attempt.origin
             });
         (self.router).choose_origin(wall_ms, self.failure_count, avoided_slots, config)
@@ -349,12 +358,13 @@ impl Link {
         }
     }
 
-    /// Records the custody receipt of an attempt.
-    pub fn record_custody(&mut self, attempt_index: usize) {
+    /// Records the custody receipt of an attempt. A receipt may be forged, so it extends the timeout
+    /// only if `is_backlog_long`, when retransmissions would add to the stations' congestion.
+    pub fn record_custody(&mut self, attempt_index: usize, is_backlog_long: bool) {
         let attempt = &mut self.attempts[attempt_index];
         if attempt.state == AttemptState::InFlight {
             attempt.state = AttemptState::InCustody;
-            if attempt.kind == AttemptKind::Backlog {
+            if attempt.kind == AttemptKind::Backlog && is_backlog_long {
                 attempt.timeout = (BACKLOG_TIMEOUTS_MS.end / TIMEOUT_UNIT_MS) as u16
                     + 2 * u16::from(attempt.link_tag[0]);
             }

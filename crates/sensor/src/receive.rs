@@ -2,7 +2,8 @@
 
 use pastnet_protocol::chain::advance_chains;
 use pastnet_protocol::{
-    Ack, Fragment, LinkTag, MAX_REPLY_BYTES, REKEY_MESSAGE_BYTES, Reply, ReplyBody,
+    Ack, Fragment, LinkTag, MAX_RANGE_BLOCKS, MAX_REPLY_BYTES, REKEY_MESSAGE_BYTES, Reply,
+    ReplyBody,
 };
 
 use crate::Sensor;
@@ -41,7 +42,10 @@ impl Sensor {
         mut on_acked: impl FnMut(u32),
     ) -> ReplyOutcome {
         self.ensure_started(now);
-        (self.handle_reply(now, datagram, &mut on_acked)).unwrap_or(ReplyOutcome::Ignored)
+        let previous_estimate_ms = self.clock.get_estimate_ms(now);
+        let outcome = self.handle_reply(now, datagram, &mut on_acked);
+        self.shift_service_end(now, previous_estimate_ms);
+        outcome.unwrap_or(ReplyOutcome::Ignored)
     }
 
     fn handle_reply(
@@ -192,7 +196,9 @@ impl Sensor {
         if attempt.range_count > 0 {
             return None;
         }
-        self.link.record_custody(attempt_index);
+        // A gap report alone can turn a whole range into a backlog.
+        let is_backlog_long = self.buffer.block_count() > MAX_RANGE_BLOCKS.into();
+        self.link.record_custody(attempt_index, is_backlog_long);
         let layout = self.config.layout();
         let buffer = self.memory.split_mut(&layout).buffer;
         self.buffer.set_flag(
@@ -212,7 +218,7 @@ impl Sensor {
         message: &[u8; REKEY_MESSAGE_BYTES],
     ) -> Option<ReplyOutcome> {
         let mut rekey_chain = self.rekey_chain.clone();
-        let (slot, keys) = (rekey_chain.open(message).ok()).filter(|_| !self.is_tampered)?;
+        let (slot, keys) = (rekey_chain.open(message).ok()).filter(|_| !self.is_tampered())?;
         self.erase_time_keys(now);
         if usize::from(slot) >= self.config.quorum.slot_count() {
             return None;

@@ -104,11 +104,12 @@ impl Sensor {
 
     /// Whether the sensor still waits for its first ack before it marks readings `clock_unknown`.
     pub fn is_synchronizing(&self) -> bool {
-        !self.clock.is_known && !self.link.has_synchronization_failed(&self.config)
+        (self.clock.is_waiting() && !self.config.emulates_release_0_2)
+            || !(self.clock.is_known || self.link.has_synchronization_failed(&self.config))
     }
 
     fn check_can_measure(&self) -> Result<()> {
-        if self.is_tampered {
+        if self.is_tampered() {
             Err(Error::Tampered)
         } else if self.is_exhausted() {
             Err(Error::Exhausted)
@@ -277,7 +278,7 @@ impl Sensor {
 
     /// Advances the time chains to the present, or to a sample that is due and not yet too late.
     pub(crate) fn erase_time_keys(&mut self, now: u64) {
-        if self.is_tampered {
+        if self.is_tampered() {
             return;
         }
         let estimate_ms = self.clock.get_estimate_ms(now);
@@ -301,7 +302,7 @@ impl Sensor {
             && !self.is_synchronizing();
         let timeout_ms = if is_waiting_for_key {
             period_start_ms
-        } else if self.time_period == u32::MAX || self.is_tampered {
+        } else if self.time_period == u32::MAX || self.is_tampered() {
             return u64::MAX;
         } else if self.next_sample_ms < period_end_ms {
             period_end_ms.max(self.next_sample_ms + MAX_SAMPLE_DELAY_MS + 1)

@@ -11,6 +11,7 @@ use crate::clock::Clock;
 use crate::link::Link;
 use crate::memory::{MEMORY_BYTES, Memory, REASSEMBLY_BYTES, get_secret_bytes};
 use crate::stream::Stream;
+use crate::tamper::TamperState;
 use crate::{Error, MAX_STATE_BYTES, Result, SensorConfig, tamper};
 
 /// The authority's current secrets of one cell.
@@ -44,7 +45,7 @@ pub struct Sensor {
     pub(crate) attempt: u64,
     /// The tamper input is ignored before this key period.
     pub(crate) service_end_period: u32,
-    pub(crate) is_tampered: bool,
+    pub(crate) tamper_state: TamperState,
 
     // Volatile.
     /// The number of attempt counter values that the stored state has reserved.
@@ -114,7 +115,7 @@ impl Sensor {
         save_count: 0,
         attempt: 0,
         service_end_period: 0,
-        is_tampered: false,
+        tamper_state: TamperState::Intact,
         reserved_attempt_count: 0,
         clock: Clock::new_unknown(0, 0),
         link: Link::new(),
@@ -282,7 +283,7 @@ impl Sensor {
     /// The bytes that buffered blocks may take.
     pub(crate) fn get_buffer_capacity(&self) -> usize {
         let layout = self.config.layout();
-        let is_armed = self.config.has_tamper_input && !self.is_tampered;
+        let is_armed = self.config.has_tamper_input && !self.is_tampered();
         let reserved_bytes = REASSEMBLY_BYTES * usize::from(self.config.has_small_radio())
             + tamper::get_reserved_bytes(&layout) * usize::from(is_armed);
         MEMORY_BYTES - get_secret_bytes(&layout) - reserved_bytes

@@ -7,6 +7,7 @@ use pastnet_protocol::{MAX_TIMESTAMP_MS, Quorum, RekeyChain, SensorId};
 
 use crate::buffer::{Buffer, Context};
 use crate::memory::{MEMORY_BYTES, get_secret_bytes};
+use crate::tamper::TamperState;
 use crate::{Error, Result, Sensor, SensorConfig};
 
 /// The limit on both the size of a [`Sensor`] in memory and its stored form.
@@ -14,6 +15,9 @@ pub const MAX_STATE_BYTES: usize = 4_096;
 
 /// Version 2 lacks the last field. Version 1 also lacks the two before it and the last four settings.
 const VERSION: u8 = 3;
+/// Version 3 in [`TamperState::RelativeService`]. Released firmware cannot load it, and no exported
+/// state has it.
+const RELATIVE_SERVICE_VERSION: u8 = 4;
 const FIELD_COUNT: usize = 30;
 const CHECKSUM_BYTES: usize = 4;
 const _: () = assert!(1 + FIELD_COUNT * 10 + 16 + MEMORY_BYTES + CHECKSUM_BYTES <= MAX_STATE_BYTES);
@@ -83,13 +87,16 @@ impl Sensor {
             self.attempt + u64::from(ATTEMPT_RESERVATION),
             self.rekey_chain.key_epoch.into(),
             self.service_end_period.into(),
-            self.is_tampered.into(),
+            self.is_tampered().into(),
             front.is_deferring.into(),
         ];
         let used_bytes = get_secret_bytes(&config.layout()) + usize::from(self.buffer.used_bytes);
         let mut header = [0; 1 + FIELD_COUNT * 10];
         let mut writer = ByteWriter::new(&mut header);
-        writer.write_u8(VERSION);
+        writer.write_u8(match self.tamper_state {
+            TamperState::RelativeService => RELATIVE_SERVICE_VERSION,
+            TamperState::Intact | TamperState::Tampered => VERSION,
+        });
         fields
             .into_iter()
             .for_each(|field| writer.write_varint(field));
@@ -118,7 +125,7 @@ impl Sensor {
         let (bytes, checksum) = bytes.split_last_chunk().ok_or(Error::CorruptState)?;
         match bytes.split_first() {
             _ if CHECKSUM.checksum(bytes).to_le_bytes() != *checksum => Err(Error::CorruptState),
-            Some((&version @ 1..=VERSION, fields)) => self
+            Some((&version @ 1..=RELATIVE_SERVICE_VERSION, fields)) => self
                 .read_fields(ByteReader::new(fields), version)
                 .map_err(|_| Error::CorruptState),
             Some((&version, _)) => Err(Error::UnsupportedStateVersion(version)),
@@ -164,7 +171,12 @@ impl Sensor {
         self.open_block_count = open_block_count;
         self.save_count = save_count;
         self.attempt = attempt;
-        (self.service_end_period, self.is_tampered) = (service_end_period, is_tampered);
+        self.service_end_period = service_end_period;
+        self.tamper_state = match version {
+            _ if is_tampered => TamperState::Tampered,
+            RELATIVE_SERVICE_VERSION => TamperState::RelativeService,
+            _ => TamperState::Intact,
+        };
         Ok(())
     }
 }

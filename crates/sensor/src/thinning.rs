@@ -27,7 +27,7 @@ impl Sensor {
     pub(crate) fn needs_deferral(&self) -> bool {
         self.can_defer()
             && self.link.is_failing()
-            && !self.is_tampered
+            && !self.is_tampered()
             && usize::from(self.buffer.used_bytes) >= self.get_stream_capacity()
             && (self.iter_buffer().next()).is_some_and(|oldest| !oldest.is_delivered())
     }
@@ -56,21 +56,31 @@ impl Sensor {
         ((1..).zip(self.next_index()..=u32::MAX).take_while(fits)).count() as u64
     }
 
+    /// The timestamp of the block that completed the oldest frame, or `None` while that is incomplete.
+    /// A frame is complete with `min_blocks_per_frame` blocks, or with half of the buffer.
+    fn find_batch_end_ms(&self) -> Option<u64> {
+        let half_count = self.buffer.block_count() as usize * (self.get_buffer_capacity() / 2)
+            / usize::from(self.buffer.used_bytes).max(1);
+        let offset = half_count.min(usize::from(self.config.min_blocks_per_frame) - 1);
+        Some(self.iter_buffer().nth(offset)?.timestamp_ms)
+    }
+
     /// Samples are thinned once the free blocks only just cover the rest of the night.
     pub(crate) fn get_sample_rate(&self, timestamp_ms: u64) -> SampleRate {
         let capacity = self.get_buffer_capacity() as u64;
         let used_bytes = u64::from(self.buffer.used_bytes);
         let oldest = (used_bytes > capacity / 4).then(|| self.iter_buffer().next());
-        let Some(oldest) = oldest
+        let Some(batch_end_ms) = oldest
             .flatten()
             .filter(|entry| !entry.has_flag(FLAG_IN_CUSTODY))
+            .and_then(|_| self.find_batch_end_ms())
         else {
             return SampleRate::Full;
         };
         let period_ms = self.config.sample_period_ms;
-        // The blocks that were streamed before the outage do not count towards its length.
+        // The blocks that were batched or streamed before the outage do not count towards its length.
         let streamed_ms = u64::from(self.config.blocks_per_ack - 1) * period_ms;
-        let outage_ms = timestamp_ms.saturating_sub(oldest.timestamp_ms + streamed_ms);
+        let outage_ms = timestamp_ms.saturating_sub(batch_end_ms + streamed_ms);
         let remaining_ms = NIGHT_MS.saturating_sub(outage_ms);
         let free_bytes = capacity.saturating_sub(used_bytes);
         let free_count = self.count_fitting_blocks(free_bytes);

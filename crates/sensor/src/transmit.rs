@@ -87,7 +87,13 @@ impl Sensor {
             return None;
         }
         let is_repeat_due = now >= self.stream.repeat_at;
-        match self.select_blocks(now) {
+        let selection = self.select_blocks(now);
+        // Blocks that were due at the end of their burst have since become a backlog, which waits for
+        // replies. The end of the burst would otherwise remain the next timeout.
+        self.is_ack_urgent |= selection.is_none()
+            && (self.get_burst_frame_time())
+                .is_some_and(|time| time <= now && self.select_blocks(time).is_some());
+        match selection {
             Some(selection) if self.can_stream(&selection) => Some(self.stream_blocks(now, output)),
             Some(selection) => Some(self.request_ack(now, &selection, output)),
             None if is_repeat_due => self.repeat_frame(now, output),
@@ -104,6 +110,7 @@ impl Sensor {
     /// Times requests out, and makes streamed blocks due that need an ack now.
     pub(crate) fn advance_link(&mut self, now: u64) {
         self.link.advance(now);
+        self.clock.advance_wait(now);
         if self.link.is_failing() && self.can_assume_delivery(now) {
             if !self.link.has_active_attempt() {
                 self.stream.extend(self.unsent_index);
@@ -231,21 +238,21 @@ impl Sensor {
             && selection.max_block_count > 0
             && self.config.min_blocks_per_frame == 1
             && usize::from(self.buffer.used_bytes) < self.get_stream_capacity()
-            && !(self.is_ack_urgent || self.is_closing || self.is_tampered)
+            && !(self.is_ack_urgent || self.is_closing || self.is_tampered())
             && !(self.link.is_retrying() || self.clock.needs_synchronization())
     }
 
     /// Chooses the origin of the next frame. All sensors may start, close, recover or see an event
     /// at once, which would be too much for one origin's uplink, so `is_burst` spreads them.
-    fn choose_origin(&mut self, now: u64, is_burst: bool) -> u8 {
+    fn choose_origin(&mut self, now: u64, is_burst: bool, failed_slots: u16) -> u8 {
         let turn_count = u64::from(is_burst) * u64::from(self.config.sensor.number());
         let time_ms = self.clock.get_estimate_ms(now) + turn_count * ORIGIN_TURN_MS;
-        self.link.choose_origin(time_ms, &self.config)
+        self.link.choose_origin(time_ms, failed_slots, &self.config)
     }
 
     fn stream_blocks(&mut self, now: u64, output: &mut [u8; MAX_FRAME_BYTES]) -> Transmission {
         let indices = self.unsent_index..self.next_index();
-        let origin = self.choose_origin(now, indices.len() > 1);
+        let origin = self.choose_origin(now, indices.len() > 1, 0);
         let frame = self.encode_streamed_frame(indices.clone(), origin, output);
         let factor = 1 + u32::from(self.config.emulates_release_0_2);
         let delay_ms = (self.charge_airtime(now, &output[..frame.length]))
@@ -347,7 +354,8 @@ impl Sensor {
                 && self.can_stream_bursts())
             || (first_index < self.unsent_index
                 && self.next_index() - first_index > MAX_REGULAR_BLOCKS);
-        let mut origin = self.choose_origin(now, is_burst);
+        let failed_slots = self.link.get_failed_backlog_slots(first_index);
+        let mut origin = self.choose_origin(now, is_burst, failed_slots);
         if selection.max_block_count == 0 && self.clock.needs_time_proof(&self.config) {
             // The holders of the unproven slots may not run yet.
             let (slot_count, unproven_slots) = (
@@ -576,6 +584,6 @@ impl Sensor {
             && ((is_too_short && !self.is_closing)
                 || self.get_burst_frame_time().is_some_and(|time| now < time))
             && usize::from(self.buffer.used_bytes) < self.get_buffer_capacity() / 2
-            && !self.is_tampered
+            && !self.is_tampered()
     }
 }

@@ -205,3 +205,17 @@ fn resets_during_a_jam_do_not_run_the_time_chains_ahead() {
         );
     }
 }
+
+#[test]
+fn a_lora_sensor_waits_8_minutes_for_the_time_at_every_sample_period() {
+    for sample_period_ms in [10_000, 20_000, 80_000, 300_000] {
+        let config = SensorConfig::new(create_config().sensor, Quorum::default(), sample_period_ms);
+        let mut harness = Harness::with_config(config.with_lora(7), 0);
+        harness.restart(3_600_000);
+        harness.loss = 1.0;
+        harness.run_for(479_000);
+        assert!(harness.sensor.is_synchronizing(), "{sample_period_ms} ms");
+        harness.run_for(120_000);
+        assert!(!harness.sensor.is_synchronizing(), "{sample_period_ms} ms");
+    }
+}

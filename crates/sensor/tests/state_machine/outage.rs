@@ -274,3 +274,44 @@ fn a_backlog_does_not_keep_the_timeout_of_an_earlier_long_round_trip() {
     let timeout_ms = get_median_timeout_ms(&frames[frames.len() / 2..]);
     assert!(timeout_ms <= 10_000, "{timeout_ms} ms");
 }
+
+#[test]
+fn the_wait_for_a_full_frame_does_not_count_as_an_outage() {
+    for (sample_period_ms, min_blocks_per_frame) in [(120_000, 15), (900_000, 15), (120_000, 255)] {
+        let config = SensorConfig {
+            min_blocks_per_frame,
+            ..SensorConfig::new(create_config().sensor, Quorum::default(), sample_period_ms)
+        };
+        let mut harness = Harness::with_config(config, 0);
+        harness.run_for(100 * sample_period_ms);
+        assert_eq!(harness.skipped_count, 0);
+        // The jam starts with the first transmission of a batch.
+        harness.loss = 1.0;
+        let frame_count = harness.frames.len();
+        while harness.frames.len() == frame_count {
+            harness.run_for(1_000);
+        }
+        harness.run_for(1_200_000);
+        assert_eq!(harness.skipped_count, 0);
+    }
+}
+
+/// [`Harness::run_for`] panics if `get_next_timeout` stays in the past.
+#[test]
+fn a_burst_block_that_waits_behind_a_backlog_leaves_no_timeout_in_the_past() {
+    let config = SensorConfig {
+        max_blocks_per_frame: 27,
+        ..create_config()
+    };
+    let mut harness = Harness::with_config(config, 0);
+    harness.run_for(60_000);
+    (harness.loss, harness.is_sampling) = (1.0, false);
+    for _ in 0..100 {
+        harness.take_reading(&[get_value(0)]).unwrap();
+        harness.run_for(2_000);
+    }
+    harness.run_for(60_000);
+    harness.loss = 0.0;
+    harness.run_for(60_000);
+    harness.assert_all_verified();
+}

@@ -193,6 +193,31 @@ fn forged_gap_reports_cost_at_most_one_retransmission_per_block() {
 }
 
 #[test]
+fn a_reported_range_is_acked_although_two_origins_answer_with_custody_receipts() {
+    let slot_pairs = (0..1_u16 << 7).filter(|slots| slots.count_ones() == 2);
+    for (spooling_slots, turn) in slot_pairs.flat_map(|slots| (0..7).map(move |turn| (slots, turn)))
+    {
+        let mut harness = create_harness();
+        harness.run_for(150_000 + 3_000 * turn);
+        (harness.cell.spooling_slots, harness.is_sampling) = (spooling_slots, false);
+        let frame_count = harness.frames.len();
+        let sensor = harness.sensor.config().sensor;
+        harness.deliver_datagram(&encode_gap_report(sensor, 31_000_000));
+        harness.run_for(20_000);
+        let origins: Vec<_> = (harness.frames[frame_count..].iter())
+            .map(|bytes| Frame::parse(bytes).unwrap())
+            .filter(|frame| frame.first_index() == Some(31_000_000))
+            .map(|frame| frame.origin())
+            .collect();
+        let is_repeated = |offset: usize| origins[..offset].contains(&origins[offset]);
+        assert!(
+            harness.acked.contains(&31_000_000) && !(0..origins.len()).any(is_repeated),
+            "spooling_slots {spooling_slots:#b}, turn {turn}: origins {origins:?}"
+        );
+    }
+}
+
+#[test]
 fn a_sensor_that_stops_sampling_asks_for_its_ack() {
     let mut harness = create_harness();
     harness.run_for(100_000);

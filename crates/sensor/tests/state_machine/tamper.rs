@@ -92,3 +92,57 @@ fn service_mode_survives_a_battery_change_and_ends_by_itself() {
         assert!(harness.report_tamper().is_some());
     }
 }
+
+#[test]
+fn the_event_waits_for_the_acks_of_blocks_that_have_custody_receipts() {
+    let mut harness = create_harness(60_000, 51);
+    harness.run_for(180_000);
+    harness.cell.is_spooling = true;
+    harness.run_for(600_000);
+    harness.is_sampling = false;
+    harness.run_for(120_000);
+    let event_index = harness.report_tamper().unwrap();
+    harness.run_for(120_000);
+    harness.cell.is_spooling = false;
+    while !harness.cell.blocks.contains_key(&event_index) {
+        harness.run_for(10);
+    }
+    assert!((harness.taken.keys()).all(|index| harness.acked.contains(index)));
+}
+
+#[test]
+fn a_service_that_starts_without_the_time_lasts_an_hour_after_the_first_ack() {
+    for (restarts_before_ack, restarts_after_ack) in [(false, false), (true, false), (false, true)]
+    {
+        let mut harness = create_harness(10_000, 1200);
+        harness.restart(7_200_000);
+        harness.loss = 1.0;
+        harness.sensor.start_service(harness.get_now());
+        harness.run_for(60_000);
+        if restarts_before_ack {
+            harness.restart(7_200_000);
+        }
+        harness.loss = 0.0;
+        harness.run_for(60_000);
+        assert!(harness.sensor.get_wall_ms(harness.get_now()).is_some());
+        let downtime_ms = 600_000 * u64::from(restarts_after_ack);
+        if restarts_after_ack {
+            harness.restart(downtime_ms);
+        }
+        harness.run_for(3_420_000 - downtime_ms);
+        assert_eq!(harness.report_tamper(), None);
+        harness.run_for(90_000);
+        assert!(harness.report_tamper().is_some());
+    }
+}
+
+#[test]
+fn the_first_ack_does_not_extend_a_service_that_started_with_the_time() {
+    let mut harness = create_harness(10_000, 1200);
+    harness.run_for(60_000);
+    harness.sensor.start_service(harness.get_now());
+    harness.run_for(2_000);
+    harness.restart(7_200_000);
+    harness.run_for(2_000);
+    assert!(harness.report_tamper().is_some());
+}
