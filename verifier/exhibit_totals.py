@@ -10,9 +10,15 @@ from functools import cache
 from itertools import pairwise
 from typing import NamedTuple
 
-from exhibit_counter import REGISTER_SCALE, Counter, CounterReading, MeterChange
+from exhibit_counter import (
+    DAY_MS,
+    REGISTER_SCALE,
+    Counter,
+    CounterReading,
+    MeterChange,
+    compute_margin_ms,
+)
 from exhibit_encoding import (
-    HOUR_MS,
     MAX_TIME_MS,
     NEVER,
     Json,
@@ -172,7 +178,10 @@ class Device:
         definition = registry.find_sensor(sensor)
         self.sensor, self.name = sensor, definition.name
         self.hold_ms = definition.sample_period_ms * 3 // 2
-        self.margin_ms = self.hold_ms + 24 * HOUR_MS * totals.is_counter
+        self.margin_ms = self.hold_ms + DAY_MS * totals.is_counter
+        self.window_ms = self.margin_ms if totals.is_counter and totals.version > 4 else None
+        if self.window_ms:
+            self.margin_ms = compute_margin_ms(self.window_ms, self.hold_ms)
         self.needed = range(max(0, totals.boundaries[0] - self.margin_ms), totals.boundaries[-1])
         self.complete_until_ms = self.needed.stop
         self.counted: Intervals = []
@@ -196,7 +205,6 @@ class Device:
                     ChannelSpan(start, end, channel, factor, find_modulus(description), 0)
                 )
         self.excluded = unite_intervals(item[:2] for item in self.spans if item.channel.is_excluded)
-        self.window_ms = self.margin_ms if totals.version > 4 else None
         self.meter_changes: list[MeterChange] = []
         for item in registry.list_series(sensor) if totals.is_annotated else []:
             if (item.site, item.variable) != (totals.site, totals.variable):

@@ -21,33 +21,41 @@ type CounterCase = (
 );
 
 #[rustfmt::skip]
-const CORRECTED_COUNTERS: [CounterCase; 18] = [
+const CORRECTED_COUNTERS: [CounterCase; 26] = [
     ("first-zero", "", &[0, 81010, 81020, 81030], None, " 20.000000 m3"),
-    ("jump", "", &[1000, 1001, 900_000, 900_001, 1004, 1005], None, " 3.000000 m3"),
-    ("small-jump", "", &[500_000, 500_001, 505_000, 505_001, 500_004, 500_005], None, " 3.000000 m3"),
-    ("wrapped-jump", "1000000", &[1000, 1001, 900_000, 900_001, 1004, 1005], None, " 3.000000 m3"),
+    ("stepped-start", "", &[0, 40505, 81010, 81010], None, " 0.000000 m3"),
+    ("stepped-return", "", &[81010, 0, 0, 27000, 54000, 81010, 81020], None, " 10.000000 m3"),
+    ("paused-return", "", &[0, 0, 27000, 27000, 54000, 54000, 81010, 81010], None, " 0.000000 m3"),
+    ("wrapped-return", "1000000", &[900_000, 900_000, 0, 0, 300_000, 600_000, 900_000, 900_000], None, " 0.000000 m3"),
+    ("low-return", "", &[81011, 0, 0, 40505, 81010, 81010], None, " 0.000000 m3"),
+    ("jump-of-few-intervals", "", &[81000, 81040, 81080, 81420, 81460, 81200, 81240], None, " 40.000000 m3"),
+    ("lasting-jump", "", &[81010, 81010, 100_000, 100_000], None, " 0.000000 m3"),
+    ("new-register", "", &[0, 0, 10, 20, 30], Some((0.0, 0, 0)), " 30.000000 m3"),
+    ("jump", "", &[1000, 1001, 900_000, 900_001, 1004, 1005], None, " 2.000000 m3"),
+    ("small-jump", "", &[500_000, 500_001, 505_000, 505_001, 500_004, 500_005], None, " 2.000000 m3"),
+    ("wrapped-jump", "1000000", &[1000, 1001, 900_000, 900_001, 1004, 1005], None, " 2.000000 m3"),
     ("idle-wrapped-jump", "1000000", &[1000, 1000, 900_000, 900_000, 1000, 1000], None, " 0.000000 m3"),
     ("two-jumps", "", &[500_000, 900_000, 900_000, 500_000, 500_000, 901_000, 901_000, 500_000], None, " 0.000000 m3"),
     ("return-beside-spike", "", &[0, 500_000, 500_000, 500_000, 900_000], None, " 0.000000 m3"),
-    ("restart", "", &[700_000, 700_001, 0, 1, 700_004, 700_005], None, " 3.000000 m3"),
-    ("wrapped-restart", "1000000", &[700_000, 700_001, 0, 1, 700_004, 700_005], None, " 3.000000 m3"),
+    ("restart", "", &[700_000, 700_001, 0, 1, 700_004, 700_005], None, " 5.000000 m3"),
+    ("wrapped-restart", "1000000", &[700_000, 700_001, 0, 1, 700_004, 700_005], None, " 5.000000 m3"),
     ("unstated-exchange", "", &[500_000, 500_010, 600_000, 600_010], None, " 20.000000 m3"),
     ("disconnected", "", &[0, 0, 0], None, " none (coverage 0)"),
     ("fast-rollovers", "65536", &[60_000, 21_464, 48_464, 9928, 36_928], None, " 108000.000000 m3"),
     ("change-of-other-meter", "", &[5000, 5010, 5020, 5030], Some((2.0, 81250, 0)), " 20.000000 m3"),
-    ("early-change", "", &[81240, 81250, 10, 20], Some((1.0, 81250, 0)), " 10.000000 m3"),
+    ("early-change", "", &[81240, 81250, 10, 20], Some((1.0, 81250, 0)), " 30.000000 m3"),
     ("late-change", "", &[81240, 81250, 10, 20], Some((3.0, 81250, 0)), " 30.000000 m3"),
-    ("early-upward-change", "", &[80_000, 80_010, 81_000, 81_010], Some((1.0, 80_010, 80_990)), " 10.000000 m3"),
+    ("early-upward-change", "", &[80_000, 80_010, 81_000, 81_010], Some((1.0, 80_010, 80_990)), " 30.000000 m3"),
     ("mistyped-last", "", &[81240, 81250, 10, 20], Some((2.0, 812_500, 0)), " 20.000000 m3"),
     ("dropout-before-change", "", &[81240, 81250, 0, 10, 20], Some((3.0, 81250, 0)), " 30.000000 m3"),
 ];
 
 #[rustfmt::skip]
 const UNAFFECTED_COUNTERS: [CounterCase; 6] = [
-    ("new-register", "", &[0, 0, 10, 20, 30], Some((0.0, 0, 0)), " 30.000000 m3"),
     ("batches", "", &[81_000, 81_000, 81_500, 81_500, 81_501], None, " 501.000000 m3"),
     ("isolated-rollover", "1000000", &[999_990, 5], None, " 15.000000 m3"),
     ("short-registers", "", &[100, 130, 5, 12], Some((2.0, 131, 2)), " 41.000000 m3"),
+    ("rollover-through-zero", "1000", &[970, 980, 990, 0, 10, 10, 10, 10], None, " 40.000000 m3"),
     ("reset", "", &[100, 120, 5, 15, 25], None, " 40.000000 m3"),
     ("exchange", "", &[81240, 81250, 10, 20], Some((2.0, 81250, 0)), " 30.000000 m3"),
 ];
@@ -122,11 +130,40 @@ fn add_counter_cases(cases: &mut CaseWriter<'_>) {
             gauge
         },
     );
+    add_pump_cases(cases);
     let expected = (3, "the total depends on the readings of counter \"gauge\"");
     cases.add_both_versions("counter-without-margin", [expected; 2], |history| Gauge {
         to_ms: END_MS,
         ..Gauge::with_register(history, "", &[100, 110, 120])
     });
+}
+
+/// A pump runs from 06:00 on each of three days.
+fn add_pump_cases(cases: &mut CaseWriter<'_>) {
+    let compute_run = |hour: i64, hour_count: i64| (hour % 24 - 6).clamp(0, hour_count);
+    let accumulate = |hour: i64, count: i64| hour / 24 * count + compute_run(hour, count);
+    let registers: [(_, _, &dyn Fn(i64) -> i64); 3] = [
+        ("backflow", " 1498.000000 m3", &|hour| {
+            81_010 + 500 * accumulate(hour, 1) - (hour + 16) / 24
+        }),
+        ("leak", " 4872.000000 m3", &|hour| {
+            2000 + hour + 400 * accumulate(hour, 4)
+        }),
+        ("daily-reset", " 900.000000 m3", &|hour| {
+            100 * compute_run(hour, 3)
+        }),
+    ];
+    for (name, total, get_value) in registers {
+        let values = Vec::from_iter((0..=72).map(get_value));
+        cases.add_case(
+            &format!("counter-{name}"),
+            (0, total),
+            |directory, history| {
+                Gauge::with_register(history, "", &values).write(directory);
+                None
+            },
+        );
+    }
 }
 
 /// The stage is 1 ft for 72 hours, which the rating turns into 1 m3/s.

@@ -10,6 +10,7 @@ use pastnet_evidence::{
     Variable,
 };
 use pastnet_protocol::Decimal;
+use pastnet_verify::format::EvidencePage;
 use pastnet_verify::totals::{TotalKind, TotalsRequest};
 use pastnet_verify::{Findings, Header};
 
@@ -55,6 +56,7 @@ pub struct Gauge {
     pub totals: TotalsRequest,
     /// The end of the exhibit's range.
     pub to_ms: u64,
+    pub as_of_ms: u64,
 }
 
 impl Gauge {
@@ -89,7 +91,8 @@ impl Gauge {
             interval_ms: HOUR_MS,
             values,
             totals,
-            to_ms: END_MS + 2 * DAY_MS,
+            to_ms: END_MS + 5 * DAY_MS,
+            as_of_ms: END_MS,
         }
     }
 
@@ -183,7 +186,7 @@ impl Gauge {
         record
     }
 
-    pub fn write(&self, directory: &Path) -> Findings {
+    pub fn create_page(&self) -> EvidencePage {
         let readings = (0..)
             .zip(&self.values)
             .filter(|(_, value)| value.is_some())
@@ -196,7 +199,17 @@ impl Gauge {
             from_ms: START_MS,
             to_ms: self.to_ms,
         };
-        let page = create_sensor_page(&self.cell, range, END_MS, &Vec::from_iter(readings), &[]);
+        create_sensor_page(
+            &self.cell,
+            range,
+            self.as_of_ms,
+            &Vec::from_iter(readings),
+            &[],
+        )
+    }
+
+    pub fn write(&self, directory: &Path) -> Findings {
+        let page = self.create_page();
         let header = Header {
             sites: vec!["weir".to_owned()],
             totals: Some(self.totals.clone()),

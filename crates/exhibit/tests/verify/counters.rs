@@ -6,10 +6,12 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, SignatureVerifier};
 use pastnet_protocol::Decimal;
 use pastnet_verify::evaluate_page;
+use pastnet_verify::format::EvidencePage;
 use pastnet_verify::totals::{SiteIntegrator, SiteTotals, Total, TotalsRequest};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::cases::random_register::{self, RegisterHistory, UNIT};
 use super::*;
 
 const SEED_COUNT: u64 = 300;
@@ -147,34 +149,17 @@ impl CounterHistory {
             to_ms: u64::MAX,
         };
         let page = create_sensor_page(&gauge.cell, range, get_time_ms(HOUR_COUNT), &readings, &[]);
-        let (readings, _) = evaluate_page(
-            &gauge.cell.registry,
-            &mut SignatureVerifier::with_shared_cache(),
-            page,
-        )
-        .unwrap();
         Self {
+            readings: list_readings(&gauge, page),
             gauge,
-            readings,
             true_volumes,
             is_exact,
             tolerance,
         }
     }
 
-    /// Returns the total of each of `hours`, from only the readings that the integrator asks for.
     fn compute_totals(&self, hours: Range<usize>) -> SiteTotals {
-        let request = TotalsRequest {
-            boundaries_ms: (hours.start..=hours.end).map(get_time_ms).collect(),
-            ..self.gauge.totals.clone()
-        };
-        let mut integrator =
-            SiteIntegrator::new(&self.gauge.cell.registry, "weir", &request).unwrap();
-        let range = integrator.list_ranges()[0];
-        let mut readings = self.readings.clone();
-        readings.retain(|reading| (range.from_ms..range.to_ms).contains(&reading.timestamp_ms));
-        integrator.add_page(range, u64::MAX, &readings).unwrap();
-        integrator.finish().unwrap()
+        compute_hourly_totals(&self.gauge, &self.readings, hours)
     }
 
     /// Returns the true volumes between the exact readings nearest to the ends of `hours`: those
@@ -193,6 +178,27 @@ impl CounterHistory {
             subtract(find_previous(hours.start), find_next(hours.end)),
         )
     }
+}
+
+fn list_readings(gauge: &Gauge, page: EvidencePage) -> Vec<Reading> {
+    let verifier = &mut SignatureVerifier::with_shared_cache();
+    evaluate_page(&gauge.cell.registry, verifier, page)
+        .unwrap()
+        .0
+}
+
+/// Returns the total of each of `hours`, from only the readings that the integrator asks for.
+fn compute_hourly_totals(gauge: &Gauge, readings: &[Reading], hours: Range<usize>) -> SiteTotals {
+    let request = TotalsRequest {
+        boundaries_ms: (hours.start..=hours.end).map(get_time_ms).collect(),
+        ..gauge.totals.clone()
+    };
+    let mut integrator = SiteIntegrator::new(&gauge.cell.registry, "weir", &request).unwrap();
+    let range = integrator.list_ranges()[0];
+    let mut readings = readings.to_vec();
+    readings.retain(|reading| (range.from_ms..range.to_ms).contains(&reading.timestamp_ms));
+    integrator.add_page(range, u64::MAX, &readings).unwrap();
+    integrator.finish().unwrap()
 }
 
 fn get_time_ms(hour: usize) -> u64 {
@@ -248,6 +254,93 @@ fn counter_without_glitches_has_its_true_volume_at_full_coverage() {
 #[test]
 fn counter_with_glitches_has_its_true_volume_or_a_gap_in_every_range() {
     check_random_histories(true);
+}
+
+/// Checks the hourly `totals` of all of `register`.
+fn check_hourly_totals(register: &RegisterHistory, totals: &[Total], seed: u64) {
+    /// A step of a glitch looks like flow up to four times the highest flow, or 1/4096 of the register.
+    const GLITCH_TOLERANCE: f64 = 500.0;
+    const JITTER_TOLERANCE: f64 = 0.02 + ROUNDING_ERROR;
+    /// One window, and the step at its end.
+    const REACH_HOURS: usize = 27;
+    let get_flow = |hours: Range<usize>| {
+        let [from, to] = [hours.start, hours.end.min(totals.len())];
+        (register.true_volumes[to] - register.true_volumes[from]) as f64 / UNIT as f64
+    };
+    for glitch in &register.glitches {
+        let hours = glitch.start.saturating_sub(1)..glitch.end.min(totals.len());
+        let volume: f64 = totals[hours.clone()].iter().map(get_volume).sum();
+        let limit = get_flow(hours) + GLITCH_TOLERANCE;
+        assert!(
+            volume <= limit,
+            "seed {seed}, glitch {glitch:?}: {volume} m3"
+        );
+    }
+    for (hour, total) in totals.iter().enumerate() {
+        let is_near_glitch = |reach: usize| {
+            (register.glitches.iter())
+                .any(|glitch| glitch.start <= hour + 1 + reach && hour < glitch.end + reach)
+        };
+        let (volume, flow) = (get_volume(total), get_flow(hour..hour + 1));
+        let (from, to) = (register.values[hour], register.values[hour + 1]);
+        let context = format!("seed {seed}, hour {hour}, {from} to {to}: {total:?}");
+        if is_near_glitch(REACH_HOURS) {
+            assert!(
+                is_near_glitch(0) || volume <= flow + GLITCH_TOLERANCE,
+                "{context}"
+            );
+        } else if total.covered_ms == HOUR_MS {
+            assert!((volume - flow).abs() <= JITTER_TOLERANCE, "{context}");
+        } else {
+            // The first runs after a rollover have the readings of a dropout's stepped return.
+            let is_undecidable = from < 1000 * UNIT && register.modulus.is_some();
+            assert!(flow <= 0.0 && to <= from + 1 || is_undecidable, "{context}");
+        }
+    }
+}
+
+#[test]
+fn register_has_no_excess_volume_no_needless_gap_and_one_total_in_every_range() {
+    let history = History::new(1);
+    for seed in 0..SEED_COUNT {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let register = RegisterHistory::draw(random);
+        let gauge = register.create_gauge(history.clone());
+        let readings = list_readings(&gauge, gauge.create_page());
+        let hour_count = random_register::HOUR_COUNT - 1;
+        let all = compute_hourly_totals(&gauge, &readings, 0..hour_count).periods;
+        check_hourly_totals(&register, &all, seed);
+        for _ in 0..RANGE_COUNT {
+            let start = random.random_range(0..hour_count);
+            let hours = start..hour_count.min(start + random.random_range(1..30));
+            let totals = compute_hourly_totals(&gauge, &readings, hours.clone());
+            assert_eq!(totals.periods, all[hours], "seed {seed}");
+        }
+    }
+}
+
+/// The earlier margin started at the spike, which was then taken for the top of a dropout.
+#[test]
+fn spike_before_the_range_does_not_change_its_total() {
+    for spike_hour in 1..110 {
+        let mut values = [
+            vec![81_000; 111],
+            Vec::from_iter((82..87).map(|it| it * 1000)),
+        ]
+        .concat();
+        values[spike_hour] = 81_900;
+        let mut gauge = Gauge::with_register(History::new(1), "", &values);
+        gauge.as_of_ms = get_time_ms(values.len());
+        let readings = list_readings(&gauge, gauge.create_page());
+        for start in [0, 110] {
+            let totals = compute_hourly_totals(&gauge, &readings, start..111);
+            assert_eq!(
+                get_volume(totals.periods.last().unwrap()),
+                1000.0,
+                "{spike_hour}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -208,7 +208,7 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
         for step in zero_runs.take(MAX_SHOWN_DECREASES) {
             eprintln!(
                 "At site {site:?}, the counter of {:?} reads 0 from {} to {}, as a disconnected one does, so that time is not covered. \
-                 `pastnet annotate --meter-change --last 0 --first 0` states that a register starts at 0.",
+                 `pastnet annotate --meter-change --last 0 --first 0` states that a register is at 0, for the next three days.",
                 step.sensor,
                 offsets.format_time(step.from.timestamp_ms),
                 offsets.format_time(step.to.timestamp_ms)
@@ -228,7 +228,7 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
                     "and returns. The readings in between are left out".to_owned()
                 }
                 StepKind::Implausible => {
-                    "which may be a glitch or another register, so that interval is not covered. `pastnet annotate --meter-change` explains a new register, if it has the right time and device".to_owned()
+                    "which may be a glitch or another register, so that interval is not covered. `pastnet annotate --meter-change` explains a new register, if it has the right time and device. With `--last` and `--first` at the value before a register's first run, it confirms that run".to_owned()
                 }
                 _ => format!(
                     "which is unexplained, so that interval is not covered. The attribute `{ROLLOVER_ATTRIBUTE}` explains a rollover, and `pastnet annotate --meter-change` a new register"

@@ -1,14 +1,16 @@
 //! The volumes between the readings of a cumulative register.
 
-use std::collections::VecDeque;
-
 use pastnet_protocol::Decimal;
 use serde::Serialize;
 
-use super::plausibility::PlausibilityFilter;
+use super::dropouts::repair_part;
+use super::plausibility::judge_steps;
 
 /// The decimal places of a register's value that count.
 pub(super) const FIXED_SCALE: u8 = 18;
+pub(super) const DAY_MS: u64 = 86_400_000;
+/// A change of at most the register's value over this is noise, whatever the flow.
+const NOISE_DIVISOR: i128 = 4096;
 
 /// A reading of a register.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -67,6 +69,17 @@ pub(super) struct Step {
     pub increase: Option<i128>,
 }
 
+impl Step {
+    pub fn without_volume(kind: StepKind, from: Sample, to: Sample) -> Self {
+        Self {
+            kind,
+            from,
+            to,
+            increase: None,
+        }
+    }
+}
+
 const POWERS_OF_TEN: [i64; FIXED_SCALE as usize + 1] = {
     let (mut powers, mut exponent) = ([1; _], 1);
     while exponent < powers.len() {
@@ -93,6 +106,19 @@ pub(super) struct Window {
     pub length_ms: u64,
     /// A rate is computed over at least this time.
     pub hold_ms: u64,
+}
+
+impl Window {
+    /// Returns how far from a time the readings can be that decide the step at that time. The step
+    /// itself, its context, their dropouts and the spikes beside those take one window each.
+    pub fn get_margin_ms(self) -> u64 {
+        (self.length_ms.saturating_mul(4)).saturating_add(self.get_approach_ms())
+    }
+
+    /// Returns how long before a dropout the register must not have been higher.
+    pub fn get_approach_ms(self) -> u64 {
+        self.hold_ms.saturating_mul(8)
+    }
 }
 
 /// What explains the decreases of one device's register.
@@ -127,6 +153,25 @@ impl RegisterRules {
             [change] => change.values,
             _ => None,
         }
+    }
+
+    /// Iterates over the pairs of values whose increases add up to the volume between the samples.
+    /// There is none if that volume is undefined.
+    #[inline]
+    pub fn list_legs(
+        &self,
+        from: &Sample,
+        to: &Sample,
+    ) -> impl Iterator<Item = (Decimal, Decimal)> + Clone + use<> {
+        let legs = match self.list_meter_changes(from, to) {
+            _ if from.span_index != to.span_index => [None, None],
+            [] => [Some((from.value, to.value)), None],
+            [change] => change.values.map_or([None, None], |(last, first)| {
+                [Some((from.value, last)), Some((first, to.value))]
+            }),
+            _ => [None, None],
+        };
+        legs.into_iter().flatten()
     }
 
     #[inline]
@@ -178,18 +223,32 @@ impl RegisterRules {
     }
 }
 
-/// Turns one device's samples into steps, without its spikes and dropouts.
+/// Returns the largest change of a register at `value` that is noise.
+#[inline]
+pub(super) fn compute_noise(value: Decimal) -> i128 {
+    convert_to_fixed(value).abs() / NOISE_DIVISOR
+}
+
+/// Returns whether the second of three consecutive `values` is a spike.
+#[inline]
+pub(super) fn is_spike([before, peak, after]: [i128; 3]) -> bool {
+    before <= after && 2 * after < before + peak
+}
+
+/// Adds `term` to a running `sum` of a register's changes, within bounds at which no difference of
+/// such sums overflows.
+#[inline]
+pub(super) fn add_clamped(sum: i128, term: i128) -> i128 {
+    (sum + term).clamp(-1 << 124, 1 << 124)
+}
+
+/// Turns one device's samples into steps, in order.
 #[derive(Default)]
 pub(super) struct Register {
-    /// The last two samples. Only the next one tells whether `newest` is a spike.
-    second_newest: Option<Sample>,
-    newest: Option<Sample>,
-    /// The end of the last step.
-    kept: Option<Sample>,
-    /// The samples after `kept`: the first is below it, and none is above the one before. Only the
-    /// next increase tells whether they are a dropout.
-    descent: VecDeque<Sample>,
-    plausibility: PlausibilityFilter,
+    samples: Vec<Sample>,
+    /// The steps that end by this time have been emitted.
+    emitted_until_ms: Option<u64>,
+    version_4: Version4Register,
 }
 
 impl Register {
@@ -200,126 +259,130 @@ impl Register {
         mut sample: Sample,
         emit: &mut impl FnMut(Step),
     ) {
-        if let Some(newest) = self.newest
-            && sample.timestamp_ms <= newest.timestamp_ms
-        {
-            if rules.window.is_none() {
-                return;
-            }
-            sample.timestamp_ms = newest.timestamp_ms + 1;
+        let Some(window) = rules.window else {
+            return self.version_4.add_sample(rules, sample, emit);
+        };
+        if let Some(newest) = self.samples.last() {
+            sample.timestamp_ms = sample.timestamp_ms.max(newest.timestamp_ms + 1);
+        }
+        self.samples.push(sample);
+        let margin_ms = window.get_margin_ms();
+        let decided_ms = sample.timestamp_ms.saturating_sub(margin_ms);
+        let pending_ms = (self.emitted_until_ms).unwrap_or(self.samples[0].timestamp_ms);
+        // Each batch repeats two margins, so it waits for at least as much new time.
+        if decided_ms.saturating_sub(pending_ms) > margin_ms.saturating_mul(2) {
+            self.emit_steps(rules, window, decided_ms, emit);
+        }
+    }
+
+    /// Emits the remaining steps.
+    pub fn finish(mut self, rules: &RegisterRules, emit: &mut impl FnMut(Step)) {
+        match rules.window {
+            Some(window) => self.emit_steps(rules, window, u64::MAX, emit),
+            None => self.version_4.finish(rules, emit),
+        }
+    }
+
+    /// Emits the steps that end by `until_ms`, and drops the samples that decide no later one.
+    fn emit_steps(
+        &mut self,
+        rules: &RegisterRules,
+        window: Window,
+        until_ms: u64,
+        emit: &mut impl FnMut(Step),
+    ) {
+        let (mut steps, mut previous) = (Vec::new(), None);
+        for part in (self.samples).chunk_by(|from, to| rules.list_legs(from, to).next().is_some()) {
+            steps.extend(previous.and_then(|from| rules.create_step(from, part[0])));
+            let kept = repair_part(rules, window, part, &mut steps);
+            judge_steps(rules, window, part, &kept, &mut steps);
+            previous = part.last().copied();
+        }
+        steps.retain(|step| {
+            Some(step.to.timestamp_ms) > self.emitted_until_ms && step.to.timestamp_ms <= until_ms
+        });
+        steps.sort_by_key(|step| step.to.timestamp_ms);
+        steps.into_iter().for_each(emit);
+        self.emitted_until_ms = Some(until_ms);
+        let count_before = |time_ms| (self.samples).partition_point(|it| it.timestamp_ms < time_ms);
+        // The next step can start at the last sample before a long silence.
+        if let Some(last) = self.samples[..count_before(until_ms)].last() {
+            let from_ms = last.timestamp_ms.saturating_sub(window.get_margin_ms());
+            self.samples.drain(..count_before(from_ms));
+        }
+    }
+}
+
+/// Under the rules of version 4 exhibits, every rise counts that is no spike and ends no dropout.
+#[derive(Default)]
+struct Version4Register {
+    /// The last two samples. Only the next one tells whether `newest` is a spike.
+    second_newest: Option<Sample>,
+    newest: Option<Sample>,
+    /// The end of the last step.
+    kept: Option<Sample>,
+    /// The samples after `kept`: the first is below it, and none is above the one before. Only the
+    /// next increase tells whether they are a dropout.
+    descent: Vec<Sample>,
+}
+
+impl Version4Register {
+    fn add_sample(&mut self, rules: &RegisterRules, sample: Sample, emit: &mut impl FnMut(Step)) {
+        if (self.newest).is_some_and(|newest| sample.timestamp_ms <= newest.timestamp_ms) {
+            return;
         }
         let Some(middle) = self.newest.replace(sample) else {
             return;
         };
-        let is_spike = |before: &Sample| {
-            let before_value = convert_to_fixed(before.value);
-            let peak = convert_to_fixed(middle.value);
-            let after = convert_to_fixed(sample.value);
-            before_value <= after
-                && 2 * after < before_value + peak
+        let is_before_spike = |before: &Sample| {
+            is_spike([before.value, middle.value, sample.value].map(convert_to_fixed))
                 && !rules.are_separated(before, &sample)
         };
-        match self.second_newest.replace(middle).filter(is_spike) {
-            Some(from) => emit(Step {
-                kind: StepKind::Spike,
-                from,
-                to: middle,
-                increase: None,
-            }),
+        match self.second_newest.replace(middle).filter(is_before_spike) {
+            Some(from) => emit(Step::without_volume(StepKind::Spike, from, middle)),
             None => self.filter_dropouts(rules, middle, emit),
-        }
-        if let Some((window, kept)) = rules.window.zip(self.kept) {
-            self.plausibility
-                .add_raw_step(rules, window, middle, sample);
-            (self.plausibility).emit_decided_steps(rules, window, sample.timestamp_ms, emit);
-            self.plausibility.discard_history(window, kept.timestamp_ms);
         }
     }
 
-    #[inline]
     fn filter_dropouts(
         &mut self,
         rules: &RegisterRules,
         sample: Sample,
         emit: &mut impl FnMut(Step),
     ) {
-        // A dropout starts with a fall, at most one window before the register returns.
-        while let (Some(window), Some(kept), Some(&first)) =
-            (rules.window, self.kept, self.descent.front())
-            && (sample.timestamp_ms - kept.timestamp_ms > window.length_ms
-                || convert_to_fixed(first.value) == convert_to_fixed(kept.value))
-        {
-            self.descent.pop_front();
-            self.keep_sample(rules, first, emit);
-        }
-        let Some(previous) = self.descent.back().copied().or(self.kept) else {
+        let Some(kept) = self.kept else {
             self.kept = Some(sample);
             return;
         };
+        let previous = self.descent.last().copied().unwrap_or(kept);
         if rules.are_separated(&previous, &sample) {
-            match rules.get_stated_values(&previous, &sample) {
-                Some((last, _))
-                    if rules.window.is_some() && previous.span_index == sample.span_index =>
-                {
-                    self.end_descent(rules, last, emit);
-                }
-                _ => self.keep_descent(rules, emit),
-            }
+            self.keep_descent(rules, emit);
             return self.keep_sample(rules, sample, emit);
         }
-        let value = convert_to_fixed(sample.value);
-        if !self.descent.is_empty() && value > convert_to_fixed(previous.value) {
-            self.end_descent(rules, sample.value, emit);
+        let [top, bottom, value] = [kept.value, previous.value, sample.value].map(convert_to_fixed);
+        if !self.descent.is_empty() && value > bottom {
+            if 2 * value > top + bottom {
+                emit(Step::without_volume(
+                    StepKind::Dropout,
+                    kept,
+                    self.descent[0],
+                ));
+                self.descent.clear();
+            }
+            self.keep_descent(rules, emit);
         }
         let is_below_kept = (self.kept).is_some_and(|kept| value < convert_to_fixed(kept.value));
         match is_below_kept || !self.descent.is_empty() {
-            true => self.descent.push_back(sample),
+            true => self.descent.push(sample),
             false => self.keep_sample(rules, sample, emit),
         }
     }
 
-    /// Empties `descent`, after which the register has `next_value`. Its samples are kept, up to
-    /// the first fall from which that value returns.
-    fn end_descent(
-        &mut self,
-        rules: &RegisterRules,
-        next_value: Decimal,
-        emit: &mut impl FnMut(Step),
-    ) {
-        while let (Some(kept), Some(&first), Some(&last)) =
-            (self.kept, self.descent.front(), self.descent.back())
-        {
-            let [top, bottom, next] = [kept.value, last.value, next_value].map(convert_to_fixed);
-            let is_rollover = rules.window.is_some()
-                && (rules.compute_increase(kept.value, first.value, first.timestamp_ms)).is_some()
-                && (rules.get_modulus(first.timestamp_ms))
-                    .is_some_and(|modulus| 2 * (next - bottom) < convert_to_fixed(modulus));
-            if convert_to_fixed(first.value) < top && 2 * next > top + bottom && !is_rollover {
-                self.descent.clear();
-                return emit(Step {
-                    kind: StepKind::Dropout,
-                    from: kept,
-                    to: first,
-                    increase: None,
-                });
-            }
-            if rules.window.is_none() {
-                return self.keep_descent(rules, emit);
-            }
-            self.descent.pop_front();
-            self.keep_sample(rules, first, emit);
-        }
-    }
-
-    /// Emits the remaining steps.
-    pub fn finish(mut self, rules: &RegisterRules, emit: &mut impl FnMut(Step)) {
+    fn finish(mut self, rules: &RegisterRules, emit: &mut impl FnMut(Step)) {
         if let Some(sample) = self.newest {
             self.filter_dropouts(rules, sample, emit);
         }
         self.keep_descent(rules, emit);
-        if let Some(window) = rules.window {
-            (self.plausibility).emit_decided_steps(rules, window, u64::MAX, emit);
-        }
     }
 
     fn keep_descent(&mut self, rules: &RegisterRules, emit: &mut impl FnMut(Step)) {
@@ -328,14 +391,9 @@ impl Register {
         }
     }
 
-    #[inline]
     fn keep_sample(&mut self, rules: &RegisterRules, sample: Sample, emit: &mut impl FnMut(Step)) {
         let step = (self.kept.replace(sample)).and_then(|from| rules.create_step(from, sample));
-        match (step, rules.window) {
-            (Some(step), Some(_)) => self.plausibility.add_step(step),
-            (Some(step), None) => emit(step),
-            (None, _) => {}
-        }
+        step.into_iter().for_each(emit);
     }
 }
 

@@ -11,16 +11,13 @@ use pastnet_rows::{
 };
 use rangemap::{RangeMap, RangeSet};
 
-use super::counter::{MeterChange, RegisterRules, Window};
+use super::counter::{DAY_MS, MeterChange, RegisterRules, Window};
 use super::{TotalKind, TotalsRequest, TotalsRules, VolumeUnit, get_max_hold_ms};
 use crate::list_devices;
 
 /// The attribute whose value `yes` or `true` states that a device's flow adds to that of the site's
 /// other devices.
 pub const PARALLEL_ATTRIBUTE: &str = "parallel meter";
-
-/// How far beyond a hold a counter's readings are used, to bridge an end of the range and to judge its steps.
-const COUNTER_MARGIN_MS: u64 = 86_400_000;
 
 /// Returns whether totals depend on the attribute `name`.
 pub(crate) fn is_totals_attribute(name: &str) -> bool {
@@ -172,9 +169,15 @@ impl Device {
         let mut devices = Vec::new();
         for &(id, sensor) in site_devices.iter().rev() {
             let (series, max_hold_ms) = (get_series(id), get_max_hold_ms(sensor));
+            let length_ms = max_hold_ms.saturating_add(DAY_MS);
+            let window = (rules == TotalsRules::Current && request.kind == TotalKind::Counter)
+                .then_some(Window {
+                    length_ms,
+                    hold_ms: max_hold_ms,
+                });
             let (before_ms, after_ms) = match request.kind {
                 TotalKind::Rate => (max_hold_ms, 0),
-                TotalKind::Counter => [max_hold_ms.saturating_add(COUNTER_MARGIN_MS); 2].into(),
+                TotalKind::Counter => [window.map_or(length_ms, Window::get_margin_ms); 2].into(),
             };
             let needed_ms = range_ms.start.saturating_sub(before_ms)..range_ms.end;
             let spans = select_spans(filter.select_spans(&series), sensor, &needed_ms, request)?;
@@ -207,12 +210,7 @@ impl Device {
                 parallel_ms: RangeSet::new(),
                 invalid_modulus: None,
             };
-            device.limits.register.window = (rules == TotalsRules::Current
-                && request.kind == TotalKind::Counter)
-                .then_some(Window {
-                    length_ms: after_ms,
-                    hold_ms: max_hold_ms,
-                });
+            device.limits.register.window = window;
             if rules != TotalsRules::Version2 {
                 device.apply_service_records(registry, sensor, &site_devices);
                 device.apply_series_records(site, &series, &evaluators);

@@ -4,6 +4,7 @@
 mod chart;
 mod counter;
 mod device;
+mod dropouts;
 mod explanation;
 mod ledger;
 mod plausibility;

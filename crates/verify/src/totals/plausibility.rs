@@ -1,304 +1,428 @@
 //! Takes the volume from those steps of a register that may be a glitch or another register.
 //!
-//! A step is judged by the unfiltered readings within one window of it, so the result does not
-//! depend on where the range or the evidence starts or ends.
+//! A rise counts if the register sustains its rate. Otherwise it must pass no level twice, and must
+//! be small against the register. Only the steps within one window of it, and the resets within
+//! three, decide that.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
-use pastnet_protocol::Decimal;
+use super::counter::{
+    DAY_MS, RegisterRules, Sample, Step, StepKind, Window, add_clamped, compute_noise,
+    convert_to_fixed,
+};
+use super::dropouts::KeptSample;
 
-use super::counter::{RegisterRules, Sample, Step, StepKind, Window, convert_to_fixed};
+/// How many other rises sustain a rate.
+const SUSTAINING_RISE_COUNT: usize = 15;
+/// A rise sustains, or is a peer of, one with at most this multiple of its rate.
+const MAX_RATE_RATIO: i128 = 4;
+/// A peer has at most this multiple of the step's rate.
+const MAX_PEER_RATIO: i128 = 16;
+/// The steps of a register that seldom rests support this multiple of their rate.
+const MAX_STEADY_RATIO: i128 = 10;
+/// Each peer allows a volume of the base over this.
+const BASE_DIVISOR: i128 = 16;
+/// The base near a rollover is the register's value over this.
+const ROLLOVER_DIVISOR: i128 = 256;
+/// A register has returned if it is within the excursion over this of its earlier level.
+const RETURN_DIVISOR: i128 = 8;
+/// A fall mirrors a rise if it is from half to this multiple of it.
+const MAX_MIRROR_RATIO: i128 = 16;
+/// Within how many windows of a step the resets and meter changes are that decide it.
+const RESET_WINDOW_COUNT: u64 = 3;
+/// For how many windows a stated first value confirms a rise of at most the base.
+const YOUNG_WINDOW_COUNT: u64 = 8;
+/// A dropout returns in fewer steps than a day's flow between two resets.
+const MIN_DAILY_PEER_COUNT: usize = 3;
 
-/// The most rises, and the most falls, on each side of a step that decide it.
-const NEIGHBOUR_COUNT: usize = 8;
-/// By how much the rate of a suspect, and of a large, step can exceed its neighbours' median.
-const MAX_SUSPECT_RATIO: i128 = 10;
-const MAX_LARGE_RATIO: i128 = 100;
-/// An increase is suspect, or large, if it exceeds its lower reading over this.
-const SUSPECT_INCREASE_DIVISOR: i128 = 2;
-const LARGE_INCREASE_DIVISOR: i128 = 16;
-/// A rollover is suspect if it exceeds the modulus over this.
-const SUSPECT_ROLLOVER_DIVISOR: i128 = 64;
-/// A rise matches a fall only if it is at least the fall over this.
-const MATCHED_FALL_DIVISOR: i128 = 4;
-/// A step across a fall is suspect if it is at least the fall over this.
-const BRIDGED_FALL_DIVISOR: i128 = 64;
-
-/// How much support from its neighbours a step needs.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Suspicion {
-    None,
-    /// It counts unless its neighbours contradict it.
-    Large,
-    /// It counts only if its neighbours support it.
-    Suspect,
+/// Appends the steps between the `kept` samples of `part` to `steps`.
+pub(super) fn judge_steps(
+    rules: &RegisterRules,
+    window: Window,
+    part: &[Sample],
+    kept: &[KeptSample],
+    steps: &mut Vec<Step>,
+) {
+    let part = Part::new(rules, window, part, kept);
+    steps.extend(part.movements.iter().enumerate().map(|(index, movement)| {
+        let Step { from, to, .. } = movement.step;
+        let is_judged = (movement.step.increase).is_some_and(|volume| volume + movement.depth > 0);
+        let is_zero = movement.step.kind == StepKind::Increase
+            && [from.value, to.value].map(convert_to_fixed) == [0, 0];
+        if is_judged && !part.is_plausible(index) {
+            Step::without_volume(StepKind::Implausible, from, to)
+        } else if is_zero && part.find_first_value(index, RESET_WINDOW_COUNT) != Some(0) {
+            Step::without_volume(StepKind::Zero, from, to)
+        } else {
+            movement.step
+        }
+    }));
 }
 
-/// A rise or a fall between two consecutive unfiltered readings.
+/// A step, and how it moves the register.
 struct Movement {
-    range_ms: Range<u64>,
-    span_index: usize,
-    /// The register's values that it passes. They continue above the modulus.
-    values: Range<i128>,
+    step: Step,
+    /// The register's level before and after it. Levels continue across rollovers and meter changes.
+    from_level: i128,
+    to_level: i128,
+    /// That of the dropout which it bridges, as in [`KeptSample`].
+    depth: i128,
+    /// Whether it has no volume, or the shorter way around the modulus is downwards.
+    is_fall: bool,
     /// Per millisecond.
     rate: i128,
 }
 
-/// Returns whether `rise` may be the counterpart of `fall`, so that neither is flow.
-fn is_matched(rise: &Range<i128>, fall: &Range<i128>) -> bool {
-    let (volume, overlap) = (
-        rise.end - rise.start,
-        rise.end.min(fall.end) - rise.start.max(fall.start),
-    );
-    2 * overlap >= volume && volume.saturating_mul(MATCHED_FALL_DIVISOR) >= fall.end - fall.start
-}
-
-fn compute_rate(step: &Step, volume: i128, window: Window) -> i128 {
-    volume / i128::from((step.to.timestamp_ms - step.from.timestamp_ms).max(window.hold_ms))
-}
-
-/// Returns the positive modulus at the end of `step`.
-fn get_modulus(rules: &RegisterRules, step: &Step) -> Option<i128> {
-    (rules
-        .get_modulus(step.to.timestamp_ms)
-        .map(convert_to_fixed))
-    .filter(|modulus| *modulus > 0)
-}
-
-/// Returns the times of the readings that decide `step`. Unless it is longer than the window, they
-/// are within the margin of every range that it overlaps.
-fn get_context_ms(step: &Step, Window { length_ms, .. }: Window) -> Range<u64> {
-    let (from_ms, to_ms) = (step.from.timestamp_ms, step.to.timestamp_ms);
-    match to_ms - from_ms > length_ms {
-        true => from_ms.saturating_sub(length_ms)..to_ms.saturating_add(length_ms),
-        false => to_ms.saturating_sub(length_ms)..from_ms.saturating_add(length_ms),
+impl Movement {
+    fn get_volume(&self) -> i128 {
+        self.step.increase.unwrap_or(0)
     }
-}
 
-/// Iterates over the nearest of `movements` before `step` and from `later_ms` on, within `context_ms`.
-fn list_neighbours<'a>(
-    movements: &'a VecDeque<Movement>,
-    step: &Step,
-    later_ms: u64,
-    context_ms: &'a Range<u64>,
-) -> impl Iterator<Item = &'a Movement> + Clone + use<'a> {
-    let before = movements.partition_point(|other| other.range_ms.end <= step.from.timestamp_ms);
-    let after = movements.partition_point(|other| other.range_ms.start < later_ms);
-    let span_index = step.to.span_index;
-    (movements.range(..before).rev().take(NEIGHBOUR_COUNT))
-        .chain(movements.range(after..).take(NEIGHBOUR_COUNT))
-        .filter(move |other| {
-            other.span_index == span_index
-                && context_ms.start <= other.range_ms.start
-                && other.range_ms.end < context_ms.end
-        })
-}
+    fn get_start_value(&self) -> i128 {
+        convert_to_fixed(self.step.from.value)
+    }
 
-/// Classifies the increase of one register from `from` to `to`, by its size alone.
-fn classify_increase((from, to): (Decimal, Decimal), modulus: Option<i128>) -> Suspicion {
-    let (from, to) = (convert_to_fixed(from), convert_to_fixed(to));
-    let (difference, lower) = (to - from, from.abs().min(to.abs()));
-    match modulus {
-        Some(modulus) if difference < 0 => {
-            match to == 0 || difference + modulus > modulus / SUSPECT_ROLLOVER_DIVISOR {
-                true => Suspicion::Suspect,
-                false => Suspicion::Large,
-            }
+    fn get_end_value(&self) -> i128 {
+        convert_to_fixed(self.step.to.value)
+    }
+
+    fn get_middle(&self) -> i128 {
+        self.from_level + self.get_volume() / 2
+    }
+
+    fn get_bottom(&self) -> i128 {
+        match self.depth {
+            0 => self.from_level.min(self.to_level),
+            depth => self.from_level - depth,
         }
-        Some(modulus) if 2 * difference >= modulus => Suspicion::Suspect,
-        _ if difference > lower / SUSPECT_INCREASE_DIVISOR => Suspicion::Suspect,
-        _ if difference > lower / LARGE_INCREASE_DIVISOR => Suspicion::Large,
-        _ => Suspicion::None,
+    }
+
+    /// Returns whether its rate is at most `ratio` times that of `other`.
+    fn is_within(&self, ratio: i128, other: &Self) -> bool {
+        self.rate <= other.rate.saturating_mul(ratio)
     }
 }
 
-/// Returns whether the last meter change until `time_ms` states that the register started at 0.
-fn has_stated_zero(rules: &RegisterRules, time_ms: u64) -> bool {
-    (rules
-        .meter_changes
-        .iter()
-        .rfind(|change| change.at_ms <= time_ms))
-    .and_then(|change| change.values)
-    .is_some_and(|(_, first)| convert_to_fixed(first) == 0)
+/// Returns the signed change of the register in `step`. With a modulus, each leg takes the shorter way.
+fn compute_change(rules: &RegisterRules, step: &Step) -> i128 {
+    let time_ms = step.to.timestamp_ms;
+    let modulus = rules.get_modulus(time_ms).map_or(0, convert_to_fixed);
+    let compute_leg = |(from, to)| match rules.compute_increase(from, to, time_ms) {
+        Some((_, increase)) if increase < modulus && modulus <= 2 * increase => increase - modulus,
+        Some((_, increase)) => increase,
+        None => convert_to_fixed(to) - convert_to_fixed(from),
+    };
+    rules.list_legs(&step.from, &step.to).map(compute_leg).sum()
 }
 
-/// Delays a register's steps until the readings that decide them are known.
-#[derive(Default)]
-pub(super) struct PlausibilityFilter {
-    pending_steps: VecDeque<Step>,
-    rises: VecDeque<Movement>,
-    falls: VecDeque<Movement>,
+fn is_noise(step: &Step) -> bool {
+    (step.increase).is_some_and(|volume| volume <= compute_noise(step.from.value))
 }
 
-impl PlausibilityFilter {
-    /// Adds the next step between two kept readings.
-    pub fn add_step(&mut self, step: Step) {
-        self.pending_steps.push_back(step);
-    }
+/// Returns those of the ascending `indices` that are in `range`.
+fn slice_indices(indices: &[usize], range: Range<usize>) -> &[usize] {
+    let count_before = |bound| indices.partition_point(|index| *index < bound);
+    &indices[count_before(range.start)..count_before(range.end)]
+}
 
-    /// Adds the next two consecutive readings, with spikes and dropouts.
-    pub fn add_raw_step(
-        &mut self,
-        rules: &RegisterRules,
-        window: Window,
-        from: Sample,
-        to: Sample,
-    ) {
-        let Some(step) = rules.create_step(from, to) else {
-            return;
+/// The indices of a step and of the steps that decide it.
+struct Scope {
+    index: usize,
+    /// Those within one window of it.
+    context: Range<usize>,
+    /// Those of `context` that no fall separates from it.
+    stretch: Range<usize>,
+}
+
+/// The steps between readings that only meter changes with stated values separate.
+struct Part<'a> {
+    rules: &'a RegisterRules,
+    window: Window,
+    movements: Vec<Movement>,
+    /// Ascending indices of `movements`.
+    rises: Vec<usize>,
+    falls: Vec<usize>,
+    /// The falls and bridged dropouts that do not reach the value 0.
+    dips: Vec<usize>,
+    /// The steps between unfiltered readings that lose more than half of the value.
+    resets: Vec<Step>,
+}
+
+impl<'a> Part<'a> {
+    fn new(rules: &'a RegisterRules, window: Window, part: &[Sample], kept: &[KeptSample]) -> Self {
+        let mut level = 0;
+        let movements = Vec::from_iter(kept.windows(2).filter_map(|pair| {
+            let step = rules.create_step(pair[0].sample, pair[1].sample)?;
+            let (from_level, change) = (level, compute_change(rules, &step));
+            let duration_ms = (step.to.timestamp_ms - step.from.timestamp_ms).max(window.hold_ms);
+            level = add_clamped(level, change);
+            Some(Movement {
+                step,
+                from_level,
+                to_level: level,
+                depth: pair[1].depth,
+                is_fall: step.increase != Some(change),
+                rate: step.increase.unwrap_or(0) / i128::from(duration_ms),
+            })
+        }));
+        let list_indices = |is_listed: fn(&Movement) -> bool| {
+            Vec::from_iter((0..movements.len()).filter(|index| is_listed(&movements[*index])))
         };
-        let (start, end) = (convert_to_fixed(from.value), convert_to_fixed(to.value));
-        let create_movement = |values: Range<i128>| Movement {
-            range_ms: from.timestamp_ms..to.timestamp_ms,
-            span_index: to.span_index,
-            rate: compute_rate(&step, values.end - values.start, window),
-            values,
-        };
-        match (step.kind, step.increase) {
-            (StepKind::Decrease, _) => {
-                let stated = rules.get_stated_values(&from, &to);
-                let mut pairs = match stated {
-                    Some((last, first)) => vec![(from.value, last), (first, to.value)],
-                    None => vec![(from.value, to.value)],
-                };
-                pairs.retain(|pair| {
-                    rules
-                        .compute_increase(pair.0, pair.1, to.timestamp_ms)
-                        .is_none()
-                });
-                // Stated values that do not fit the readings show a jump at another time.
-                for pair in pairs.into_iter().chain(stated) {
-                    let [one, other] = [pair.0, pair.1].map(convert_to_fixed);
-                    self.falls
-                        .push_back(create_movement(one.min(other)..one.max(other)));
-                }
-            }
-            (StepKind::Increase | StepKind::Rollover, Some(volume @ 1..)) => {
-                match get_modulus(rules, &step).filter(|modulus| 2 * volume >= *modulus) {
-                    // The shorter way is a fall through 0.
-                    Some(modulus) => self.falls.push_back(create_movement(end..start + modulus)),
-                    None => self.rises.push_back(create_movement(start..start + volume)),
-                }
-            }
-            (StepKind::MeterChange, Some(volume)) if (1..volume).contains(&(end - start)) => {
-                self.rises.push_back(create_movement(start..end));
-            }
-            _ => {}
+        let resets = part.windows(2).filter(|pair| {
+            (0..convert_to_fixed(pair[0].value)).contains(&(2 * convert_to_fixed(pair[1].value)))
+        });
+        Self {
+            rules,
+            window,
+            rises: list_indices(|movement| !movement.is_fall && movement.get_volume() > 0),
+            falls: list_indices(|movement| movement.is_fall),
+            dips: list_indices(|it| it.depth > 0 || (it.is_fall && it.get_end_value() != 0)),
+            resets: (resets.filter_map(|pair| rules.create_step(pair[0], pair[1]))).collect(),
+            movements,
         }
     }
 
-    /// Emits, in order, the steps that no reading after `newest_ms` can change.
-    pub fn emit_decided_steps(
-        &mut self,
-        rules: &RegisterRules,
-        window: Window,
-        newest_ms: u64,
-        emit: &mut impl FnMut(Step),
-    ) {
-        while let Some(mut step) =
-            (self.pending_steps).pop_front_if(|step| get_context_ms(step, window).end <= newest_ms)
-        {
-            let is_zero = |sample: Sample| convert_to_fixed(sample.value) == 0;
-            match step.increase {
-                Some(0)
-                    if step.kind == StepKind::Increase
-                        && is_zero(step.to)
-                        && !has_stated_zero(rules, step.to.timestamp_ms) =>
-                {
-                    (step.kind, step.increase) = (StepKind::Zero, None);
-                }
-                Some(volume @ 1..) if !self.is_plausible(rules, window, &step, volume) => {
-                    (step.kind, step.increase) = (StepKind::Implausible, None);
-                }
-                _ => {}
-            }
-            emit(step);
-        }
-    }
-
-    /// Drops the movements that decide neither a pending step nor one from `next_step_ms` on.
-    pub fn discard_history(&mut self, window: Window, next_step_ms: u64) {
-        let from_ms =
-            (self.pending_steps.front()).map_or(next_step_ms, |step| step.from.timestamp_ms);
-        let start_ms = from_ms.saturating_sub(window.length_ms);
-        for movements in [&mut self.rises, &mut self.falls] {
-            while (movements.pop_front_if(|oldest| oldest.range_ms.start < start_ms)).is_some() {}
-        }
-    }
-
-    fn is_plausible(
+    /// Iterates over the movements at those of `indices` that are in `range`.
+    fn list_movements(
         &self,
-        rules: &RegisterRules,
-        window: Window,
-        step: &Step,
-        volume: i128,
-    ) -> bool {
-        let (from, to, modulus) = (step.from.value, step.to.value, get_modulus(rules, step));
-        let (from_ms, to_ms) = (step.from.timestamp_ms, step.to.timestamp_ms);
-        let stated = rules.get_stated_values(&step.from, &step.to);
-        let mut suspicion = match stated {
-            Some((last, first)) => {
-                // Both readings may be of one register: the change has another time or device.
-                let plain = rules.compute_increase(from, to, to_ms);
-                if plain.is_some_and(|(_, plain_volume)| plain_volume < volume) {
-                    return false;
-                }
-                classify_increase((from, last), modulus)
-                    .max(classify_increase((first, to), modulus))
-            }
-            None => classify_increase((from, to), modulus),
-        };
-        if suspicion == Suspicion::None && self.falls.is_empty() {
+        indices: &[usize],
+        range: Range<usize>,
+    ) -> impl Iterator<Item = &Movement> {
+        (slice_indices(indices, range).iter()).map(|index| &self.movements[*index])
+    }
+
+    /// Returns the times within `window_count` windows of the step at `index`. Both ends are included.
+    fn get_reach_ms(&self, index: usize, window_count: u64) -> (u64, u64) {
+        let Step { from, to, .. } = self.movements[index].step;
+        let reach_ms = self.window.length_ms.saturating_mul(window_count);
+        (
+            from.timestamp_ms.saturating_sub(reach_ms),
+            to.timestamp_ms.saturating_add(reach_ms),
+        )
+    }
+
+    fn find_scope(&self, index: usize) -> Scope {
+        let (from_ms, to_ms) = self.get_reach_ms(index, 1);
+        let start = (self.movements).partition_point(|it| it.step.from.timestamp_ms < from_ms);
+        let end = (self.movements).partition_point(|it| it.step.to.timestamp_ms <= to_ms);
+        let previous_fall = slice_indices(&self.falls, start..index).last();
+        let next_fall = slice_indices(&self.falls, index + 1..end).first();
+        Scope {
+            index,
+            context: start..end,
+            stretch: previous_fall.map_or(start, |fall| fall + 1)..*next_fall.unwrap_or(&end),
+        }
+    }
+
+    fn is_plausible(&self, index: usize) -> bool {
+        let movement = &self.movements[index];
+        let (Step { from, to, .. }, volume) = (movement.step, movement.get_volume());
+        // Both readings may be of one register: a meter change has another time or device.
+        let plain = (self.rules).compute_increase(from.value, to.value, to.timestamp_ms);
+        if plain.is_some_and(|(_, plain_volume)| plain_volume < volume) {
+            return false;
+        }
+        let scope = &self.find_scope(index);
+        if self.is_sustained(scope) {
             return true;
         }
-        let context_ms = get_context_ms(step, window);
-        // The step can itself be a fall through 0, whose counterpart must not support it.
-        let falls = list_neighbours(&self.falls, step, from_ms, &context_ms);
-        let rises = list_neighbours(&self.rises, step, to_ms, &context_ms);
-        let has_fall =
-            |values: &Range<i128>| falls.clone().any(|fall| is_matched(values, &fall.values));
-        // What was left out as a dropout may be the true readings between two high glitches.
-        let is_between_glitches = |fall: &Movement| {
-            (from_ms..to_ms).contains(&fall.range_ms.start)
-                && (volume.saturating_mul(BRIDGED_FALL_DIVISOR)
-                    >= fall.values.end - fall.values.start
-                    || (rises.clone()).any(|rise| {
-                        rise.range_ms.end <= from_ms && is_matched(&rise.values, &fall.values)
-                    }))
-        };
-        let start = convert_to_fixed(from);
-        let has_counterpart = (stated.is_none() && has_fall(&(start..start + volume)))
-            || falls.clone().any(is_between_glitches);
-        if has_counterpart {
-            suspicion = Suspicion::Suspect;
+        let peer_count = self.list_peers(index, scope.stretch.clone()).count();
+        if peer_count >= MIN_DAILY_PEER_COUNT && self.has_daily_reset(scope) {
+            return true;
         }
-        let max_ratio = match suspicion {
-            Suspicion::None => return true,
-            Suspicion::Large => MAX_LARGE_RATIO,
-            Suspicion::Suspect => MAX_SUSPECT_RATIO,
-        };
-        let mut supporters = Vec::from_iter(rises.filter(|rise| !has_fall(&rise.values)));
-        supporters.sort_unstable_by_key(|rise| rise.rate);
-        let is_credible = |rise: &Movement| {
-            let (start_ms, end_ms) = (
-                rise.range_ms.end.min(to_ms),
-                rise.range_ms.start.max(from_ms),
-            );
-            let Range { start, end } = rise.values;
-            end_ms - start_ms <= window.hold_ms
-                || end - start <= start.abs() / LARGE_INCREASE_DIVISOR
-                || (rules.meter_changes.iter())
-                    .any(|change| start_ms < change.at_ms && change.at_ms <= end_ms)
-        };
-        match supporters[..] {
-            // A large, distant rise of the same register may be another glitch, whose fall is outside the window.
-            [only] if has_counterpart || !is_credible(only) => suspicion == Suspicion::Large,
-            [] => suspicion == Suspicion::Large,
-            _ => {
-                let median = supporters[(supporters.len() - 1) / 2].rate;
-                compute_rate(step, volume, window) <= median.saturating_mul(max_ratio)
-            }
+        if self.is_doubtful(scope) {
+            return movement.depth == 0
+                && self.count_steady_rises(scope, MAX_RATE_RATIO) > SUSTAINING_RISE_COUNT;
         }
+        if is_noise(&movement.step) {
+            return true;
+        }
+        let base = self.find_base(scope);
+        let peer_volume = base.max(self.find_rollover_base(index)) / BASE_DIVISOR;
+        // A stated value shows that the rise starts, or ends, at a true reading.
+        let window_count = match volume <= base {
+            true => YOUNG_WINDOW_COUNT,
+            false => RESET_WINDOW_COUNT,
+        };
+        let has_first = self
+            .find_first_value(index, window_count)
+            .is_some_and(|first| first <= base);
+        let has_last = (self.movements[index + 1..scope.stretch.end].iter())
+            .any(|later| later.step.kind == StepKind::MeterChange);
+        volume <= peer_volume.saturating_mul(peer_count as i128)
+            || self.count_steady_rises(scope, MAX_STEADY_RATIO) > 1
+            || (has_first && peer_count > 1)
+            || (has_last && volume <= base)
+    }
+
+    fn is_sustained(&self, scope: &Scope) -> bool {
+        let movement = &self.movements[scope.index];
+        let later = self.list_movements(&self.rises, scope.index + 1..scope.stretch.end);
+        let earlier = self.list_movements(&self.rises, scope.stretch.start..scope.index);
+        // A bridge that is much slower than the flow starts at a high glitch.
+        let mut sustaining = later.chain(earlier).filter(|other| {
+            movement.is_within(MAX_RATE_RATIO, other)
+                && (movement.depth == 0 || other.is_within(MAX_RATE_RATIO, movement))
+        });
+        sustaining.nth(SUSTAINING_RISE_COUNT - 1).is_some()
+    }
+
+    /// Iterates over the indices of the rises in `range` whose rate is like that of the step at `index`.
+    fn list_peers(&self, index: usize, range: Range<usize>) -> impl Iterator<Item = usize> {
+        let movement = &self.movements[index];
+        (slice_indices(&self.rises, range).iter().copied()).filter(move |rise| {
+            let other = &self.movements[*rise];
+            movement.is_within(MAX_RATE_RATIO, other) && other.is_within(MAX_PEER_RATIO, movement)
+        })
+    }
+
+    fn list_resets(&self, index: usize) -> &[Step] {
+        let (from_ms, to_ms) = self.get_reach_ms(index, RESET_WINDOW_COUNT);
+        let later =
+            &self.resets[(self.resets).partition_point(|it| it.from.timestamp_ms < from_ms)..];
+        &later[..later.partition_point(|reset| reset.to.timestamp_ms <= to_ms)]
+    }
+
+    fn find_last_reset(&self, index: usize) -> Option<&Step> {
+        let to_ms = self.movements[index].step.to.timestamp_ms;
+        (self.list_resets(index).iter()).rfind(|reset| reset.to.timestamp_ms <= to_ms)
+    }
+
+    /// Returns `first` of the last meter change within `window_count` windows, unless the register
+    /// was reset since.
+    fn find_first_value(&self, index: usize, window_count: u64) -> Option<i128> {
+        let from_ms = match self.find_last_reset(index) {
+            Some(reset) => reset.from.timestamp_ms + 1,
+            None => self.get_reach_ms(index, window_count).0,
+        };
+        let range_ms = from_ms..=self.movements[index].step.to.timestamp_ms;
+        let change = (self.rules.meter_changes.iter()).rfind(|it| range_ms.contains(&it.at_ms))?;
+        Some(convert_to_fixed(change.values?.1))
+    }
+
+    /// Returns the base that the last reset gives, if that is a rollover by noise.
+    fn find_rollover_base(&self, index: usize) -> i128 {
+        (self.find_last_reset(index))
+            .filter(|reset| reset.kind == StepKind::Rollover && is_noise(reset))
+            .map_or(0, |reset| {
+                convert_to_fixed(reset.from.value) / ROLLOVER_DIVISOR
+            })
+    }
+
+    /// Returns whether a fall at an end of the stretch is one of three resets on consecutive days.
+    fn has_daily_reset(&self, scope: &Scope) -> bool {
+        // Jitter around 0 is no reset of a day's flow.
+        let min_value = self.movements[scope.index].get_volume() / MAX_RATE_RATIO;
+        let resets = (self.list_resets(scope.index).iter())
+            .filter(|reset| convert_to_fixed(reset.from.value) >= min_value);
+        let ends = [scope.stretch.start.wrapping_sub(1), scope.stretch.end];
+        (ends.iter().filter(|fall| scope.context.contains(fall))).any(|fall| {
+            let Step { from, to, .. } = self.movements[*fall].step;
+            let has_reset = [-2, -1, 0, 1, 2].map(|day_count: i64| {
+                let shift = |time_ms: u64| time_ms.saturating_add_signed(day_count * DAY_MS as i64);
+                resets.clone().any(|reset| {
+                    reset.from.timestamp_ms < shift(to.timestamp_ms)
+                        && shift(from.timestamp_ms) < reset.to.timestamp_ms
+                })
+            });
+            has_reset.windows(3).any(|days| days == [true; 3])
+        })
+    }
+
+    /// Returns whether the step may pass levels that the register passes twice.
+    fn is_doubtful(&self, scope: &Scope) -> bool {
+        let (&Scope { index, .. }, context) = (scope, &scope.context);
+        let movement = &self.movements[index];
+        let previous_rise = slice_indices(&self.rises, context.start..index).last();
+        let starts_at_glitch = movement.depth > 0
+            && previous_rise.is_some_and(|rise| self.is_undone(*rise, &[index], context.start));
+        // A dropout counts even if it ends after the context.
+        let has_dropout = (self.movements.get(context.end)).is_some_and(|next| next.depth > 0);
+        let dips = slice_indices(
+            &self.dips,
+            index + 1..context.end + usize::from(has_dropout),
+        );
+        movement.is_fall
+            || starts_at_glitch
+            || (movement.get_volume() > 0
+                && (self.is_undone(index, dips, context.start) || self.is_repeated(scope)))
+    }
+
+    /// Returns whether one of `dips` takes `rise` back, and ends at a level that the register had
+    /// from the step at `start` on.
+    fn is_undone(&self, rise: usize, dips: &[usize], start: usize) -> bool {
+        if dips.is_empty() {
+            return false;
+        }
+        let movement = &self.movements[rise];
+        let shallow_bottoms = (self.list_movements(&self.dips, start..rise + 1))
+            .filter(|dip| (1..dip.get_start_value().abs() / 2).contains(&dip.depth))
+            .map(Movement::get_bottom);
+        let lowest = (self.list_movements(&self.rises, start..rise))
+            .map(|earlier| earlier.from_level)
+            .chain(shallow_bottoms)
+            .fold(movement.from_level, i128::min);
+        let (mut top, mut position, volume) = (movement.to_level, rise, movement.get_volume());
+        dips.iter().any(|&dip| {
+            let levels = self.movements[position..dip].iter().map(|it| it.to_level);
+            (top, position) = (levels.fold(top, i128::max), dip);
+            let bottom = self.movements[dip].get_bottom();
+            let drop = top - bottom;
+            let is_mirrored = volume / 2 <= drop && drop / MAX_MIRROR_RATIO <= volume;
+            (is_mirrored || bottom < movement.get_middle())
+                && lowest <= bottom + drop / RETURN_DIVISOR
+        })
+    }
+
+    /// Returns whether the rise is part of a return to the level before a fall.
+    fn is_repeated(&self, scope: &Scope) -> bool {
+        let movement = &self.movements[scope.index];
+        (self.list_movements(&self.falls, scope.context.start..scope.index))
+            .map(|fall| fall.from_level)
+            .filter(|top| *top > movement.get_middle())
+            .min()
+            .is_some_and(|top| {
+                let level = top - (top - movement.from_level) / RETURN_DIVISOR;
+                (self.list_movements(&self.rises, scope.index..scope.context.end))
+                    .any(|rise| rise.to_level >= level)
+            })
+    }
+
+    /// Returns the value from which the rise, the increases just before it and its peers start.
+    fn find_base(&self, scope: &Scope) -> i128 {
+        let climb = (scope.context.start..=scope.index)
+            .rev()
+            .take_while(|index| self.movements[*index].get_volume() > 0);
+        let peers = Vec::from_iter(self.list_peers(scope.index, scope.context.clone()));
+        let mut indices = Vec::from_iter(climb.chain(peers.iter().copied()));
+        indices.sort_unstable();
+        let value = self.movements[indices[0]].get_start_value().abs();
+        let rollover = indices.iter().find(|index| {
+            let Step { from, to, .. } = self.movements[**index].step;
+            (self.rules.list_legs(&from, &to))
+                .any(|(from, to)| convert_to_fixed(to) < convert_to_fixed(from))
+        });
+        let has_zero = (self.list_movements(&indices, 0..scope.index + 1))
+            .any(|it| it.get_start_value() == 0 || it.get_end_value() == 0);
+        match rollover {
+            // Unlike a fall to 0, this rollover continues a flow.
+            Some(rollover) if slice_indices(&peers, 0..*rollover).len() >= 2 => value,
+            _ if has_zero => 0,
+            Some(_) => value / ROLLOVER_DIVISOR,
+            None => value,
+        }
+    }
+
+    /// Counts the rises with at least the step's rate over `ratio`. Returns 0 unless they are three
+    /// quarters of the context, and the register does not start at 0.
+    fn count_steady_rises(&self, scope: &Scope, ratio: i128) -> usize {
+        let list_rises = || self.list_movements(&self.rises, scope.context.clone());
+        let count = list_rises()
+            .filter(|rise| self.movements[scope.index].is_within(ratio, rise))
+            .count();
+        let fall_count = slice_indices(&self.falls, scope.context.clone()).len();
+        let is_steady = 4 * count >= 3 * (scope.context.len() - fall_count)
+            && (list_rises().next()).is_some_and(|rise| rise.get_start_value() != 0);
+        count * usize::from(is_steady)
     }
 }
