@@ -10,3 +10,4 @@
 - **Test.** `crates/exhibit/tests/verify/counters.rs`, and the cases `counter-*`.
 - **Cost.** Exhibit version 5. A lone batch of over half of a new register is a reported gap. A total holds two days of one counter's readings in
   memory.
+- **Later.** `bug-totals2-2-stepped-return.md` replaced this rule.

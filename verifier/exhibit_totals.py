@@ -186,6 +186,8 @@ class Device:
         self.complete_until_ms = self.needed.stop
         self.counted: Intervals = []
         self.outside_rating: Intervals = []
+        self.removed: Intervals = []  # The steps whose volume an exclusion removes.
+        self.present: dict[str, Intervals] = {}  # When it has each variable at the site.
         self.spans: list[ChannelSpan] = []
         self.parallel: Intervals = []
         spans = registry.list_spans(sensor, totals.is_annotated, totals.version == 4)
@@ -193,6 +195,8 @@ class Device:
             values = list_attributes(description, "parallel meter")
             if any(convert_to_lower(value) in ("yes", "true") for value in values):
                 self.parallel.append((start, end))
+            for measured in channels if description.site == totals.site else []:
+                self.present.setdefault(measured.name, []).append((start, end))
             channel = next((item for item in channels if item.name == totals.variable), None)
             if channel and description.site == totals.site:
                 try:
@@ -215,6 +219,7 @@ class Device:
                 self.meter_changes += [MeterChange(end, None) for end in (item.from_ms, item.to_ms)]
         self.meter: int | None = None
         self.limits: list[int] = []
+        self.installed: Intervals = []
         self.service: Intervals = []
         if totals.version > 2:
             self.apply_service_records(registry, site_devices)
@@ -254,8 +259,20 @@ class Device:
         self.limits += stored_ends + [start for start, _ in self.excluded]
         successors = (item for item in definitions.values() if item.predecessor == self.sensor)
         end_ms = select_least(stored_ends or (item.installed_at_ms for item in successors))
-        installed = [(definitions[self.sensor].installed_at_ms, end_ms)]
-        self.service = intersect_intervals(present, installed)
+        self.installed = [(definitions[self.sensor].installed_at_ms, end_ms)]
+        self.service = intersect_intervals(present, self.installed)
+
+    def list_unrated_times(self, rated: list["Device"], variable: str) -> Intervals:
+        """Returns when it is parallel, and has the stage of rated without the rating."""
+        times = [
+            item
+            for device in rated
+            for span in device.spans
+            if (rating := span.channel.rating)
+            for item in intersect_intervals([span[:2]], self.present.get(rating.variable, []))
+        ]
+        times = intersect_intervals(times, invert_intervals(self.present.get(variable, [])))
+        return intersect_intervals(times, intersect_intervals(self.installed, self.parallel))
 
 
 class SiteTotals:
@@ -273,6 +290,7 @@ class SiteTotals:
         self.unit = find_spellings(VOLUMES, request["unit"])
         sensors = registry.list_devices(site)
         devices = [Device(self, sensor, sensors) for sensor in reversed(sensors)]
+        self.site_devices = devices
         self.devices = [
             device
             for device in devices
@@ -345,7 +363,9 @@ class SiteTotals:
         factors = {span.run: span.factor for span in device.spans}
         for start, end, volume in self.counter.list_volumes():
             from_ms, to_ms = start.timestamp_ms, end.timestamp_ms
-            if not measure_intervals(device.excluded, from_ms, to_ms):
+            if measure_intervals(device.excluded, from_ms, to_ms):
+                device.removed.append((from_ms, min(to_ms, device.complete_until_ms)))
+            else:
                 rate = Fraction(volume, 10**REGISTER_SCALE * (to_ms - from_ms))
                 self.add_rate(from_ms, to_ms, rate * factors[end.run])
         for time_ms in self.counter.decrease_times:
@@ -394,6 +414,15 @@ class SiteTotals:
             message = f"site {self.site!r} has two meters at one time that are not marked parallel"
             require(not intersect_intervals(exclusive, others), message)
             silent += intersect_intervals(device.service, invert_intervals(own))
+        for device in self.site_devices if self.version > 4 else []:
+            own = [
+                item
+                for other in self.devices
+                for item in other.counted
+                if other.meter == device.meter
+            ]
+            unrated = device.list_unrated_times(self.devices, self.variable)
+            silent += intersect_intervals(unrated, invert_intervals(own))
         partial = intersect_intervals(silent, counted)
         gaps = invert_intervals(counted) + partial
         excluded = [
@@ -401,6 +430,8 @@ class SiteTotals:
             for device in self.devices
             for item in intersect_intervals(device.service, device.excluded)
         ]
+        if self.version > 4:
+            excluded += [item for device in self.devices for item in device.removed]
         excluded = intersect_intervals(gaps, excluded)
         outside = [item for device in self.devices for item in device.outside_rating]
         outside = intersect_intervals(
@@ -413,7 +444,9 @@ class SiteTotals:
             period.covered_ms = measure_intervals(counted, *ends) - period.partial_ms
 
     def format_total(self, period: Period) -> str:
-        has_total = period.covered_ms or self.version < 3
+        has_total = (
+            period.covered_ms or self.version < 3 or (self.version > 4 and period.partial_ms)
+        )
         return format_ratio(period.volume / VOLUMES[self.unit]) if has_total else ""
 
     def format_totals(self) -> list[str]:
@@ -424,13 +457,13 @@ class SiteTotals:
         return [""] * len(self.periods)
 
     def list_figures(self) -> list[tuple[int, str, str, int]]:
-        """Returns the start, both totals and the covered time of each period that has coverage."""
+        """Returns the start, both totals and the covered time of each period that has a value."""
         self.measure_coverage()
         periods = zip(self.boundaries, self.periods, self.unannotated.format_totals(), strict=False)
         return [
             (start, self.format_total(item), unannotated, item.covered_ms)
             for start, item, unannotated in periods
-            if item.covered_ms
+            if item.covered_ms or item.partial_ms
         ]
 
     def format_rows(self, offsets: list[list[int]]) -> Iterator[str]:

@@ -71,7 +71,10 @@ impl<'a> TotalsRecalculation<'a> {
     pub fn list_changes(self, stated: &SiteTotals) -> Vec<TotalChange> {
         // Version 2 prints 0 for a period without coverage, which is no change of substance.
         let list_figures = |totals: &SiteTotals| {
-            let covered = totals.periods.iter().filter(|period| period.covered_ms > 0);
+            let covered = totals
+                .periods
+                .iter()
+                .filter(|period| period.covered_ms + period.partial_ms > 0);
             Vec::from_iter(covered.map(
                 |Total {
                      from_ms,

@@ -6,16 +6,19 @@ use jiff::tz::TimeZone;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{
-    FieldValue, RecordBody, Sensor, SensorBatch, Site, SiteList, Variable, decode_records,
-    encode_records,
+    Curve, FieldValue, RecordBody, Sensor, SensorBatch, SeriesEffect, Site, SiteList, Variable,
+    decode_records, encode_records,
 };
 use pastnet_protocol::{Decimal, SensorId};
 use pastnet_verify::format::EvidencePage;
 use pastnet_verify::totals::{Interval, TotalsRequest};
 use pastnet_verify::{Findings, Header, UtcOffsets};
+use serde_json::json;
 
 use super::CaseWriter;
 use super::builder::*;
+use super::forged_series::create_series_body;
+use super::gauge::{create_points, create_rating};
 
 pub const HOUR_MS: u64 = 3_600_000;
 pub const NEW_SENSOR: SensorId = SENSOR;
@@ -129,6 +132,35 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
         case.site = Some("weir");
     };
     add_case("totals", (0, "284400.000000 m3"), &|_| {}, &|_| {});
+    // `old` has 28.5 hours of 2 m3/s. From hour 28, `new` measures its stage without the rating.
+    add_case(
+        "parallel-meter-without-rating",
+        (0, "205200.000000 m3 (coverage 0.340426)"),
+        &|season| {
+            let cell = &mut season.cell;
+            let second_meter = Sensor {
+                predecessor: None,
+                ..cell.registry.get_sensor(NEW_SENSOR).unwrap().clone()
+            };
+            redefine_sensor(cell, second_meter);
+            for sensor in [OLD_SENSOR, NEW_SENSOR] {
+                for value in [
+                    FieldValue::Attribute("parallel meter".to_owned(), "yes".to_owned()),
+                    FieldValue::Variable(0, "stage".to_owned()),
+                    FieldValue::Unit(0, "ft".to_owned()),
+                ] {
+                    amend_sensor(cell, sensor, Some(0), value);
+                }
+            }
+            let points = create_points(&[("0", "0"), ("10", "10")]);
+            let entry = json!({"site": "weir", "variable": "stage", "from_ms": 0, "to_ms": null,
+                "effect": SeriesEffect::Rating(create_rating(Curve::Linear { points })), "reason": ""});
+            let record = cell.add_operator_record(create_series_body(&[OLD_SENSOR], entry));
+            cell.attest_record(&record, END_MS);
+            season.header.record_pages = create_records_file(cell, &[OLD_SENSOR, NEW_SENSOR]).pages;
+        },
+        &|_| {},
+    );
     add_case(
         "totals-in-acre-feet-after-amendment",
         (0, "acre-ft"),

@@ -136,8 +136,7 @@ fn exclusion_of_a_counter_accounts_for_its_whole_steps() {
         &[
             "Excluded: 3 hours at weir",
             "Not covered: 3 hours because of exclusions, 2 hours for other causes.",
-            "has only the 2 hours inside",
-            "An exclusion removes more than its own row shows",
+            "An exclusion can remove more than its own row shows",
             "around a gap still counts in the total",
         ],
     );

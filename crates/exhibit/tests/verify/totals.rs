@@ -63,7 +63,7 @@ fn counter_bridges_gaps_rollovers_dropouts_and_meter_changes() {
     let expected = [
         "240.000000,m3,1.000000,86400000,0,0,,0,240.000000,0,0,0",
         "240.000000,m3,1.000000,86400000,0,0,,0,230.000000,0,0,1",
-        "190.000000,m3,0.791667,68400000,18000000,0,,0,220.000000,7200000,0,1",
+        "190.000000,m3,0.791667,68400000,18000000,0,,0,220.000000,10800000,0,1",
     ];
     assert_eq!(write_gauge_totals(&gauge), expected);
 
@@ -329,7 +329,12 @@ fn two_meters_add_up_only_if_both_are_parallel() {
     }
     let (days, report) = write_with_parallel(&[OLD_SENSOR, NEW_SENSOR]).unwrap();
     // On the second day `old` has 9.5 hours of 2 m3/s, `new` has 19 of 1 m3/s, and they share 4.5.
-    assert_eq!(days, [(None, 0.0), (Some(38.0 * 3600.0), 4.5), (None, 0.0)]);
+    // The other days have the flow of one meter, without coverage.
+    let expected = [(38.0, 0.0), (38.0, 4.5), (12.0, 0.0)];
+    assert_eq!(
+        days,
+        expected.map(|(flow, hours)| (Some(flow * 3600.0), hours))
+    );
     // The gaps of `new` and `old` add up to 71.5 hours, and lie within 67.5 hours of the period.
     assert!(report.contains(">2.9 days</span> in all"), "{report}");
 }

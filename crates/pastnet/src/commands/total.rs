@@ -193,7 +193,7 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
         if !silent_sensors.is_empty() {
             eprintln!(
                 "At site {site:?}, {} ms are not covered because one meter has a value while one of {silent_sensors:?} is in \
-                 service and has none. If that device is gone, run `pastnet retire`.",
+                 service and has none. If that device is gone, run `pastnet retire`. If it lacks the site's rating, run `pastnet publish`.",
                 whole.partial_ms
             );
         }

@@ -31,6 +31,50 @@ fn is_parallel(sensor: &Sensor) -> bool {
     })
 }
 
+fn find_parallel_ms(registry: &Registry, id: SensorId) -> RangeSet<u64> {
+    collect_ranges(
+        list_descriptions(registry, id)
+            .filter_map(|(range_ms, description)| is_parallel(description).then_some(range_ms)),
+    )
+}
+
+/// Returns the first device of the chain of replacements of `id`. `site_devices` are oldest first.
+fn find_meter(id: SensorId, site_devices: &[(SensorId, &Sensor)]) -> SensorId {
+    // One pass from the newest device follows only older predecessors, so it ends on a cycle too.
+    let (mut meter, mut next) = (id, Some(id));
+    for (id, device) in site_devices.iter().rev() {
+        if next == Some(*id) {
+            (meter, next) = (*id, device.predecessor);
+        }
+    }
+    meter
+}
+
+/// Readings until the stored time stay verified, so a backdated `at_ms` costs one hold.
+fn list_stored_ends_ms(registry: &Registry, id: SensorId) -> impl Iterator<Item = u64> {
+    registry
+        .list_service_ends(id)
+        .filter_map(move |(record, end)| {
+            Some(
+                registry
+                    .get_stored_time_ms(record, id.cell())?
+                    .max(end.at_ms),
+            )
+        })
+}
+
+/// Returns the time from a device's installation to its end of service or its replacement.
+fn find_installed_ms(
+    registry: &Registry,
+    (id, sensor): (SensorId, &Sensor),
+    site_devices: &[(SensorId, &Sensor)],
+) -> Range<u64> {
+    let successor = (site_devices.iter()).find(|(_, device)| device.predecessor == Some(id));
+    let end_ms = (list_stored_ends_ms(registry, id).min())
+        .or(successor.map(|(_, successor)| successor.installed_at_ms));
+    sensor.installed_at_ms..end_ms.unwrap_or(u64::MAX)
+}
+
 /// Inserts those of `ranges_ms` that are not empty.
 pub(crate) fn collect_ranges(ranges_ms: impl IntoIterator<Item = Range<u64>>) -> RangeSet<u64> {
     (ranges_ms
@@ -73,6 +117,13 @@ pub(super) struct Limits {
 /// One for each span of a device. `None` if the device has no series records.
 type Evaluators<'a> = Vec<Option<ChannelEvaluator<'a>>>;
 
+/// A parallel device that measures the stage of another device's rating, and lacks that rating.
+pub(super) struct UnratedDevice {
+    pub name: String,
+    pub meter: SensorId,
+    pub unrated_ms: RangeSet<u64>,
+}
+
 pub(super) struct Device {
     pub id: SensorId,
     pub name: String,
@@ -97,6 +148,8 @@ pub(super) struct Device {
     pub parallel_ms: RangeSet<u64>,
     /// A value of [`ROLLOVER_ATTRIBUTE`] in `needed_ms` that is no modulus.
     pub invalid_modulus: Option<String>,
+    /// The site's devices that lack its ratings. Their flow is missing from the total.
+    pub unrated_devices: Vec<UnratedDevice>,
 }
 
 /// Returns those of `spans` that overlap `needed_ms`, each with the size of its unit. Where two
@@ -209,11 +262,15 @@ impl Device {
                 service_ms: RangeSet::new(),
                 parallel_ms: RangeSet::new(),
                 invalid_modulus: None,
+                unrated_devices: Vec::new(),
             };
             device.limits.register.window = window;
             if rules != TotalsRules::Version2 {
                 device.apply_service_records(registry, sensor, &site_devices);
                 device.apply_series_records(site, &series, &evaluators);
+            }
+            if rules == TotalsRules::Current {
+                device.find_unrated_devices(registry, site, &site_devices, get_series);
             }
             devices.push((device, evaluators));
         }
@@ -302,6 +359,41 @@ impl Device {
         };
     }
 
+    /// Sets `unrated_devices`.
+    fn find_unrated_devices<'a>(
+        &mut self,
+        registry: &Registry,
+        site: &str,
+        site_devices: &[(SensorId, &Sensor)],
+        get_series: &dyn Fn(SensorId) -> SensorSeries<'a>,
+    ) {
+        for &(id, sensor) in site_devices {
+            let parallel_ms = find_parallel_ms(registry, id);
+            if parallel_ms.is_empty() {
+                continue;
+            }
+            let (series, mut unrated_ms) = (get_series(id), RangeSet::new());
+            let find_channel_ms = |variable: &Variable| {
+                let spans = SeriesFilter::new(site, &variable.name).select_spans(&series);
+                collect_ranges(spans.into_iter().map(|span| span.range_ms))
+            };
+            let installed_ms = find_installed_ms(registry, (id, sensor), site_devices);
+            for span in &self.spans {
+                let stage_ms = span.stage.as_ref().map(find_channel_ms).unwrap_or_default();
+                let shared_ms = collect_ranges([intersect_ranges(&span.range_ms, &installed_ms)]);
+                let lacking_ms = subtract_ranges(&stage_ms, &find_channel_ms(&span.variable));
+                unrated_ms.extend(&(&lacking_ms & &shared_ms) & &parallel_ms);
+            }
+            if !unrated_ms.is_empty() {
+                self.unrated_devices.push(UnratedDevice {
+                    name: sensor.name.clone(),
+                    meter: find_meter(id, site_devices),
+                    unrated_ms,
+                });
+            }
+        }
+    }
+
     /// Sets the fields that [`TotalsRules::Version2`] lacks. `site_devices` are oldest first.
     fn apply_service_records(
         &mut self,
@@ -309,40 +401,24 @@ impl Device {
         sensor: &Sensor,
         site_devices: &[(SensorId, &Sensor)],
     ) {
-        // One pass from the newest device follows only older predecessors, so it ends on a cycle too.
-        let mut next = Some(self.id);
-        for (id, device) in site_devices.iter().rev() {
-            if next == Some(*id) {
-                (self.meter, next) = (*id, device.predecessor);
-            }
-        }
-
+        self.meter = find_meter(self.id, site_devices);
         let present_ms = collect_ranges(self.spans.iter().map(|span| span.range_ms.clone()));
         let hold_limits_ms = &mut self.limits.hold_limits_ms;
         hold_limits_ms.extend(present_ms.iter().map(|range_ms| range_ms.end));
         hold_limits_ms.extend(registry.get_compromise_time_ms(self.id));
-        let mut stored_ends_ms = Vec::new();
-        for (record, end) in registry.list_service_ends(self.id) {
-            // Readings until the stored time stay verified, so a backdated `at_ms` costs one hold.
-            let stored_ms = registry.get_stored_time_ms(record, self.id.cell());
-            stored_ends_ms.extend(stored_ms.map(|stored_ms| stored_ms.max(end.at_ms)));
-            hold_limits_ms.push(end.at_ms);
-        }
-        hold_limits_ms.extend(&stored_ends_ms);
+        hold_limits_ms.extend(
+            registry
+                .list_service_ends(self.id)
+                .map(|(_, end)| end.at_ms),
+        );
+        hold_limits_ms.extend(list_stored_ends_ms(registry, self.id));
         hold_limits_ms.sort_unstable();
 
-        let successor =
-            (site_devices.iter()).find(|(_, device)| device.predecessor == Some(self.id));
-        let end_ms = (stored_ends_ms.into_iter().min())
-            .or(successor.map(|(_, successor)| successor.installed_at_ms));
-        let installed_ms = sensor.installed_at_ms..end_ms.unwrap_or(u64::MAX);
+        let installed_ms = find_installed_ms(registry, (self.id, sensor), site_devices);
         self.service_ms = collect_ranges(
             (present_ms.iter()).map(|range_ms| intersect_ranges(range_ms, &installed_ms)),
         );
-        self.parallel_ms = collect_ranges(
-            list_descriptions(registry, self.id)
-                .filter_map(|(range_ms, description)| is_parallel(description).then_some(range_ms)),
-        );
+        self.parallel_ms = find_parallel_ms(registry, self.id);
         let moduli = list_descriptions(registry, self.id).map(|(range_ms, description)| {
             let attribute = (description.attributes.iter())
                 .find(|(name, text)| is_attribute(name, ROLLOVER_ATTRIBUTE) && !text.is_empty());

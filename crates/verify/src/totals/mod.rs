@@ -181,7 +181,7 @@ pub struct Overlap {
 pub struct Total {
     pub from_ms: u64,
     pub to_ms: u64,
-    /// A decimal in the requested unit, or `None` if `covered_ms` is 0.
+    /// A decimal in the requested unit, or `None` if no meter has a value.
     pub total: Option<String>,
     /// The same without exclusions, offsets and meter changes. Also `None` if that total is refused.
     pub total_without_annotations: Option<String>,

@@ -383,11 +383,14 @@ impl<'a> SiteIntegrator<'a> {
         };
         let annotated = compute_coverage(&self.annotated)?;
         let covered_ms = annotated.compute_covered_ms();
-        let excluded_ms = RangeSet::from_iter((self.devices.iter()).flat_map(|device| {
+        let mut excluded_ms = RangeSet::from_iter((self.devices.iter()).flat_map(|device| {
             device
                 .service_ms
                 .intersection(&device.annotated_limits.excluded_ms)
         }));
+        if self.rules == TotalsRules::Current {
+            excluded_ms.extend(collect_ranges(self.annotated.excluded_ms.clone()));
+        }
         let outside_rating_ms =
             collect_ranges(self.annotated.outside_rating_ms.values().flatten().cloned());
         Ok(SiteCoverage {
@@ -481,12 +484,16 @@ impl<'a> SiteIntegrator<'a> {
                 duration_ms: *duration_ms,
             });
         let covered_ms = measure_covered_ms(&coverage.annotated);
-        let total = (covered_ms > 0 || self.rules == TotalsRules::Version2)
-            .then(|| format_volume(&sum.volume));
+        let has_total = |coverage: &Coverage| match self.rules {
+            TotalsRules::Version2 => true,
+            TotalsRules::Version3 | TotalsRules::Version4 => measure_covered_ms(coverage) > 0,
+            TotalsRules::Current => measure_overlap_ms(&coverage.counted_ms, &range_ms) > 0,
+        };
+        let total = has_total(&coverage.annotated).then(|| format_volume(&sum.volume));
         let total_without_annotations = match &self.unannotated {
             None => total.clone(),
             Some(track) => (coverage.unannotated.as_ref())
-                .filter(|coverage| measure_covered_ms(coverage) > 0)
+                .filter(|coverage| has_total(coverage))
                 .map(|_| format_volume(&track.sums.compute_sum(&range_ms).volume)),
         };
         Total {

@@ -188,6 +188,22 @@ impl FlowSums {
             silent_sensors.extend((!silent_ms.is_empty()).then(|| device.name.clone()));
             partial_ms.extend(silent_ms);
         }
+        for unrated in devices
+            .iter()
+            .flat_map(|(device, _)| &device.unrated_devices)
+        {
+            let silent_ms = (devices
+                .iter()
+                .filter(|(other, _)| other.meter == unrated.meter))
+            .fold(
+                &unrated.unrated_ms & &counted_ms,
+                |silent_ms, (_, other_ms)| subtract_ranges(&silent_ms, other_ms),
+            );
+            if !silent_ms.is_empty() && !silent_sensors.contains(&unrated.name) {
+                silent_sensors.push(unrated.name.clone());
+            }
+            partial_ms.extend(silent_ms);
+        }
         Ok(Coverage {
             counted_ms,
             partial_ms,

@@ -39,6 +39,8 @@ pub(super) struct Track {
     pub sums: FlowSums,
     /// When a reading would hold if its stage were inside the rating.
     pub outside_rating_ms: BTreeMap<Option<RatingSide>, Vec<Range<u64>>>,
+    /// A counter's steps whose volume an exclusion removes.
+    pub excluded_ms: Vec<Range<u64>>,
     /// With their devices' indices: a counter's first positive increase, and its steps of other kinds.
     pub steps: Vec<(usize, Step)>,
     has_listed_increase: bool,
@@ -59,6 +61,7 @@ impl Track {
             register: Register::default(),
             sums: FlowSums::new(boundaries_ms, device_count),
             outside_rating_ms: BTreeMap::new(),
+            excluded_ms: Vec::new(),
             steps: Vec::new(),
             has_listed_increase: false,
             ledger,
@@ -139,8 +142,11 @@ impl Track {
         let (from_ms, to_ms) = (step.from.timestamp_ms, step.to.timestamp_ms);
         let is_excluded = (self.get_limits(current.device).excluded_ms).overlaps(&(from_ms..to_ms));
         let measured_step = step;
-        if is_excluded {
-            step.increase = None;
+        if is_excluded && step.increase.take().is_some() {
+            append_range(
+                &mut self.excluded_ms,
+                from_ms..to_ms.min(current.complete_until_ms),
+            );
         }
         let counted_ms = step.increase.map_or(0, |increase| {
             let flow = Flow::Step {
