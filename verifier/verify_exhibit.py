@@ -247,7 +247,7 @@ class Exhibit:
                 from_ms = max(needed.start, self.registry.find_sensor(sensor).installed_at_ms)
                 is_covered = covered.start <= from_ms and needed.stop <= covered.stop
                 require(is_covered or from_ms >= needed.stop, "the totals lack their evidence")
-                is_cut = covered.stop < needed.stop + device.margin_ms
+                is_cut = covered.stop < needed.stop + (device.window_ms or device.margin_ms)
                 if totals.is_counter and from_ms < needed.stop and is_cut:
                     self.warnings.add(f"the evidence of counter {device.name!r} lacks its margin")
         if 1 < self.version < 5:

@@ -81,7 +81,7 @@ pub(crate) fn list_omitted_devices(
         .collect()
 }
 
-/// Describes each counter of `integrator` whose evidence in `ranges` ends before its later margin does.
+/// Describes each counter of `integrator` whose evidence in `ranges` ends within a window of the last period.
 pub(crate) fn list_missing_margins(
     registry: &Registry,
     ranges: &[SensorRange],
@@ -90,12 +90,15 @@ pub(crate) fn list_missing_margins(
     let describe_margin = |(needed, used): (SensorRange, SensorRange)| {
         let sensor = registry.get_sensor(used.sensor)?;
         let range = ranges.iter().find(|range| range.sensor == used.sensor)?;
-        (sensor.installed_at_ms < needed.to_ms && range.to_ms < used.to_ms).then(|| {
+        // An archive ends before the rest of a recent margin, and the report then says so.
+        let window_ms = crate::totals::get_max_hold_ms(sensor).saturating_add(86_400_000);
+        let required_ms = used.to_ms.min(needed.to_ms.saturating_add(window_ms));
+        (sensor.installed_at_ms < needed.to_ms && range.to_ms < required_ms).then(|| {
             format!(
                 "the total depends on the readings of counter {:?} until {}, and the evidence ends at {}; \
                  use an exhibit from the stations, or from an archive that reaches that time",
                 sensor.name,
-                format_timestamp(used.to_ms),
+                format_timestamp(required_ms),
                 format_timestamp(range.to_ms)
             )
         })
