@@ -18,7 +18,7 @@ pub use crate::sync::{FetchedEvidence, SetKind, SyncBody, SyncMessage, encode_bl
 pub use crate::testimony::CompactTestimony;
 
 /// The version of the backhaul messages.
-pub const MESSAGE_VERSION: u8 = 3;
+pub const MESSAGE_VERSION: u8 = 4;
 /// The first byte of a message has the traffic class from this bit upwards, and the version below.
 const CLASS_SHIFT: u32 = 5;
 

@@ -12,7 +12,7 @@ use super::{
 use crate::error::strip_version;
 use crate::{Error, Excerpt, Hash, Result, Signature};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 impl Request {
     /// Returns the wire form.

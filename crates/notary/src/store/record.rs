@@ -9,6 +9,8 @@ use crate::message::{Block, Evidence, EvidenceId};
 use crate::packed::push_item;
 
 const LOG_RECORD_VERSION: u8 = 1;
+/// The version of the kinds from [`LogRecord::SealedRuns`] on. Version 2 is a compressed record.
+const EXTENDED_RECORD_VERSION: u8 = 3;
 
 /// One version byte, then the value in postcard encoding. Replaying a record twice changes nothing.
 #[derive(Serialize, Deserialize)]
@@ -96,11 +98,19 @@ pub fn push_stored_block(list: &mut Vec<u8>, sensor: SensorId, row: &Row) {
 
 impl<'a> LogRecord<'a> {
     pub fn encode(&self) -> Vec<u8> {
-        encode_versioned(LOG_RECORD_VERSION, self)
+        encode_versioned(self.get_version(), self)
+    }
+
+    fn get_version(&self) -> u8 {
+        match self {
+            Self::SealedRuns(..) | Self::Observation(_) => EXTENDED_RECORD_VERSION,
+            _ => LOG_RECORD_VERSION,
+        }
     }
 
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
         decode_versioned(LOG_RECORD_VERSION, bytes)
+            .or_else(|| decode_versioned(EXTENDED_RECORD_VERSION, bytes))
     }
 }
 
@@ -109,6 +119,16 @@ mod tests {
     use pastnet_evidence::SlotId;
 
     use super::*;
+
+    #[test]
+    fn sealed_runs_have_version_3() {
+        let bytes = LogRecord::SealedRuns(SensorId(5), Vec::new()).encode();
+        assert_eq!(bytes, [3, 11, 5, 0]);
+        assert!(matches!(
+            LogRecord::decode(&bytes),
+            Some(LogRecord::SealedRuns(SensorId(5), _))
+        ));
+    }
 
     /// The stored station directories of the tests have no such record.
     #[test]
