@@ -2,8 +2,10 @@
 
 The exhibit has unsealed rows, and is made while two members are off, which fixes its five signers. Default: three of them are replaced, all healthy.
 `declared`: 4 hours later, one signer is declared captured from before the exhibit, and replaced. control: nothing is replaced.
+`by_site`: the records are requested for the site, without the exhibit.
 """
 
+import csv
 import sys
 import time
 
@@ -80,7 +82,9 @@ def main():
             "replace-station", "--id", station, "--reason", "test", "--yes", "--no-wait"
         )
         cluster.run_fleet("8s")
-    cluster.run_command("records", "exhibit", "--output", "records.json")
+    site = next(csv.DictReader(open(cluster.get_path("exhibit", "readings.csv"))))["site"]
+    selection = f"--site={site}" if "by_site" in sys.argv else "exhibit"
+    cluster.run_command("records", selection, "--output", "records.json")
     result = run_verifier(cluster, "exhibit", "--records", "records.json")
     log_message(
         "exhibit:",
