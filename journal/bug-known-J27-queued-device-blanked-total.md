@@ -1,4 +1,4 @@
-# J27: a queued device blanked its site's past total
+# J27: a queued device blanked its site's past total (open)
 
 **Found by** an independent tester (a model instance).
 
@@ -6,12 +6,13 @@
 
 **Cause.** The device counted as installed, and silent, from the time at which it was queued.
 
-**Fix.** `publish` dates a queued device that joins a site from the time that the stations confirm, unless a station already holds its definition.
+**Attempt.** `publish` dated a queued device that joins a site from the time that the stations confirm, unless a station already holds its definition.
 
 **Not fixed.** A thief can sign any installation time. The total is then blank, not wrong, until `key revoke` voids the device. Counting a device from its attestation
 instead would make totals wrong: definitions of earlier releases are attested at the upgrade, so a parallel meter that was silent before it would drop out at full coverage.
 A fix needs a root-signed list of those definitions.
 
-**Test.** `queued_device_of_a_site_is_installed_from_its_publication` in `crates/pastnet/tests/revocation.rs`.
-
-**Cost.** If only an unreachable station holds the first definition, the two contradict each other. The attested one applies, or `publish` gives the device a new number.
+**Undone.** Another independent tester (a model instance) added stations and a parallel meter together. The new stations' bundles held the first definition, and
+`publish` could not ask them. The cell attested that one, so the second was skipped with its device list: an accepted total of 213.8 m3 instead of 1,687.8 at full
+coverage. Any station that does not answer may hold the first definition, and a reported gap is the lesser fault. A fix must keep the definition, and
+correct its time with a later record.

@@ -67,29 +67,14 @@ impl<'a> QueuedSensors<'a> {
 
 impl ChangeBuilder {
     /// Defines `sensors` again under their ids, and derives their other records from the present
-    /// registry. An entry that a station holds stays the same. The others are installed from now on,
-    /// since a device that has no keys yet must not count as silent.
+    /// registry. The entries stay the same, because a station may hold the earlier records.
     pub fn repeat_sensors(&mut self, sensors: &[(SensorId, &Sensor)]) -> Result<()> {
-        let update_time = |&(id, sensor): &(SensorId, &Sensor)| {
-            let installed_at_ms = match self.get_registry().get_original_sensor(id) == Some(sensor)
-            {
-                true => sensor.installed_at_ms,
-                false => self.now_ms,
-            };
-            (
-                id,
-                Sensor {
-                    installed_at_ms,
-                    ..sensor.clone()
-                },
-            )
-        };
-        let mut sensors = Vec::from_iter(sensors.iter().map(update_time));
+        let mut sensors = sensors.to_vec();
         sensors.sort_by_key(|(id, _)| *id);
         let runs = sensors
             .chunk_by(|(left, _), (right, _)| left.cell() == right.cell() && left.0 + 1 == right.0);
         let chunks = runs.flat_map(|run| split_entries(run, |(_, sensor)| &sensor.attributes));
-        let create_body = |chunk: &[(SensorId, Sensor)]| {
+        let create_body = |chunk: &[(SensorId, &Sensor)]| {
             let entries = chunk.iter().map(|(_, sensor)| Sensor::clone(sensor));
             RecordBody::Sensors(SensorBatch::new(chunk[0].0, entries))
         };

@@ -71,19 +71,16 @@ impl Fleet {
         sensors
             .retain(|sensor| shard.contains(*sensor) && !store.exported_sensors.contains(sensor));
         if !store.has_stable_shards()? {
-            let has_all_states = (sensors.iter())
-                .all(|&sensor| states.contains_key(&sensor) || registry.is_sensor_retired(sensor));
-            if store.is_empty()? || selection.is_none() && shard == Shard::ALL {
-                store.mark_stable_shards()?;
-            } else if selection.is_none() {
-                ensure!(
-                    is_shard_unchanged || has_all_states,
-                    "{} is from a release that assigned sensors to shards differently, so another \
-                     machine may have run sensors of this shard. Stop all fleets, copy the files in \
-                     every machine's `sensors/` into one of them, run `pastnet fleet --duration 0s` \
-                     there, and replace the other machines' `sensors/` with that directory",
-                    path.display()
-                );
+            let is_new_directory = store.is_empty()?;
+            ensure!(
+                is_new_directory || is_shard_unchanged,
+                "{} is from a release that assigned sensors to shards differently, so another \
+                 machine may have newer states of this shard. Stop all fleets, copy the files in \
+                 every machine's `sensors/` into one of them, run `pastnet fleet --duration 0s` \
+                 there, and replace the other machines' `sensors/` with that directory",
+                path.display()
+            );
+            if is_new_directory || selection.is_none() && shard == Shard::ALL {
                 store.mark_stable_shards()?;
             }
         }

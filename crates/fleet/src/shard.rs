@@ -23,9 +23,8 @@ impl Shard {
     }
 
     /// Whether releases before 0.5.0, which assigned shards by rank among the sorted `sensors`,
-    /// gave this shard the same sensors.
+    /// gave this shard the same sensors, whichever of them existed then.
     pub(crate) fn equals_ranked_shard(self, sensors: &[SensorId]) -> bool {
-        (sensors.iter().enumerate())
-            .all(|(rank, &sensor)| self.contains(sensor) == (rank % self.count == self.index))
+        self == Self::ALL || (sensors.iter().zip(0..)).all(|(sensor, rank)| sensor.0 == rank)
     }
 }

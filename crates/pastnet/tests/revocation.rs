@@ -206,20 +206,6 @@ fn site_has_exhibits_after_a_listed_device_is_voided() {
 }
 
 #[test]
-fn queued_device_of_a_site_is_installed_from_its_publication() {
-    let cluster = Cluster::start(7, 1, &[]);
-    write_site_table(&cluster, "north");
-    cluster.run_ok(&["add", "--sensors-file", "sensors.csv"]);
-    write_site_table(&cluster, "south");
-    cluster.run_ok(&["add", "--offline", "--sensors-file", "sensors.csv"]);
-    let queued_ms = get_wall_time_ms();
-    cluster.run_ok(&["publish"]);
-    let registry = cluster.open_deployment().load_registry().unwrap();
-    let sensor = registry.get_sensor(registry.find_sensor("south").unwrap());
-    assert!(sensor.unwrap().installed_at_ms >= queued_ms);
-}
-
-#[test]
 fn interrupted_revocation_voids_no_later_declaration() {
     let office = Cluster::start(7, 1, &[]);
     let laptop = office.create_second_machine();

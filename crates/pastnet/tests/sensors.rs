@@ -275,9 +275,9 @@ fn shard_leaves_the_open_windows_of_other_shards() {
 }
 
 #[test]
-fn shard_of_an_earlier_release_is_refused_until_it_has_all_states() {
+fn shard_of_an_earlier_release_is_refused_until_the_states_are_merged() {
     let cluster = Cluster::start(14, 4, &["--cells=2", "--sample-period=200ms"]);
-    cluster.run_ok(&["sensor", "--id=sensor-0", "--duration=0s"]);
+    cluster.run_ok(&["fleet", "--duration=0s"]);
     fs::remove_file(cluster.get_path("deployment/sensors/stable-shards")).unwrap();
     let error = cluster.run_failing(&["fleet", "--shard=0/2", "--duration=0s"]);
     assert!(error.contains("fleet --duration 0s"), "{error}");

@@ -1,7 +1,7 @@
 //! Durable sensor states.
 //!
 //! Every worker appends to a log of its own. A process takes its sensors over from earlier logs:
-//! the copy with the largest save count is the current one, and once that is in a new log, the
+//! the copy with the largest index, and then save count, is the current one, and once that is in a new log, the
 //! others are erased.
 
 mod format;
@@ -71,9 +71,11 @@ fn parse_file_name(name: &str, suffix: &str) -> Option<SensorId> {
 
 fn keep_newest(states: &mut States, sensor: Sensor) {
     let id = sensor.config().sensor;
+    // An earlier release also saved the copies of other shards' sensors, which took no readings.
+    let get_age = |sensor: &Sensor| (sensor.next_index(), sensor.save_count());
     if states
         .get(&id)
-        .is_none_or(|known| known.save_count() < sensor.save_count())
+        .is_none_or(|known| get_age(known) < get_age(&sensor))
     {
         states.insert(id, Box::new(sensor));
     }

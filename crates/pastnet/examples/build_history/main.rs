@@ -23,7 +23,7 @@ use pastnet_evidence::{
 };
 use pastnet_fleet::generate_value;
 use pastnet_protocol::{CellId, ClockError, Decimal, Payload, ReadingRef, SensorId};
-use pastnet_storage::key_files::{REGISTRY_FILE, SIGNER_FILE};
+use pastnet_storage::key_files::SIGNER_FILE;
 use pastnet_storage::{FileSystem, OsFileSystem, Segment, SegmentStore, get_segment_directory};
 use rayon::prelude::*;
 use season::{Gauge, REPLACED_SITES, SITE_COUNT};
@@ -182,21 +182,14 @@ fn write_raw_values(
     })
 }
 
-/// Replaces the sensors of [`REPLACED_SITES`] at `at_ms`. The stations get the records now, because
-/// `pastnet publish` would date them again; it only awaits their attestation.
+/// Replaces the sensors of [`REPLACED_SITES`] at `at_ms`. `pastnet publish` sends that to the stations.
 fn commit_replacements(arguments: &Arguments, deployment: &Deployment, at_ms: u64) -> Result<()> {
     let (coverage, key) = (deployment.load_coverage()?, deployment.load_root_key()?);
     let mut builder = ChangeBuilder::new(deployment.load_registry()?, coverage, key, at_ms);
     for (number, site) in (arguments.get_first_successor()..).zip(REPLACED_SITES) {
         builder.replace_sensor(SensorId::new(CellId(0), site), &format!("sensor-{number}"))?;
     }
-    let change = builder.finish();
-    for station in deployment.list_local_stations()? {
-        let keys = OsFileSystem::open(station.get_keys_directory())?;
-        let records = pastnet_evidence::encode_records(change.registry.list_records());
-        keys.replace_file(REGISTRY_FILE, &records)?;
-    }
-    DeploymentEditor::open(deployment)?.commit(&change)
+    DeploymentEditor::open(deployment)?.commit(&builder.finish())
 }
 
 fn commit_series_records(deployment: &Deployment) -> Result<()> {
