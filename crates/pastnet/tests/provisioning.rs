@@ -365,8 +365,12 @@ fn find_table_error(table: &[u8], options: &[&str]) -> Option<String> {
 
 #[test]
 fn letters_in_a_single_byte_encoding_are_refused() {
-    // `Řeka` and `młyn` in Windows-1250.
-    for table in [&b"id,site\na,\xd8eka\n"[..], b"id,site\na,m\xb3yn\n"] {
+    // `Řeka` and `młyn` in Windows-1250, and `Río` in Mac Roman.
+    for table in [
+        &b"id,site\na,\xd8eka\n"[..],
+        b"id,site\na,m\xb3yn\n",
+        b"id,site\na,R\x92o\n",
+    ] {
         let error = find_table_error(table, &[]).unwrap();
         assert!(error.contains("line 2: the file is not UTF-8"), "{error}");
     }

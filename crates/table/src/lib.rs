@@ -41,10 +41,12 @@ const TOTAL_LABELS: [&str; 7] = [
     "count",
     "average",
 ];
-/// The characters beyond ASCII whose bytes mean the same in Windows-1250 to Windows-1257.
-const COMMON_SYMBOLS: &str = "\u{a0}°±µ·§«»…‰‘’“”•–—";
+/// Characters beyond ASCII whose bytes are no letters in the Windows, Mac or DOS encodings of Latin text.
+const COMMON_SYMBOLS: &str = "°±";
 /// Words that no other encoding makes sense of.
-const POWER_UNITS: [&str; 5] = ["m²", "m³", "km²", "ft²", "ft³"];
+const UNIT_WORDS: [&str; 10] = [
+    "m²", "m³", "km²", "ft²", "ft³", "µS", "µs", "µg", "µm", "µmol",
+];
 /// The header must be among this many leading non-empty rows.
 const MAX_HEADER_SEARCH_ROWS: usize = 1000;
 
@@ -226,7 +228,7 @@ impl Table {
                 character.is_ascii() && !character.is_alphabetic()
                     || COMMON_SYMBOLS.contains(character)
             };
-            !(cell.split(is_separator)).all(|word| word.is_ascii() || POWER_UNITS.contains(&word))
+            !(cell.split(is_separator)).all(|word| word.is_ascii() || UNIT_WORDS.contains(&word))
         };
         let rows = [&self.header].into_iter().chain(&self.rows);
         for row in rows.filter(|_| self.is_encoding_assumed) {
