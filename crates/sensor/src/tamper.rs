@@ -49,6 +49,8 @@ impl Sensor {
         if self.is_tampered() || timestamp_ms / KEY_PERIOD_MS < self.service_end_period.into() {
             return Ok(());
         }
+        // The event waits for the acks of the streamed blocks, and no closing block may request them.
+        self.stream.truncate(self.next_index().saturating_sub(1));
         // This also frees the reserved bytes.
         self.tamper_state = TamperState::Tampered;
         self.append_closing_blocks(now, timestamp_ms);

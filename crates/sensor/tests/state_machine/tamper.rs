@@ -146,3 +146,32 @@ fn the_first_ack_does_not_extend_a_service_that_started_with_the_time() {
     harness.run_for(2_000);
     assert!(harness.report_tamper().is_some());
 }
+
+#[test]
+fn the_event_follows_streamed_blocks_without_a_closing_block() {
+    for (sample_count, loss) in (5..12).flat_map(|count| [(count, 0.0), (count, 1.0)]) {
+        let config = SensorConfig {
+            has_tamper_input: true,
+            window_length: 1,
+            blocks_per_ack: 7,
+            ..SensorConfig::new(create_config().sensor, Quorum::default(), 10_000)
+        };
+        let mut harness = Harness::with_config(config, 0);
+        harness.run_for(sample_count * 10_000);
+        harness.loss = loss;
+        harness.run_for(20_000);
+        (harness.loss, harness.is_sampling) = (0.0, false);
+        let event_index = harness.report_tamper().unwrap();
+        harness.run_for(120_000);
+        assert!(
+            harness.cell.blocks.contains_key(&event_index),
+            "{sample_count} samples, loss {loss}"
+        );
+        assert!(
+            harness
+                .taken
+                .keys()
+                .all(|index| harness.acked.contains(index))
+        );
+    }
+}
