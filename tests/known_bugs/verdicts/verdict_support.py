@@ -66,13 +66,18 @@ def compute_digest(*parts):
     return hashlib.sha256(b"".join(parts)).digest()
 
 
-def sign_record(cluster, key_path, kind, header, values=(), issued_at_ms=None):
-    """Returns the id and the line of a version 2 record, as docs/evidence-format.md specifies."""
+def sign_record(cluster, key_path, kind, header, values=(), issued_at_ms=None, version=2):
+    """Returns the id and the line of a record, as docs/evidence-format.md specifies."""
     key, encode = load_key(key_path), lambda value: json.dumps(value, separators=(",", ":"))
     signer = key.public_key().public_bytes_raw()
     issued_at_ms = int(time.time() * 1000) if issued_at_ms is None else issued_at_ms
     skeleton = encode(
-        {"version": 2, "issued_at_ms": issued_at_ms, "header": {kind: header}, "body": {kind: []}}
+        {
+            "version": version,
+            "issued_at_ms": issued_at_ms,
+            "header": {kind: header},
+            "body": {kind: []},
+        }
     )
     entries = [encode({"salt": os.urandom(16).hex(), "value": value}) for value in values]
     content = skeleton[:-3] + "\t" + ",\t".join(entries) + "]}}" if entries else skeleton

@@ -1,0 +1,91 @@
+"""Totals of hourly readings must be right, and must not depend on the queried range. Needs libfaketime.
+
+The first argument names one of the check functions. Each says what `control` changes.
+"""
+
+import sys
+import tempfile
+
+from dated_readings import create_cluster
+from exhibit_helpers import get_total, parse_csv
+from harness import check_condition, format_time, parse_time_ms, run_main
+
+IS_CONTROL = "control" in sys.argv[1:]
+START_S = parse_time_ms("2026-07-06T00:00:00Z") // 1000
+COUNTER_OPTIONS = ("--site", "pump", "--variable", "volume", "--kind", "counter")
+
+
+def format_hour(hour):
+    return format_time(START_S + 3600 * hour)
+
+
+def format_range(from_hour, to_hour):
+    return "--from", format_hour(from_hour), "--to", format_hour(to_hour)
+
+
+def deliver_values(values_by_hour, variable="volume", unit="m3"):
+    """Returns a cluster in which the site `pump` has the verified values_by_hour."""
+    with tempfile.TemporaryDirectory() as directory:
+        paths = directory + "/sensors.csv", directory + "/readings.csv"
+        with open(paths[0], "w") as table:
+            table.write(f"id,site,variables,units,sample period\npump,pump,{variable},{unit},1h\n")
+        with open(paths[1], "w") as table:
+            table.write("sensor,time,value\n")
+            for hour, value in values_by_hour.items():
+                table.write(f"pump,{format_hour(hour)},{value}\n")
+        return create_cluster(*paths)
+
+
+def check_counter_total(values_by_hour, expected):
+    cluster = deliver_values(values_by_hour)
+    row = get_total(cluster, *COUNTER_OPTIONS, *format_range(0, max(values_by_hour)))
+    check_condition(
+        float(row["total"] or 0) == expected,
+        f"expected {expected} m3, got {row['total']!r} at coverage {row['coverage']}",
+    )
+
+
+def check_lasting_jump():
+    """The register of an idle pump is 900 m3 too high for 30 hours. control: for 3 hours."""
+    glitch_hours = range(30, 33 if IS_CONTROL else 60)
+    check_counter_total({hour: 81000 + 900 * (hour in glitch_hours) for hour in range(96)}, 0)
+
+
+def check_daily_reset():
+    """A register resets at midnight, and counts 300 m3 a day in one interval. control: in six."""
+    run_hours = 6 if IS_CONTROL else 1
+    values = {hour: 300 // run_hours * min(max(hour % 24 - 6, 0), run_hours) for hour in range(120)}
+    check_counter_total(values, 1500)
+
+
+def check_long_silence():
+    """A range ends 2 hours into a register's silence of 130 hours. control: of 10 hours."""
+    resume_hour = 20 if IS_CONTROL else 140
+    hours = [*range(11), *range(resume_hour, resume_hour + 4)]
+    cluster = deliver_values({hour: 81000 + 10 * hour for hour in hours})
+    totals = []
+    for to_hour in 12, hours[-1]:
+        options = (*COUNTER_OPTIONS, *format_range(0, to_hour), "--interval", "hour")
+        row = parse_csv(cluster.run_command("total", *options).stdout)[11]
+        totals.append((row["from"], row["total"], row["coverage"]))
+    check_condition(totals[0] == totals[1], f"expected one total in both ranges, got {totals}")
+
+
+def check_excluded_time():
+    """An exclusion of 15 minutes is the only cause of a rate's gap. control: it ends at the next reading."""
+    cluster = deliver_values(dict.fromkeys(range(8), 1), "discharge", "m3/s")
+    series = ("--site", "pump", "--variable", "discharge")
+    if get_total(cluster, *series, *format_range(1, 6))["gap_ms"] != "0":
+        raise RuntimeError("gap_ms is not 0 before the exclusion")
+    exclusion = format_range(3, 4 if IS_CONTROL else 3.25)
+    cluster.run_command("annotate", *series, *exclusion, "--exclude", "--reason", "test", "--yes")
+    row = get_total(cluster, *series, *format_range(1, 6))
+    if row["gap_ms"] == "0":
+        raise RuntimeError("gap_ms is 0 after the exclusion")
+    check_condition(
+        row["excluded_ms"] == row["gap_ms"],
+        f"the exclusion adds {row['gap_ms']} to gap_ms, and excluded_ms is {row['excluded_ms']}",
+    )
+
+
+run_main(globals()["check_" + sys.argv[1]])
