@@ -7,8 +7,8 @@ use pastnet_deployment::{
     ChangeBuilder, Inventory, PlanReport, RadioPlan, StationAddresses, create_placement_rng,
 };
 use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{AddressChange, Device, RecordBody};
-use pastnet_protocol::SensorId;
+use pastnet_evidence::{AddressChange, Device, RecordBody, Registry};
+use pastnet_protocol::{SensorId, StationId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
@@ -122,6 +122,7 @@ impl Session {
             addresses: Some(addresses),
         })])?;
         require_distinct_addresses(&builder)?;
+        require_free_metrics_port(builder.get_registry(), id)?;
         let change = builder.finish();
         let request = Request::PutRecords {
             records: change.records.clone(),
@@ -137,6 +138,23 @@ impl Session {
         }
         self.publish_changes().map(drop)
     }
+}
+
+/// Fails if the metrics port of station `id` is one of its earlier backhaul ports. The station binds
+/// those first, because a stolen operator key could otherwise close them.
+pub(crate) fn require_free_metrics_port(registry: &Registry, id: StationId) -> Result<()> {
+    let Some(station) = registry.get_station(id) else {
+        return Ok(());
+    };
+    let suffix = format!(":{}", station.metrics_address.port());
+    anyhow::ensure!(
+        !(registry.list_backhaul_fallbacks(station).iter()).any(|it| it.ends_with(&suffix)),
+        "the metrics address {} of station {:?} has an earlier backhaul port, on which the station \
+         still listens; give it another one with --metrics-address, or in the table",
+        station.metrics_address,
+        station.name
+    );
+    Ok(())
 }
 
 /// Fails if two stations in service have the same backhaul address.

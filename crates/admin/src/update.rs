@@ -12,7 +12,7 @@ use pastnet_evidence::{
 };
 use pastnet_protocol::{SensorId, StationId};
 
-use crate::addition::require_distinct_addresses;
+use crate::addition::{require_distinct_addresses, require_free_metrics_port};
 use crate::{Addition, Session};
 
 /// Which past readings an update describes.
@@ -399,6 +399,8 @@ impl Session {
         };
         let mut builder = self.start_change(key)?;
         builder.define_stations(&update.stations)?;
+        let mut station_ids = Vec::from_iter(update.stations.iter().map(|station| station.id));
+        station_ids.extend(update.address_changes.iter().map(|change| change.station));
         builder.add_records(
             update
                 .address_changes
@@ -407,6 +409,9 @@ impl Session {
                 .collect(),
         )?;
         require_distinct_addresses(&builder)?;
+        for id in station_ids {
+            require_free_metrics_port(builder.get_registry(), id)?;
+        }
         for (corrected_from_ms, sensors) in update.amendments {
             let amendments =
                 (sensors.into_iter()).map(|(sensor, changes)| SensorAmendment { sensor, changes });

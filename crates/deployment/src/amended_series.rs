@@ -13,8 +13,8 @@ use pastnet_rows::{are_stage_units_compatible, intersect_ranges};
 use crate::change::ChangeBuilder;
 use crate::series::list_selected_records;
 use crate::site_series::{
-    AmendedSensors, SiteSeries, are_units_equal, depends_on_unit, describe_record,
-    list_installed_descriptions, require_no_conflicts,
+    AmendedSensors, OverruledRatings, SiteSeries, are_units_equal, depends_on_unit,
+    describe_record, list_installed_descriptions, require_no_conflicts,
 };
 
 /// New field values, by `corrected_from_ms` and sensor.
@@ -350,7 +350,13 @@ impl ChangeBuilder {
         let sites = amendment.renames.keys().map(|(site, _)| site);
         let sensors = sites.flat_map(|site| registry.list_site_sensors(site));
         let is_renamed = |entry: &SeriesEntry| get_new_name(entry).is_some();
-        for (record, sensors) in list_selected_records(registry, sensors.collect(), is_renamed) {
+        let sensors = sensors.collect();
+        let overruled = OverruledRatings::new(registry, &sensors);
+        let (overruled_records, records): (Vec<_>, Vec<_>) =
+            (list_selected_records(registry, sensors, is_renamed).into_iter())
+                .partition(|(record, _)| overruled.contains_record(record));
+        self.withdraw_records(overruled_records, reason)?;
+        for (record, sensors) in records {
             if let Some(entry) = record.get_series_entry()
                 && let Some((site, variable)) = get_new_name(entry).cloned()
             {

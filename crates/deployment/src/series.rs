@@ -117,25 +117,38 @@ fn build_entry_index(registry: &Registry) -> Result<EntryIndex<'_>> {
     Ok(index)
 }
 
-/// Returns the entry to withdraw if the first of `records`, which are those of one entry, has become
-/// void: that entry, under its present names.
-fn find_voided_entry<'a>(
-    previous: &Registry,
+/// Returns the first of `records` that `is_candidate`, under its latest names, if it is void.
+/// `records` are those of one entry.
+fn find_void_original<'a>(
     registry: &'a Registry,
     records: &[(DeviceRecord<'a>, SensorId)],
-) -> Option<&'a SeriesEntry> {
+    is_candidate: impl Fn(&Record) -> bool,
+) -> Option<(DeviceRecord<'a>, SensorId)> {
     let candidates = records.iter().filter(|(item, sensor)| {
-        previous.is_record_effective(item.record)
+        is_candidate(item.record)
             && (!item.is_withdrawn || find_renamed_record(registry, *sensor, item.record).is_some())
     });
     let &(mut item, sensor) = candidates.min_by_key(|(item, _)| item.get_order())?;
     if registry.is_record_effective(item.record) {
         return None;
     }
-    while item.is_withdrawn {
-        item = find_renamed_record(registry, sensor, item.record)?;
+    while item.is_withdrawn
+        && let Some(renamed) = find_renamed_record(registry, sensor, item.record)
+    {
+        item = renamed;
     }
-    Some(item.entry)
+    Some((item, sensor))
+}
+
+/// Returns the records of `entry` in `index` that are in force.
+fn list_indexed_records<'a>(
+    registry: &Registry,
+    index: &EntryIndex<'a>,
+    entry: &SeriesEntry,
+) -> Result<Vec<(DeviceRecord<'a>, SensorId)>> {
+    let mut records = (index.get(&encode_entry(entry)?).cloned()).unwrap_or_default();
+    records.retain(|(item, _)| !item.is_withdrawn && registry.is_record_effective(item.record));
+    Ok(records)
 }
 
 impl ChangeBuilder {
@@ -172,7 +185,8 @@ impl ChangeBuilder {
     }
 
     /// Withdraws the copies of the entries whose first record was effective in `previous` and is now
-    /// void. A void copy leaves its original in force. Returns the entries that had copies.
+    /// void, and those that an earlier revocation of the same key has missed. A void copy leaves its
+    /// original in force. Returns the entries that had copies.
     pub fn withdraw_voided_series(
         &mut self,
         previous: &Registry,
@@ -180,21 +194,34 @@ impl ChangeBuilder {
     ) -> Result<Vec<SeriesEntry>> {
         let registry = &self.change.registry;
         let index = build_entry_index(registry)?;
+        let was_effective = |record: &Record| previous.is_record_effective(record);
+        let is_affected = |record: &Record| {
+            let get_id = |it: &Registry| it.get_revocation(record.get_signer()).map(Record::id);
+            was_effective(record) || get_id(previous) != get_id(registry)
+        };
         let is_voided = |(item, _): &(DeviceRecord<'_>, SensorId)| {
-            previous.is_record_effective(item.record) && !registry.is_record_effective(item.record)
+            is_affected(item.record) && !registry.is_record_effective(item.record)
         };
         let mut entries = BTreeMap::new();
         for records in (index.values()).filter(|records| records.iter().any(is_voided)) {
-            if let Some(entry) = find_voided_entry(previous, registry, records) {
-                entries.insert(encode_entry(entry)?, entry);
+            if let Some((item, _)) = find_void_original(registry, records, was_effective)
+                && !item.is_withdrawn
+            {
+                entries.insert(encode_entry(item.entry)?, item.entry);
+            } else if let Some((item, sensor)) = find_void_original(registry, records, is_affected)
+            {
+                // An entry that is added again reaches all devices at once, so no copy precedes it.
+                let first = (list_indexed_records(registry, &index, item.entry)?.into_iter())
+                    .min_by_key(|(other, id)| (other.record.get_issued_at_ms(), *id != sensor));
+                if first.is_some_and(|(_, id)| id != sensor) {
+                    entries.insert(encode_entry(item.entry)?, item.entry);
+                }
             }
         }
         let (mut withdrawn, mut copies) = (Vec::new(), Vec::new());
-        for (key, entry) in entries {
-            let active = (index.get(&key).into_iter().flatten()).filter(|(item, _)| {
-                !item.is_withdrawn && registry.is_record_effective(item.record)
-            });
-            let records = group_device_records(active.copied());
+        for entry in entries.into_values() {
+            let active = list_indexed_records(registry, &index, entry)?;
+            let records = group_device_records(active.into_iter());
             withdrawn.extend((!records.is_empty()).then(|| entry.clone()));
             copies.extend(records);
         }
@@ -287,7 +314,7 @@ impl ChangeBuilder {
         self.complete_series(sites)
     }
 
-    fn withdraw_records(
+    pub(crate) fn withdraw_records(
         &mut self,
         records: Vec<(Record, Vec<SensorId>)>,
         reason: &str,

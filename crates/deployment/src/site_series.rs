@@ -1,6 +1,6 @@
 //! Derives a site's entries in force from the series records of its devices, and what each device lacks.
 //!
-//! A record or a withdrawal that awaits its attestation counts as in force.
+//! A record or a withdrawal that awaits its attestation counts as in force, except an overruled rating.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt;
@@ -63,6 +63,34 @@ pub(crate) fn list_active_records(registry: &Registry, sensor: SensorId) -> Vec<
     let mut records = list_device_records(registry, sensor);
     records.retain(|item| !item.is_withdrawn && registry.is_record_effective(item.record));
     records
+}
+
+/// The ratings that one of some sensors has only in records of [`Registry::is_rating_overruled`].
+pub(crate) struct OverruledRatings<'a> {
+    registry: &'a Registry,
+    entries: Vec<&'a SeriesEntry>,
+}
+
+impl<'a> OverruledRatings<'a> {
+    pub fn new(registry: &'a Registry, sensors: &BTreeSet<SensorId>) -> Self {
+        let mut entries = Vec::new();
+        for sensor in sensors {
+            let (overruled, others): (Vec<_>, Vec<_>) = (list_active_records(registry, *sensor))
+                .into_iter()
+                .partition(|item| registry.is_rating_overruled(item.record));
+            let is_absent = |entry: &&SeriesEntry| others.iter().all(|it| it.entry != *entry);
+            entries.extend(overruled.iter().map(|item| item.entry).filter(is_absent));
+        }
+        Self { registry, entries }
+    }
+
+    /// Returns whether `record` is overruled, or is an operator's record of one of these ratings in
+    /// another cell. Such a record must not be signed again.
+    pub fn contains_record(&self, record: &Record) -> bool {
+        !self.registry.is_root_key(record.get_signer())
+            && (record.get_series_entry()).is_some_and(|entry| self.entries.contains(&entry))
+            || self.registry.is_rating_overruled(record)
+    }
 }
 
 /// Returns whether two entries are equal, apart from the trailing zeros of an annotation's numbers.
@@ -248,6 +276,7 @@ impl<'a> SiteSeries<'a> {
     ) -> Self {
         let mut ids = BTreeSet::from_iter(registry.list_site_sensors(site));
         ids.extend(joining);
+        let overruled = OverruledRatings::new(registry, &ids);
         let mut devices = Vec::from_iter(ids.into_iter().map(|id| {
             let mut descriptions = (amended.get(&id).cloned())
                 .unwrap_or_else(|| list_installed_descriptions(registry, id));
@@ -255,6 +284,7 @@ impl<'a> SiteSeries<'a> {
             let (withdrawn, records): (Vec<_>, Vec<_>) = (list_device_records(registry, id))
                 .into_iter()
                 .filter(|item| item.entry.site == site && registry.is_record_effective(item.record))
+                .filter(|item| !overruled.contains_record(item.record))
                 .partition(|item| item.is_withdrawn);
             SiteDevice {
                 id,

@@ -524,6 +524,91 @@ fn void_entry_does_not_survive_under_a_corrected_name() {
 }
 
 #[test]
+fn repeated_revocation_withdraws_a_copy_that_the_first_did_not_know() {
+    for (is_renamed, is_spread) in [(false, false), (false, true), (true, false)] {
+        let mut fixture = Fixture::new();
+        let (entries, key) = ([create_rating("100", "m")], fixture.issue_operator_key());
+        (fixture.apply_change_with_key(&key, |builder| builder.add_series_entries(&entries)))
+            .unwrap();
+        if is_renamed {
+            let variable = FieldValue::Variable(0, "level".to_owned());
+            (fixture.amend_sensor(DEVICE, variable, Some(0), false)).unwrap();
+        }
+        let stale = fixture.cell.registry.clone();
+        fixture.void_key(&key);
+        let successor = fixture.replace_stale_sensor(&stale);
+        assert_eq!(fixture.list_entries(successor).len(), 1);
+        if is_spread {
+            fixture.complete_series();
+        }
+        fixture.void_key(&key);
+        let counts = [DEVICE, successor].map(|id| fixture.list_entries(id).len());
+        assert_eq!(counts, [0, 0], "{is_renamed} {is_spread}");
+    }
+}
+
+#[test]
+fn repeated_revocation_keeps_a_void_entry_that_was_added_again() {
+    let mut fixture = Fixture::new();
+    let (entries, key) = ([create_rating("2", "m")], fixture.issue_operator_key());
+    (fixture.apply_change_with_key(&key, |builder| builder.add_series_entries(&entries))).unwrap();
+    let second = fixture.replace_sensor(DEVICE, "second");
+    fixture.void_key(&key);
+    fixture.add_entries(&entries);
+    let third = fixture.replace_sensor(second, "third");
+    for _ in 0..2 {
+        fixture.void_key(&key);
+        for device in [DEVICE, second, third] {
+            assert_eq!(fixture.list_entries(device), entries);
+        }
+    }
+}
+
+#[test]
+fn root_signed_copy_protects_no_rating_of_an_operator() {
+    let mut fixture = Fixture::new();
+    let other = SensorId::new(CELL, 1);
+    let ratings = [create_rating("2", "m"), create_rating("3", "m")];
+    fixture.add_entries(&ratings[..1]);
+    (fixture.amend_sensor(other, create_site(SITE), Some(0), true)).unwrap();
+    let copy = fixture.cell.registry.list_series_records(other)[0].record;
+    assert!(fixture.cell.registry.is_root_key(copy.get_signer()));
+    fixture.add_entries(&ratings[1..]);
+    assert_eq!(fixture.list_entries(other), ratings);
+}
+
+#[test]
+fn overruled_rating_is_not_copied_and_a_copy_ends_no_protection() {
+    for delay_ms in [0, 1000] {
+        let mut fixture = Fixture::new();
+        let (stale, entries) = (fixture.cell.registry.clone(), [create_rating("2", "m")]);
+        let (root_key, key) = (
+            fixture.cell.root_key.clone(),
+            fixture.cell.operator_key.clone(),
+        );
+        (fixture.apply_change_with_key(&root_key, |builder| builder.add_series_entries(&entries)))
+            .unwrap();
+        let overruled = [SeriesEntry {
+            from_ms: START_MS + delay_ms,
+            ..create_rating("100", "m")
+        }];
+        let records = fixture.sign_change(&stale, &key, |it| it.add_series_entries(&overruled));
+        fixture.cell.registry.insert_all(records.unwrap()).unwrap();
+        let successor = fixture.replace_sensor(DEVICE, "new");
+        assert_eq!(fixture.list_entries(successor), entries);
+        assert!((fixture.cell.registry).supersedes_root_rating(&overruled[0], DEVICE));
+
+        let sensors = [DEVICE, successor].map(|id| (id, vec![create_site("weir")]));
+        let amendments = SensorAmendments::from([(Some(0), sensors.into())]);
+        let series =
+            SeriesAmendment::plan(&fixture.cell.registry, &amendments, fixture.now_ms, false);
+        (fixture.apply_change_with_key(&root_key, |it| it.rename_series(&series?, "typo")))
+            .unwrap();
+        assert_eq!(fixture.list_entries(DEVICE).len(), 1);
+    }
+}
+
+#[test]
 fn voiding_thousands_of_entries_takes_no_quadratic_time() {
     let mut fixture = Fixture::new();
     let key = fixture.issue_operator_key();

@@ -221,3 +221,23 @@ fn exported_station_runs_from_its_bundle_at_a_new_address() {
     cluster.kill_station("station-2");
     cluster.assert_all_verified(&cluster.run_fleet("2s"));
 }
+
+#[test]
+fn metrics_address_cannot_take_an_earlier_backhaul_port() {
+    let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let station = registry.get_station(registry.find_station("station-0").unwrap());
+    let (address, metrics) = station
+        .map(|it| (it.radio_address, it.metrics_address.to_string()))
+        .unwrap();
+    let host = format!("{}:{}", address.ip(), address.port() - 1);
+    let table = format!("id,host\nstation-0,{host}\n");
+    std::fs::write(cluster.get_path("hosts.csv"), table).unwrap();
+    let update = ["add", "--update", "--yes", "--stations-file", "hosts.csv"];
+    let arguments = ["move-station", "--id", "station-0", "--host", &host];
+    for arguments in [update, arguments] {
+        let error = cluster.run_failing(&arguments);
+        assert!(error.contains("earlier backhaul port"), "{error}");
+    }
+    cluster.run_ok(&[&arguments[..], &["--metrics-address", &metrics]].concat());
+}

@@ -42,10 +42,11 @@ impl Registry {
         let (root_records, others): (Vec<_>, Vec<_>) =
             (self.list_series_records(sensor).into_iter())
                 .partition(|stored| self.is_root_key(stored.record.get_signer()));
-        let in_force = root_records
+        let mut in_force = root_records
             .iter()
             .filter(|stored| stored.withdrawal.is_none());
-        in_force.map(|stored| stored.entry).any(|root| {
+        in_force.any(|stored| {
+            let root = stored.entry;
             let is_original = |other: &StoredSeriesRecord<'_>| {
                 (other.entry.from_ms, &other.entry.effect) == (root.from_ms, &root.effect)
             };
@@ -53,6 +54,12 @@ impl Registry {
                 && root.site == entry.site
                 && (root.from_ms..root.to_ms.unwrap_or(u64::MAX)).contains(&entry.from_ms)
                 && !others.iter().any(is_original)
+                // A station holds only its own cells' records, and must decide like a reader.
+                && !(self.list_site_sensors(&root.site).into_iter())
+                    .filter(|device| device.cell() == sensor.cell())
+                    .flat_map(|device| self.list_series_records(device))
+                    .filter(|other| other.stored_ms < stored.stored_ms)
+                    .any(|other| !self.is_root_key(other.record.get_signer()) && is_original(&other))
         })
     }
 
