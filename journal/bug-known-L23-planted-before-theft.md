@@ -15,7 +15,22 @@
 planted it, so no rule accepts only the first. Signing the time of the window's last block for every reading would end it. `received_at` would then be one or two sample periods after the arrival for
 most readings, and a sensor's last acked readings before any compromise time would be `unverifiable`. `limits/planted_inside_window.py` shows what remains.
 
-**Attempt.** With that rule (`is_prompt` always false in `vouch.rs`), the script and 300 simulator seeds passed. It was not adopted: it changes most readings' `received_at`, and its effect on
-the size of seals, on narrow links and on the checks with real processes was not measured. It is the fix to try next.
+**Attempt.** That rule was built: `vouch_readings` signs `complete_s`, and `STORED_WHILE_ALIVE` goes. The simulator's checker then needs no 60 s of grace for a planted reading. The script passed
+three times of three, and so did all 78 regression scenarios under the stricter checker, and the process tests `receive_times`, `query` and `clones`.
+
+It is not adopted yet, because `tests/checks/promises.sh` passed seed 0 and failed seed 1, in one run on an overloaded machine. One answer broke the rule `series`: without a quorum, `/api/v1/latest` gave a
+sensor's measured variables at index 10 and its rated one at index 28, and the checker merges such lines into one reading. Nothing found links that to receive times, but the failure was not
+reproduced without the rule.
+
+One simulated cell, with 200 sensors at 10 s, a window of 3, 2% radio loss, seals every 10 minutes and 26,395 readings:
+
+| Bytes per reading | Storage time | Time of the complete window |
+|---|---|---|
+| Seals, at one station | 1.90 | 1.99 |
+| Messages between stations, all seven | 341 | 343 |
+| Read by the sweeps | 29.0 | 30.1 |
+
+The latencies of acks, certificates and verdicts were equal. A notary's receive time rises by at most 60 s, since a window that takes longer already gets the time of its completion. Sensors with
+a `window_length` of 1 are unaffected. A delivery limit would have to exceed the longest outage plus a window. A reading still verifies only after its `received_at`, so one that was verified before a compromise time stays verified.
 
 **Cost.** A captured origin that alters a block's witnesses can delay its receive time until the genuine block arrives.
