@@ -758,6 +758,25 @@ fn receive_time_precedes_the_timestamp_by_at_most_the_clock_tolerance() {
 }
 
 #[test]
+fn successor_reports_no_mismatch_before_its_key_proof() {
+    let mut blocks = create_window(&[4, 5, 6].map(get_sample), SlotId(1));
+    blocks[1] = create_junk(5..=5, 9, SlotId(1)).remove(0);
+    for (is_successor, expected_count) in [(false, 3), (true, 0)] {
+        let mut ledger = create_ledger();
+        if is_successor {
+            ledger.require_key_proof(SENSOR);
+        }
+        deliver(&mut ledger, &blocks, START_MS + 100_000);
+        let listing = ledger.list_unsealed(SensorRange::new(SENSOR, 0, u64::MAX));
+        let leaf = LeafRef::parse(&listing).unwrap();
+        let mismatched = leaf
+            .iter()
+            .filter(|(_, marker)| *marker == WITNESS_MISMATCH);
+        assert_eq!(mismatched.count(), expected_count);
+    }
+}
+
+#[test]
 fn witness_mismatch_needs_every_block_that_the_witness_covers() {
     let single =
         [[4, 5, 6], [7, 8, 9]].map(|indices| create_window(&indices.map(get_sample), SlotId(1)));

@@ -106,7 +106,11 @@ impl Ledger {
             for row in view.list_unsealed_rows(range) {
                 let listed_s = match row.get_certified_time(self.rules().quorum) {
                     Some(received_s) => received_s,
-                    None if !view.has_forked && view.has_mismatch(row.index, self.rules().slot) => {
+                    // Until its rekeying, a sensor uses the keys of this slot's predecessor.
+                    None if !view.has_forked
+                        && row.timestamp_ms >= view.key_proof.get_start_ms(self.rules())
+                        && view.has_mismatch(row.index, self.rules().slot) =>
+                    {
                         WITNESS_MISMATCH
                     }
                     None => view.get_marker(),
