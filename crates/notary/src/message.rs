@@ -362,8 +362,8 @@ mod tests {
 
     #[test]
     fn other_versions_and_trailing_bytes_are_rejected() {
-        assert!(PeerMessage::decode(&[3, 2, 5]).is_some());
-        assert!(PeerMessage::decode(&[2, 2, 5]).is_none());
-        assert!(PeerMessage::decode(&[3, 2, 5, 0]).is_none());
+        assert!(PeerMessage::decode(&[4, 2, 5]).is_some());
+        assert!(PeerMessage::decode(&[3, 2, 5]).is_none());
+        assert!(PeerMessage::decode(&[4, 2, 5, 0]).is_none());
     }
 }
