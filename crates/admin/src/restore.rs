@@ -7,8 +7,8 @@ use futures::future::join_all;
 use pastnet_archive::{Archive, CheckpointId};
 use pastnet_client::SegmentDelivery;
 use pastnet_deployment::list_new_cells;
-use pastnet_evidence::Record;
 use pastnet_evidence::read::{Request, Response, SegmentId};
+use pastnet_evidence::{Record, Registry};
 use pastnet_protocol::{CellId, StationId};
 
 use crate::Session;
@@ -108,8 +108,14 @@ impl Session {
             }
             on_seal();
         }
-        for id in archive.list_certificate_checkpoints(cell).await? {
-            if let Err(error) = self.restore_certificates(archive, cell, &id).await {
+        let (ids, registry) = (
+            archive.list_certificate_checkpoints(cell).await?,
+            self.get_registry(),
+        );
+        for id in &ids {
+            if let Err(error) = self.restore_certificates(archive, cell, id).await
+                && !has_complete_replacement(&registry, cell, id, &ids)
+            {
                 let range = format!("{} to {} ms", id.first_ms, id.last_ms);
                 (report.certificate_failures).push(format!("cell {cell}, {range}: {error:#}"));
             }
@@ -164,4 +170,20 @@ impl Session {
         members.retain(|_| outcomes.next().is_some_and(Result::is_ok));
         results.into_iter().flatten().collect()
     }
+}
+
+/// Returns whether `ids` has a replacement for `id` that was read before any recovery of `cell` could
+/// lose its certificates.
+fn has_complete_replacement(
+    registry: &Registry,
+    cell: CellId,
+    id: &CheckpointId,
+    ids: &[CheckpointId],
+) -> bool {
+    let root = id.get_replacement_root();
+    ids.iter().any(|other| {
+        other.seal_root == root
+            && !(registry.list_recoveries(cell))
+                .any(|recovery| (id.as_of_ms..=other.as_of_ms).contains(&recovery.at_ms))
+    })
 }

@@ -45,6 +45,8 @@ pub struct SensorReader {
     upcoming_checkpoints: VecDeque<CheckpointId>,
     /// Those that include the earliest cursor, newest first.
     current_checkpoints: Vec<CheckpointId>,
+    /// Those that are used only for a time that no other checkpoint covers.
+    fallback_checkpoints: BTreeSet<CheckpointId>,
     /// Ascending, each with the latest `last_ms` up to it.
     seals: Vec<(SegmentId, u64)>,
     /// The checkpoints and seals that were read and can be needed again.
@@ -84,10 +86,24 @@ impl SensorReader {
             to_ms: range_ms.end,
             upcoming_checkpoints: checkpoints.into(),
             current_checkpoints: Vec::new(),
+            fallback_checkpoints: BTreeSet::new(),
             seals: seals.collect(),
             loaded_checkpoints: BTreeMap::new(),
             loaded_seals: BTreeMap::new(),
         })
+    }
+
+    /// Prefers any other checkpoint to one that a cell, recovered at `recovered_at_ms`, gave for the last
+    /// covered millisecond before that time. It only proves records: such a cell cannot prove completeness.
+    pub fn deprioritize_record_checkpoints(&mut self, recovered_at_ms: u64) {
+        let ids = self.upcoming_checkpoints.iter();
+        let last_ms = ids.clone().map(|id| id.last_ms).max();
+        self.fallback_checkpoints.extend(ids.filter(|id| {
+            Some(id.first_ms) == last_ms
+                && id.seal_root == Hash::default()
+                && id.last_ms < recovered_at_ms
+                && recovered_at_ms <= id.as_of_ms
+        }));
     }
 
     /// Returns the next part, or `None` at the end. Times that no checkpoint covers are skipped:
@@ -118,7 +134,10 @@ impl SensorReader {
             self.current_checkpoints.push(id);
         }
         self.current_checkpoints.retain(|id| id.last_ms >= time_ms);
-        (self.current_checkpoints).sort_by_key(|id| std::cmp::Reverse(id.as_of_ms));
+        self.current_checkpoints.sort_by_key(|id| {
+            let is_fallback = self.fallback_checkpoints.contains(id);
+            (is_fallback, std::cmp::Reverse(id.as_of_ms))
+        });
         self.loaded_checkpoints
             .retain(|id, _| id.last_ms >= time_ms);
     }

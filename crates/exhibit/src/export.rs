@@ -94,6 +94,9 @@ pub async fn export_archived_exhibit(
     ) {
         let mut reader =
             SensorReader::open(archive, sensors[0].cell(), sensors, plan.range_ms.clone()).await?;
+        for recovery in registry.list_recoveries(sensors[0].cell()) {
+            reader.deprioritize_record_checkpoints(recovery.at_ms);
+        }
         let mut uncovered_sensors: BTreeSet<&SensorId> = sensors.iter().collect();
         while let Some(evidence) = reader.read_next().await? {
             uncovered_sensors.remove(&evidence.range.sensor);

@@ -26,5 +26,5 @@ pub use error::TransportError;
 pub use framing::{MAX_MESSAGE_BYTES, MessageReader, RequestNumber};
 pub use scheduler::{Connections, Scheduler};
 pub use send_queue::SendQueue;
-pub use socket::{TcpStatistics, bind_listener};
+pub use socket::{TcpStatistics, bind_listener, read_statistics};
 pub use tls::TransportKey;

@@ -65,7 +65,7 @@ pub struct TcpStatistics {
 /// Reads `TCP_INFO`. Returns `None` if the kernel does not report all fields.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-pub(crate) fn read_statistics(socket: &impl std::os::fd::AsRawFd) -> Option<TcpStatistics> {
+pub fn read_statistics(socket: &impl std::os::fd::AsRawFd) -> Option<TcpStatistics> {
     // Offsets in `struct tcp_info`, to which the kernel only appends.
     const SND_MSS: usize = 16;
     const SACKED: usize = 28;
@@ -102,6 +102,6 @@ pub(crate) fn read_statistics(socket: &impl std::os::fd::AsRawFd) -> Option<TcpS
 
 /// Returns `None`: only Linux reports the statistics.
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn read_statistics<T>(_socket: &T) -> Option<TcpStatistics> {
+pub fn read_statistics<T>(_socket: &T) -> Option<TcpStatistics> {
     None
 }

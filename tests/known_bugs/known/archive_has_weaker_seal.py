@@ -1,4 +1,7 @@
-"""The archive must prove every sealed reading that the cell still proves (V10; J20). Four stations are declared; control: two."""
+"""The archive must prove every sealed reading that the cell still proves (V10; J20). Four stations are declared; control: two.
+
+With five declared stations, it must prove less than before the declarations.
+"""
 
 import time
 
@@ -12,6 +15,20 @@ from known_helpers import (
     parse_csv,
     wait_until_archived,
 )
+
+
+def declare_stations(cluster, stations, at):
+    for station in stations:
+        cluster.run_command(
+            "declare", "--station", station, "--at", at, "--reason", "test", "--yes"
+        )
+    time.sleep(15)
+
+
+def export_rows(cluster, output_directory, *options):
+    cluster.run_command("exhibit", *options, "--output", output_directory, check=False)
+    with open(cluster.get_path(output_directory, "readings.csv")) as table:
+        return parse_csv(table.read())
 
 
 def main():
@@ -35,11 +52,7 @@ def main():
     )
     log_message("before:", original["coverage"])
     time.sleep(10)
-    for station in STATIONS[: 2 if IS_CONTROL else 4]:
-        cluster.run_command(
-            "declare", "--station", station, "--at", "now", "--reason", "test", "--yes"
-        )
-    time.sleep(15)
+    declare_stations(cluster, STATIONS[: 2 if IS_CONTROL else 4], "now")
     expected = get_total(cluster, *options)
     archive = ["--archive", get_archive_path(cluster)]
     result = cluster.run_command("total", *options, *archive, check=False)
@@ -51,13 +64,28 @@ def main():
         f"stations: {expected['total']} at coverage {expected['coverage']}; archive: {row.get('total')} at {row.get('coverage')}; {get_last_line(result)}",
     )
     selection = ["--site", "pump", *options[4:]]
-    cluster.run_command("exhibit", *selection, *archive, "--output", "exhibit", check=False)
-    with open(cluster.get_path("exhibit", "readings.csv")) as table:
-        archived_keys = get_verified_keys(parse_csv(table.read()))
+    archived_keys = get_verified_keys(export_rows(cluster, "exhibit", *selection, *archive))
     live_keys = get_verified_keys(cluster.query_rows(*selection)[1])
     check_condition(
         live_keys <= archived_keys <= original_keys,
         f"verified rows: {len(live_keys)} at the stations, {len(archived_keys)} in the archive, {len(original_keys)} before",
+    )
+    # A declaration voids no signature of an earlier key period, and one may have ended since `start`.
+    declare_stations(cluster, STATIONS[:5], format_time(start))
+    rows = export_rows(cluster, "five-declared", *selection, *archive)
+    remaining_keys = get_verified_keys(rows)
+    log_message(
+        f"five declared: {len(remaining_keys)} of {len(rows)} rows; earlier: {len(archived_keys)}"
+    )
+    check_condition(
+        bool(rows) and remaining_keys < archived_keys,
+        f"with five declared stations, the archive verifies {len(remaining_keys)} of {len(rows)} rows; expected fewer than {len(archived_keys)}",
+    )
+    result = cluster.run_command("total", *options, *archive, check=False)
+    row = (parse_csv(result.stdout) or [{}])[0]
+    check_condition(
+        bool(row) and float(row["total"] or 0) < float(original["total"]),
+        f"with five declared stations, the archive's total is {row.get('total')}; expected less than {original['total']}; {get_last_line(result)}",
     )
 
 

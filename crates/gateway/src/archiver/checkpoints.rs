@@ -151,7 +151,9 @@ impl Archiver {
             .iter()
             .map(|id| ((id.first_ms, id.last_ms, id.seal_root), id))
             .collect();
-        for id in latest.into_values() {
+        let roots = BTreeSet::from_iter(checkpoints.iter().map(|id| id.seal_root));
+        let is_current = |id: &&CheckpointId| !roots.contains(&id.get_replacement_root());
+        for id in latest.into_values().filter(is_current) {
             let is_incomplete = (id.as_of_ms..get_wall_time_ms()).contains(&id.last_ms);
             if !is_incomplete && !is_near_replacement(&registry, cell, id.as_of_ms) {
                 continue;

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use pastnet_archive::Archive;
 use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_protocol::CellId;
 use pastnet_storage::SegmentReader;
 
 use super::archive::{verify_archived_exhibit, wait_until_archived, write_back_reading};
@@ -199,4 +201,96 @@ fn running_gateway_serves_and_archives_a_cell_after_the_recovery_of_all_members(
         cluster.run_fleet("1s");
         list_archived_files(&cluster, "seal").len() > seal_count
     });
+}
+
+/// Waits until the gateway has completed a pass that began after this call.
+fn wait_for_archive_pass(cluster: &Cluster) {
+    for _ in 0..2 {
+        let start_ms = get_wall_time_ms();
+        wait_until("the gateway has completed a pass", || {
+            cluster.get_status()["last_archived_ms"].as_u64() > Some(start_ms)
+        });
+    }
+}
+
+/// Like [`start_archived_cluster`], with one sensor and a checkpoint for every seal.
+fn start_fully_archived_cluster() -> (Cluster, String, usize) {
+    let cluster = start_cluster_with("id,site,variables,units\na,pump,flow,l/s\n");
+    let root = cluster.open_deployment().get_root_fingerprint().to_string();
+    let row_count = wait_until_archived(&cluster, &root);
+    let list_roots = |extension| {
+        let paths = list_archived_files(&cluster, extension);
+        BTreeSet::from_iter(paths.iter().map(|path| parse_root(path)))
+    };
+    wait_for_archive_pass(&cluster);
+    wait_until("every seal has a checkpoint", || {
+        list_roots("seal").is_subset(&list_roots("checkpoint"))
+    });
+    (cluster, root, row_count)
+}
+
+/// Returns the root in the file name of a seal or checkpoint.
+fn parse_root(path: &Path) -> String {
+    let name = path.file_name().unwrap().to_str().unwrap();
+    name.split(['-', '.']).nth(2).unwrap().into()
+}
+
+/// Recovers the cell from the loss of three members, and waits for the gateway's next pass.
+fn recover_three_members(cluster: &Cluster) {
+    let names = ["station-0", "station-1", "station-2"];
+    names.iter().for_each(|name| cluster.kill_station(name));
+    let recovery = ["recover-cell", "--reason", "flood", "--yes", "--lost"];
+    cluster.run_ok(&[&recovery[..], &names].concat());
+    wait_for_success(cluster, "restore");
+    wait_for_archive_pass(cluster);
+}
+
+#[test]
+fn repaired_archive_proves_its_whole_range_after_a_recovery() {
+    let (cluster, root, row_count) = start_fully_archived_cluster();
+    stop_gateway(&cluster, common::Signal::KILL);
+    let location = cluster.get_path("deployment/gateway/archive");
+    let fingerprint = cluster.open_deployment().get_root_fingerprint();
+    let archive = Archive::open(location.to_str().unwrap(), fingerprint).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (cell, mut damaged) = (CellId(0), Vec::new());
+        for id in archive.list_checkpoints(cell, 0..u64::MAX).await.unwrap() {
+            let mut checkpoint = archive.read_checkpoint(cell, &id).await.unwrap();
+            let pages = checkpoint.pages.iter_mut();
+            (pages.flat_map(|page| &mut page.summaries)).for_each(|it| it.body.nonce[0] ^= 1);
+            damaged.push((id, checkpoint));
+        }
+        fs::remove_dir_all(location.join(format!("v1/{root}/cell-0/checkpoints"))).unwrap();
+        for (id, checkpoint) in &damaged {
+            archive.save_checkpoint(cell, id, checkpoint).await.unwrap();
+        }
+    });
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    wait_for_archive_pass(&cluster);
+    assert_eq!(wait_until_archived(&cluster, &root), row_count);
+    recover_three_members(&cluster);
+    assert_eq!(verify_archived_exhibit(&cluster, &root), Ok(row_count));
+}
+
+#[test]
+fn archive_proves_its_last_millisecond_after_a_recovery() {
+    let (cluster, root, row_count) = start_fully_archived_cluster();
+    recover_three_members(&cluster);
+    assert_eq!(verify_archived_exhibit(&cluster, &root), Ok(row_count));
+}
+
+#[test]
+fn restore_fails_on_a_damaged_certificate_checkpoint_only_until_its_replacement() {
+    let (cluster, ..) = start_archived_cluster();
+    stop_gateway(&cluster, common::Signal::KILL);
+    let path = list_archived_files(&cluster, "checkpoint").remove(0);
+    let name = path.file_name().unwrap().to_str().unwrap();
+    let seal_root = parse_root(&path);
+    // A checkpoint of kept certificates has a root that is not a seal's.
+    let damaged_name = name.replace(&seal_root, &"1".repeat(seal_root.len()));
+    fs::write(path.with_file_name(damaged_name), "damaged").unwrap();
+    assert!(cluster.run_failing(&["restore"]).contains("cannot decode"));
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    wait_for_archive_pass(&cluster);
+    cluster.run_ok(&["restore"]);
 }
