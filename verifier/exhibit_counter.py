@@ -69,6 +69,9 @@ class Step(NamedTuple):
     def is_noise(self) -> bool:
         return self.volume is not None and self.volume <= abs(self.start.value) // NOISE_DIVISOR
 
+    def get_duration_ms(self) -> int:
+        return self.end.timestamp_ms - self.start.timestamp_ms
+
     def has_rollover(self) -> bool:
         return any(end < start for start, end in self.legs)
 
@@ -98,6 +101,39 @@ class Part:
         return range(
             bisect_left(self.steps, from_ms, key=lambda item: item.start.timestamp_ms),
             bisect_right(self.steps, to_ms, key=lambda item: item.end.timestamp_ms),
+        )
+
+    def extend_context(self, step: Step, context: range) -> range:
+        """Adds each adjacent step that is longer than a window and within three windows of step."""
+        from_ms = step.start.timestamp_ms - 3 * self.window_ms
+        to_ms = step.end.timestamp_ms + 3 * self.window_ms
+        has_earlier, has_later = (
+            index in range(len(self.steps))
+            and self.steps[index].get_duration_ms() > self.window_ms
+            and from_ms <= self.steps[index].start.timestamp_ms
+            and self.steps[index].end.timestamp_ms <= to_ms
+            for index in (context.start - 1, context.stop)
+        )
+        return range(context.start - has_earlier, context.stop + has_later)
+
+    def is_long(self, step: Step) -> bool:
+        return step.get_duration_ms() > 2 * self.counter.hold_ms
+
+    def has_suspect_endpoint(self, index: int, context: range) -> bool:
+        """Returns whether the step at index is a long rise that may start or end at a glitch."""
+        step = self.steps[index]
+        if not (self.is_long(step) and step.is_rise()):
+            return False
+        if step.start.value == 0 and self.find_first_value(step) != 0:
+            return True
+        tolerance = max(abs(step.start.value) // NOISE_DIVISOR, step.movement // 1024)
+        low, high = self.levels[index : index + 2]
+        earlier, later = (
+            self.levels[context.start : index],
+            self.levels[index + 2 : context.stop + 1],
+        )
+        return any(low < level - tolerance <= high for level in earlier) or any(
+            low <= level + tolerance < high for level in later
         )
 
     def find_stretch(self, index: int, context: range) -> range:
@@ -147,18 +183,31 @@ class Part:
         for dip in dips:
             top, position = max(top, *self.levels[position : dip + 1]), dip
             bottom = self.get_bottom(dip)
-            is_mirrored = volume // 2 <= top - bottom and (top - bottom) // 16 <= volume
+            divisor = 16 if self.steps[dip].is_fall and self.is_long(self.steps[dip]) else 2
+            is_mirrored = volume // divisor <= top - bottom and (top - bottom) // 16 <= volume
             if (is_mirrored or bottom < self.get_middle(rise)) and (
                 lowest <= bottom + (top - bottom) // 8
             ):
                 return True
         return False
 
+    def is_undone_after_undershoot(self, rise: int, context: range) -> bool:
+        """Returns whether a fall below all earlier levels returns to under the middle of rise."""
+        earlier = slice_indices(self.rises, context.start, rise + 1)
+        lowest = min(self.levels[item] for item in earlier)
+        for fall in slice_indices(self.falls, rise + 1, context.stop):
+            depth = lowest - self.levels[fall + 1]
+            later = self.levels[fall + 2 : context.stop + 1]
+            level = next((item for item in later if item >= lowest - depth // 8), None)
+            if depth > 0 and level is not None and level < self.get_middle(rise):
+                return True
+        return False
+
     def is_repeated(self, rise: int, context: range) -> bool:
-        """Returns whether rise is part of a return to the level before a fall."""
+        """Returns whether rise is part of a return to a level from before a fall."""
         later = slice_indices(self.rises, rise, context.stop)
         highest, bottom = max(self.levels[item + 1] for item in later), self.levels[rise]
-        tops = (self.levels[fall] for fall in slice_indices(self.falls, context.start, rise))
+        tops = self.levels[context.start : rise]
         return any(
             top > self.get_middle(rise) and highest >= top - (top - bottom) // 8 for top in tops
         )
@@ -170,10 +219,17 @@ class Part:
         if step.end.depth and earlier and self.is_undone(earlier[-1], [index], context):
             return True
         # A dropout counts even if it ends after the context.
-        has_dropout = context.stop < len(self.steps) and self.steps[context.stop].end.depth > 0
+        has_dropout = (
+            context.stop < len(self.steps)
+            and self.steps[context.stop].end.depth > 0
+            and self.steps[context.stop].start.timestamp_ms
+            <= step.end.timestamp_ms + self.window_ms
+        )
         dips = slice_indices(self.dips, index + 1, context.stop + has_dropout)
         return bool(step.volume) and (
-            self.is_undone(index, dips, context) or self.is_repeated(index, context)
+            self.is_undone(index, dips, context)
+            or self.is_undone_after_undershoot(index, context)
+            or self.is_repeated(index, context)
         )
 
     def list_resets(self, step: Step) -> list[Step]:
@@ -254,12 +310,16 @@ class Part:
             return False
         context = self.find_context(step)
         stretch = self.find_stretch(index, context)
-        if self.is_sustained(index, stretch):
+        extended_context = self.extend_context(step, context)
+        has_suspect_endpoint = self.has_suspect_endpoint(index, extended_context)
+        if not has_suspect_endpoint and self.is_sustained(index, stretch):
             return True
         peer_count = len(self.list_peers(index, stretch))
         if peer_count >= 3 and self.has_daily_reset(index, stretch, context):
             return True
-        if self.is_doubtful(index, context):
+        if has_suspect_endpoint:
+            return False
+        if self.is_doubtful(index, extended_context):
             steady_count = 0 if step.end.depth else self.count_steady_rises(index, context, 4)
             return steady_count > SUSTAINING_RISE_COUNT
         if step.is_noise():

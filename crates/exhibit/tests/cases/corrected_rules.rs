@@ -131,6 +131,7 @@ fn add_counter_cases(cases: &mut CaseWriter<'_>) {
         },
     );
     add_pump_cases(cases);
+    add_glitch_cases(cases);
     let expected = (3, "the total depends on the readings of counter \"gauge\"");
     cases.add_both_versions("counter-without-margin", [expected; 2], |history| Gauge {
         to_ms: END_MS,
@@ -160,6 +161,50 @@ fn add_pump_cases(cases: &mut CaseWriter<'_>) {
             (0, total),
             |directory, history| {
                 Gauge::with_register(history, "", &values).write(directory);
+                None
+            },
+        );
+    }
+}
+
+/// A name, the first value, the hourly volume, the values from hour 24 on, and the total.
+type GlitchCase = (&'static str, i64, i64, &'static [i64], &'static str);
+
+/// Stands for 26 hours without a reading.
+const OUTAGE: i64 = -1;
+
+#[rustfmt::skip]
+const GLITCH_CASES: [GlitchCase; 10] = [
+    ("idle-high-low", 81_000, 0, &[85_000, 77_000], " 0.000000 m3"),
+    ("steady-high-low", 81_000, 40, &[85_960, 78_000], " 2760.000000 m3"),
+    ("high-zero", 81_000, 0, &[85_000, 0], " 0.000000 m3"),
+    ("maximum-low", 81_000, 0, &[999_999, 77_000], " 0.000000 m3"),
+    ("zero-before-outage", 1000, 100, &[0, OUTAGE], " 4400.000000 m3"),
+    ("low-before-outage", 81_000, 100, &[79_000, OUTAGE], " 4400.000000 m3"),
+    ("idle-high-before-outage", 81_000, 0, &[85_000, OUTAGE], " 0.000000 m3"),
+    ("steady-high-before-outage", 81_000, 100, &[87_400, OUTAGE], " 4400.000000 m3"),
+    ("low-after-outage", 81_000, 0, &[OUTAGE, 77_000], " 0.000000 m3"),
+    ("high-after-outage", 81_000, 100, &[OUTAGE, 89_000], " 4400.000000 m3"),
+];
+
+/// Each step that starts or ends at a glitch is a gap.
+fn add_glitch_cases(cases: &mut CaseWriter<'_>) {
+    for (name, first_value, hourly_volume, glitch, total) in GLITCH_CASES {
+        let mut values = Vec::from_iter((0..=72).map(|hour| first_value + hourly_volume * hour));
+        let glitch = Vec::from_iter(glitch.iter().flat_map(|&value| match value {
+            OUTAGE => vec![OUTAGE; 26],
+            _ => vec![value],
+        }));
+        values[24..24 + glitch.len()].copy_from_slice(&glitch);
+        cases.add_case(
+            &format!("counter-{name}"),
+            (0, total),
+            |directory, history| {
+                let mut gauge = Gauge::with_register(history, "", &values);
+                for value in &mut gauge.values {
+                    value.take_if(|value| value.mantissa == OUTAGE);
+                }
+                gauge.write(directory);
                 None
             },
         );

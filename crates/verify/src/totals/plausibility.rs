@@ -1,8 +1,8 @@
 //! Takes the volume from those steps of a register that may be a glitch or another register.
 //!
 //! A rise counts if the register sustains its rate. Otherwise it must pass no level twice, and must
-//! be small against the register. Only the steps within one window of it, and the resets within
-//! three, decide that.
+//! be small against the register. Only the steps within one window of it, and the resets and the
+//! steps longer than a window within three, decide that.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use super::counter::{
     DAY_MS, RegisterRules, Sample, Step, StepKind, Window, add_clamped, compute_noise,
     convert_to_fixed,
 };
-use super::dropouts::KeptSample;
+use super::dropouts::{BACKFLOW_DIVISOR, KeptSample};
 
 /// How many other rises sustain a rate.
 const SUSTAINING_RISE_COUNT: usize = 15;
@@ -28,6 +28,8 @@ const ROLLOVER_DIVISOR: i128 = 256;
 const RETURN_DIVISOR: i128 = 8;
 /// A fall mirrors a rise if it is from half to this multiple of it.
 const MAX_MIRROR_RATIO: i128 = 16;
+/// A step is long if its duration exceeds this many holds.
+const LONG_HOLD_COUNT: u64 = 2;
 /// Within how many windows of a step the resets and meter changes are that decide it.
 const RESET_WINDOW_COUNT: u64 = 3;
 /// For how many windows a stated first value confirms a rise of at most the base.
@@ -86,6 +88,14 @@ impl Movement {
         convert_to_fixed(self.step.to.value)
     }
 
+    fn get_duration_ms(&self) -> u64 {
+        self.step.to.timestamp_ms - self.step.from.timestamp_ms
+    }
+
+    fn is_long(&self, window: Window) -> bool {
+        self.get_duration_ms() > window.hold_ms.saturating_mul(LONG_HOLD_COUNT)
+    }
+
     fn get_middle(&self) -> i128 {
         self.from_level + self.get_volume() / 2
     }
@@ -130,6 +140,9 @@ struct Scope {
     index: usize,
     /// Those within one window of it.
     context: Range<usize>,
+    /// `context` and each adjacent step that is longer than a window and within three windows of it.
+    /// The samples of such a step are always kept, so it needs no further margin.
+    extended_context: Range<usize>,
     /// Those of `context` that no fall separates from it.
     stretch: Range<usize>,
 }
@@ -207,9 +220,18 @@ impl<'a> Part<'a> {
         let end = (self.movements).partition_point(|it| it.step.to.timestamp_ms <= to_ms);
         let previous_fall = slice_indices(&self.falls, start..index).last();
         let next_fall = slice_indices(&self.falls, index + 1..end).first();
+        let (from_ms, to_ms) = self.get_reach_ms(index, RESET_WINDOW_COUNT);
+        let [earlier_count, later_count] = [start.wrapping_sub(1), end].map(|adjacent| {
+            usize::from(self.movements.get(adjacent).is_some_and(|it| {
+                it.get_duration_ms() > self.window.length_ms
+                    && from_ms <= it.step.from.timestamp_ms
+                    && it.step.to.timestamp_ms <= to_ms
+            }))
+        });
         Scope {
             index,
             context: start..end,
+            extended_context: start - earlier_count..end + later_count,
             stretch: previous_fall.map_or(start, |fall| fall + 1)..*next_fall.unwrap_or(&end),
         }
     }
@@ -223,12 +245,16 @@ impl<'a> Part<'a> {
             return false;
         }
         let scope = &self.find_scope(index);
-        if self.is_sustained(scope) {
+        let has_suspect_endpoint = self.has_suspect_endpoint(scope);
+        if !has_suspect_endpoint && self.is_sustained(scope) {
             return true;
         }
         let peer_count = self.list_peers(index, scope.stretch.clone()).count();
         if peer_count >= MIN_DAILY_PEER_COUNT && self.has_daily_reset(scope) {
             return true;
+        }
+        if has_suspect_endpoint {
+            return false;
         }
         if self.is_doubtful(scope) {
             return movement.depth == 0
@@ -253,6 +279,25 @@ impl<'a> Part<'a> {
             || self.count_steady_rises(scope, MAX_STEADY_RATIO) > 1
             || (has_first && peer_count > 1)
             || (has_last && volume <= base)
+    }
+
+    /// Returns whether the step is a long rise that may start or end at a glitch. Its duration
+    /// dilutes the glitch, so its rate is no evidence.
+    fn has_suspect_endpoint(&self, scope: &Scope) -> bool {
+        let (&Scope { index, .. }, context) = (scope, &scope.extended_context);
+        let movement = &self.movements[index];
+        if !movement.is_long(self.window) || movement.is_fall || movement.get_volume() == 0 {
+            return false;
+        }
+        let tolerance =
+            compute_noise(movement.step.from.value).max(movement.get_volume() / BACKFLOW_DIVISOR);
+        let (low, high) = (movement.from_level, movement.to_level);
+        (movement.get_start_value() == 0
+            && self.find_first_value(index, RESET_WINDOW_COUNT) != Some(0))
+            || (self.movements[context.start..index].iter())
+                .any(|earlier| (low + 1..=high).contains(&(earlier.from_level - tolerance)))
+            || (self.movements[index + 1..context.end].iter())
+                .any(|later| (low..high).contains(&(later.to_level + tolerance)))
     }
 
     fn is_sustained(&self, scope: &Scope) -> bool {
@@ -331,13 +376,14 @@ impl<'a> Part<'a> {
 
     /// Returns whether the step may pass levels that the register passes twice.
     fn is_doubtful(&self, scope: &Scope) -> bool {
-        let (&Scope { index, .. }, context) = (scope, &scope.context);
+        let (&Scope { index, .. }, context) = (scope, &scope.extended_context);
         let movement = &self.movements[index];
         let previous_rise = slice_indices(&self.rises, context.start..index).last();
         let starts_at_glitch = movement.depth > 0
             && previous_rise.is_some_and(|rise| self.is_undone(*rise, &[index], context.start));
         // A dropout counts even if it ends after the context.
-        let has_dropout = (self.movements.get(context.end)).is_some_and(|next| next.depth > 0);
+        let has_dropout =
+            (self.movements.get(scope.context.end)).is_some_and(|next| next.depth > 0);
         let dips = slice_indices(
             &self.dips,
             index + 1..context.end + usize::from(has_dropout),
@@ -345,7 +391,9 @@ impl<'a> Part<'a> {
         movement.is_fall
             || starts_at_glitch
             || (movement.get_volume() > 0
-                && (self.is_undone(index, dips, context.start) || self.is_repeated(scope)))
+                && (self.is_undone(index, dips, context.start)
+                    || self.is_undone_after_undershoot(scope)
+                    || self.is_repeated(scope)))
     }
 
     /// Returns whether one of `dips` takes `rise` back, and ends at a level that the register had
@@ -368,22 +416,44 @@ impl<'a> Part<'a> {
             (top, position) = (levels.fold(top, i128::max), dip);
             let bottom = self.movements[dip].get_bottom();
             let drop = top - bottom;
-            let is_mirrored = volume / 2 <= drop && drop / MAX_MIRROR_RATIO <= volume;
+            // The flow during a long fall hides a part of it.
+            let divisor =
+                match self.movements[dip].is_fall && self.movements[dip].is_long(self.window) {
+                    true => MAX_MIRROR_RATIO,
+                    false => 2,
+                };
+            let is_mirrored = volume / divisor <= drop && drop / MAX_MIRROR_RATIO <= volume;
             (is_mirrored || bottom < movement.get_middle())
                 && lowest <= bottom + drop / RETURN_DIVISOR
         })
     }
 
-    /// Returns whether the rise is part of a return to the level before a fall.
+    /// Returns whether a fall below all earlier levels returns to under the middle of the rise.
+    fn is_undone_after_undershoot(&self, scope: &Scope) -> bool {
+        let (&Scope { index, .. }, context) = (scope, &scope.extended_context);
+        let movement = &self.movements[index];
+        let lowest = (self.list_movements(&self.rises, context.start..index))
+            .map(|earlier| earlier.from_level)
+            .fold(movement.from_level, i128::min);
+        (slice_indices(&self.falls, index + 1..context.end).iter()).any(|&fall| {
+            let depth = lowest - self.movements[fall].to_level;
+            depth > 0
+                && (self.movements[fall + 1..context.end].iter())
+                    .find(|later| later.to_level >= lowest - depth / RETURN_DIVISOR)
+                    .is_some_and(|later| later.to_level < movement.get_middle())
+        })
+    }
+
+    /// Returns whether the rise is part of a return to a level from before a fall.
     fn is_repeated(&self, scope: &Scope) -> bool {
-        let movement = &self.movements[scope.index];
-        (self.list_movements(&self.falls, scope.context.start..scope.index))
-            .map(|fall| fall.from_level)
+        let (movement, context) = (&self.movements[scope.index], &scope.extended_context);
+        (self.movements[context.start..scope.index].iter())
+            .map(|earlier| earlier.from_level)
             .filter(|top| *top > movement.get_middle())
             .min()
             .is_some_and(|top| {
                 let level = top - (top - movement.from_level) / RETURN_DIVISOR;
-                (self.list_movements(&self.rises, scope.index..scope.context.end))
+                (self.list_movements(&self.rises, scope.index..context.end))
                     .any(|rise| rise.to_level >= level)
             })
     }
