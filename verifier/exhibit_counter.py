@@ -72,6 +72,11 @@ class Step(NamedTuple):
     def get_duration_ms(self) -> int:
         return self.end.timestamp_ms - self.start.timestamp_ms
 
+    def is_small(self) -> bool:
+        """Returns whether it is small against the modulus, and does not end at the value 0."""
+        limit = (self.end.modulus or 0) // 128
+        return self.volume is not None and self.volume <= limit and self.end.value != 0
+
     def has_rollover(self) -> bool:
         return any(end < start for start, end in self.legs)
 
@@ -83,8 +88,15 @@ def slice_indices(indices: list[int], start: int, stop: int) -> list[int]:
 class Part:
     """The steps of one part, which decide whether one of them is plausible."""
 
-    def __init__(self, counter: "Counter", steps: list[Step], resets: list[Step]) -> None:
-        self.counter, self.steps, self.resets = counter, steps, resets
+    def __init__(
+        self, counter: "Counter", steps: list[Step], readings: list[CounterReading]
+    ) -> None:
+        self.counter, self.steps, self.readings = counter, steps, readings
+        self.resets = [
+            counter.create_step(start, end)
+            for start, end in pairwise(readings)
+            if 0 <= 2 * end.value < start.value
+        ]
         self.window_ms = counter.window_ms or 0
         self.levels = [0, *accumulate(step.movement for step in steps)]
         self.falls = [index for index, step in enumerate(steps) if step.is_fall]
@@ -268,7 +280,7 @@ class Part:
                 if item.start.timestamp_ms < to_ms + day * DAY_MS
                 and from_ms + day * DAY_MS < item.end.timestamp_ms
             }
-            if any(days >= {first, first + 1, first + 2} for first in range(-2, 1)):
+            if len(days) >= 3:
                 return True
         return False
 
@@ -286,13 +298,35 @@ class Part:
         steps = [self.steps[item] for item in indices if item <= index]
         if any(0 in (step.start.value, step.end.value) for step in steps):
             return 0
-        return value // (256 if rollovers else 1)
+        if not rollovers:
+            return value
+        rollover = self.steps[rollovers[0]]
+        is_continuous = rollover.is_small() and rollovers[0] - 1 in peers
+        return value // (1 if is_continuous else 256)
 
     def find_rollover_base(self, step: Step) -> int:
         """Returns the base that the last reset gives, if that is a rollover by noise."""
         reset = self.find_last_reset(step)
         is_rollover = reset and len(reset.legs) == 1 and reset.is_noise()
         return reset.start.value // 256 if reset and is_rollover else 0
+
+    def has_earlier_run(self, step: Step) -> bool:
+        """Returns whether a register with a modulus rose like step one to three windows earlier."""
+        volume, start_ms = step.volume or 0, step.start.timestamp_ms
+        if not step.is_small():
+            return False
+        first, last = (
+            bisect_left(self.readings, time_ms, key=lambda reading: reading.timestamp_ms)
+            for time_ms in (start_ms - 3 * self.window_ms, start_ms)
+        )
+        for index in reversed(range(first, last)):
+            pair = self.counter.create_step(self.readings[index], self.readings[index + 1])
+            if 0 in (pair.start.value, pair.end.value) or pair.movement < -(volume // 16):
+                return False
+            is_earlier = start_ms - pair.end.timestamp_ms > self.window_ms
+            if is_earlier and abs(step.rate - pair.rate) <= step.rate // 4:
+                return True
+        return False
 
     def count_steady_rises(self, index: int, context: range, ratio: int) -> int:
         """Counts the rises with a comparable rate, if they are three quarters of context."""
@@ -332,6 +366,7 @@ class Part:
             or self.count_steady_rises(index, context, 10) > 1
             or (peer_count > 1 and first is not None and first <= base)
             or (has_last and volume <= base)
+            or self.has_earlier_run(step)
         )
 
 
@@ -460,12 +495,7 @@ class Counter:
         """Yields the steps, without the volumes of those that are not plausible."""
         for readings in self.parts:
             kept = self.remove_dropouts(self.remove_spikes(readings))
-            resets = [
-                self.create_step(start, end)
-                for start, end in pairwise(readings)
-                if 0 <= 2 * end.value < start.value
-            ]
-            part = Part(self, [self.create_step(*pair) for pair in pairwise(kept)], resets)
+            part = Part(self, [self.create_step(*pair) for pair in pairwise(kept)], readings)
             for index, step in enumerate(part.steps):
                 is_judged = step.volume or (step.volume == 0 and step.end.depth)
                 if is_judged and not part.is_plausible(index):

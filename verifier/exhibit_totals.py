@@ -202,7 +202,11 @@ class Device:
                 try:
                     factor = totals.parse_unit(channel.unit)
                 except ValueError:
-                    if self.is_needed(start, end) and definition.installed_at_ms < self.needed.stop:
+                    if (
+                        self.is_needed(start, end)
+                        and definition.installed_at_ms < self.needed.stop
+                        and end > max(0, totals.boundaries[0] - self.hold_ms - DAY_MS)
+                    ):
                         raise
                     continue
                 self.add_span(

@@ -58,6 +58,15 @@ def check_daily_reset():
     check_counter_total(values, 1500)
 
 
+def check_sparse_daily_reset():
+    """A register resets at midnight, and runs for 12 hours on two of five days. control: on all."""
+    days = range(5) if IS_CONTROL else (1, 2)
+    values = {
+        hour: 100 * min(max(hour % 24 - 6, 0), 12) * (hour // 24 in days) for hour in range(120)
+    }
+    check_counter_total(values, 1200 * len(days))
+
+
 def check_long_silence():
     """A range ends 2 hours into a register's silence of 130 hours. control: of 10 hours."""
     resume_hour = 20 if IS_CONTROL else 140

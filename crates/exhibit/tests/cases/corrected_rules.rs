@@ -1,7 +1,7 @@
 //! Exhibits whose rows, totals or coverage differ between versions 4 and 5, in both versions.
 
 use pastnet_evidence::test_support::*;
-use pastnet_evidence::{Curve, SeriesEffect};
+use pastnet_evidence::{Curve, FieldValue, SeriesEffect};
 
 use super::CaseWriter;
 use super::builder::*;
@@ -131,12 +131,61 @@ fn add_counter_cases(cases: &mut CaseWriter<'_>) {
         },
     );
     add_pump_cases(cases);
+    add_alternate_day_cases(cases);
     add_glitch_cases(cases);
+    cases.add_case(
+        "counter-other-unit-in-margin",
+        (0, " 240.000000 m3"),
+        |directory, history| {
+            let values = Vec::from_iter((0..=72).map(|hour| 81_000 + 10 * hour));
+            let mut gauge = Gauge::with_register(history, "", &values);
+            for (from_ms, unit) in [(0, "pulses"), (START_MS + 6 * HOUR_MS, "m3")] {
+                let value = FieldValue::Unit(0, unit.to_owned());
+                amend_sensor(&mut gauge.cell, SENSOR, Some(from_ms), value);
+            }
+            gauge.totals.boundaries_ms = vec![START_MS + 47 * HOUR_MS, END_MS - HOUR_MS];
+            gauge.write(directory);
+            None
+        },
+    );
     let expected = (3, "the total depends on the readings of counter \"gauge\"");
     cases.add_both_versions("counter-without-margin", [expected; 2], |history| Gauge {
         to_ms: END_MS,
         ..Gauge::with_register(history, "", &[100, 110, 120])
     });
+}
+
+/// A pump runs from 06:00 on every second day.
+fn add_alternate_day_cases(cases: &mut CaseWriter<'_>) {
+    let compute_run = |hour: i64, hour_count: i64| (hour % 48 - 6).clamp(0, hour_count);
+    let registers: [(_, _, _, &dyn Fn(i64) -> i64); 2] = [
+        (
+            "pump-across-rollover",
+            "100000",
+            " 1600.000000 m3",
+            &|hour| (99_500 + 400 * (hour / 48 * 2 + compute_run(hour, 2))) % 100_000,
+        ),
+        // The run of the first day has no earlier reset, and is a gap.
+        (
+            "daily-reset-with-idle-days",
+            "",
+            " 1200.000000 m3",
+            &|hour| 100 * compute_run(hour, 12) * i64::from(hour % 48 < 24),
+        ),
+    ];
+    for (name, modulus, total, get_value) in registers {
+        let values = Vec::from_iter((0..=120).map(get_value));
+        cases.add_case(
+            &format!("counter-{name}"),
+            (0, total),
+            |directory, history| {
+                let mut gauge = Gauge::with_register(history, modulus, &values);
+                gauge.as_of_ms = START_MS + 121 * HOUR_MS;
+                gauge.write(directory);
+                None
+            },
+        );
+    }
 }
 
 /// A pump runs from 06:00 on each of three days.

@@ -161,6 +161,8 @@ fn select_spans<'a>(
     request: &TotalsRequest,
 ) -> Result<Vec<(ChannelSpan<'a>, u128)>> {
     let mut selected = RangeMap::new();
+    let window_ms = get_max_hold_ms(sensor).saturating_add(DAY_MS);
+    let checked_from_ms = request.get_range_ms().start.saturating_sub(window_ms);
     for (index, span) in spans.iter().enumerate().rev() {
         let unit = &span.variable.unit;
         let volume_size = unit
@@ -185,6 +187,7 @@ fn select_spans<'a>(
             _ if intersect_ranges(&span.range_ms, needed_ms).is_empty() => {}
             Some(size) => selected.insert(span.range_ms.clone(), (index, size)),
             None if sensor.installed_at_ms >= needed_ms.end => {}
+            None if span.range_ms.end <= checked_from_ms => {}
             None => bail!(
                 "sensor {:?} measures {:?} in {unit:?}; {expectation}",
                 sensor.name,

@@ -1,8 +1,8 @@
 //! Takes the volume from those steps of a register that may be a glitch or another register.
 //!
 //! A rise counts if the register sustains its rate. Otherwise it must pass no level twice, and must
-//! be small against the register. Only the steps within one window of it, and the resets and the
-//! steps longer than a window within three, decide that.
+//! be small against the register. Only the steps within one window of it, and the unfiltered
+//! samples within three, decide that.
 
 use std::ops::Range;
 
@@ -24,6 +24,10 @@ const MAX_STEADY_RATIO: i128 = 10;
 const BASE_DIVISOR: i128 = 16;
 /// The base near a rollover is the register's value over this.
 const ROLLOVER_DIVISOR: i128 = 256;
+/// A rise of at most the modulus over this is small.
+const SMALL_DIVISOR: i128 = 128;
+/// An earlier run has a step's rate if they differ by at most that rate over this.
+const RUN_RATE_DIVISOR: i128 = 4;
 /// A register has returned if it is within the excursion over this of its earlier level.
 const RETURN_DIVISOR: i128 = 8;
 /// A fall mirrors a rise if it is from half to this multiple of it.
@@ -125,6 +129,12 @@ fn compute_change(rules: &RegisterRules, step: &Step) -> i128 {
     rules.list_legs(&step.from, &step.to).map(compute_leg).sum()
 }
 
+/// Returns the volume of `step` per millisecond.
+fn compute_rate(window: Window, step: &Step) -> i128 {
+    let duration_ms = (step.to.timestamp_ms - step.from.timestamp_ms).max(window.hold_ms);
+    step.increase.unwrap_or(0) / i128::from(duration_ms)
+}
+
 fn is_noise(step: &Step) -> bool {
     (step.increase).is_some_and(|volume| volume <= compute_noise(step.from.value))
 }
@@ -151,6 +161,8 @@ struct Scope {
 struct Part<'a> {
     rules: &'a RegisterRules,
     window: Window,
+    /// Unfiltered.
+    samples: &'a [Sample],
     movements: Vec<Movement>,
     /// Ascending indices of `movements`.
     rises: Vec<usize>,
@@ -162,12 +174,16 @@ struct Part<'a> {
 }
 
 impl<'a> Part<'a> {
-    fn new(rules: &'a RegisterRules, window: Window, part: &[Sample], kept: &[KeptSample]) -> Self {
+    fn new(
+        rules: &'a RegisterRules,
+        window: Window,
+        part: &'a [Sample],
+        kept: &[KeptSample],
+    ) -> Self {
         let mut level = 0;
         let movements = Vec::from_iter(kept.windows(2).filter_map(|pair| {
             let step = rules.create_step(pair[0].sample, pair[1].sample)?;
             let (from_level, change) = (level, compute_change(rules, &step));
-            let duration_ms = (step.to.timestamp_ms - step.from.timestamp_ms).max(window.hold_ms);
             level = add_clamped(level, change);
             Some(Movement {
                 step,
@@ -175,7 +191,7 @@ impl<'a> Part<'a> {
                 to_level: level,
                 depth: pair[1].depth,
                 is_fall: step.increase != Some(change),
-                rate: step.increase.unwrap_or(0) / i128::from(duration_ms),
+                rate: compute_rate(window, &step),
             })
         }));
         let list_indices = |is_listed: fn(&Movement) -> bool| {
@@ -187,6 +203,7 @@ impl<'a> Part<'a> {
         Self {
             rules,
             window,
+            samples: part,
             rises: list_indices(|movement| !movement.is_fall && movement.get_volume() > 0),
             falls: list_indices(|movement| movement.is_fall),
             dips: list_indices(|it| it.depth > 0 || (it.is_fall && it.get_end_value() != 0)),
@@ -279,6 +296,40 @@ impl<'a> Part<'a> {
             || self.count_steady_rises(scope, MAX_STEADY_RATIO) > 1
             || (has_first && peer_count > 1)
             || (has_last && volume <= base)
+            || self.has_earlier_run(index)
+    }
+
+    /// Returns whether `movement` is small against the modulus, and does not end at the value 0.
+    fn is_small(&self, movement: &Movement) -> bool {
+        let Step { to, increase, .. } = movement.step;
+        let modulus = (self.rules.get_modulus(to.timestamp_ms)).map_or(0, convert_to_fixed);
+        increase.is_some_and(|volume| volume <= modulus / SMALL_DIVISOR)
+            && movement.get_end_value() != 0
+    }
+
+    /// Returns whether the step at `index` is small, and the register had its rate one to three
+    /// windows earlier, with no 0 and no decrease of over 1/16 of its volume since.
+    fn has_earlier_run(&self, index: usize) -> bool {
+        let movement = &self.movements[index];
+        if !self.is_small(movement) {
+            return false;
+        }
+        let start_ms = movement.step.from.timestamp_ms;
+        let [first, last] = [self.get_reach_ms(index, RESET_WINDOW_COUNT).0, start_ms]
+            .map(|time_ms| (self.samples).partition_point(|it| it.timestamp_ms < time_ms));
+        (self.samples[first..=last].windows(2).rev())
+            .filter_map(|pair| self.rules.create_step(pair[0], pair[1]))
+            .take_while(|pair| {
+                ![pair.from.value, pair.to.value]
+                    .map(convert_to_fixed)
+                    .contains(&0)
+                    && compute_change(self.rules, pair) >= -(movement.get_volume() / BASE_DIVISOR)
+            })
+            .any(|pair| {
+                start_ms - pair.to.timestamp_ms > self.window.length_ms
+                    && (movement.rate - compute_rate(self.window, &pair)).abs()
+                        <= movement.rate / RUN_RATE_DIVISOR
+            })
     }
 
     /// Returns whether the step is a long rise that may start or end at a glitch. Its duration
@@ -354,7 +405,8 @@ impl<'a> Part<'a> {
             })
     }
 
-    /// Returns whether a fall at an end of the stretch is one of three resets on consecutive days.
+    /// Returns whether a fall at an end of the stretch is one of three resets at one time of day
+    /// within five days.
     fn has_daily_reset(&self, scope: &Scope) -> bool {
         // Jitter around 0 is no reset of a day's flow.
         let min_value = self.movements[scope.index].get_volume() / MAX_RATE_RATIO;
@@ -370,7 +422,7 @@ impl<'a> Part<'a> {
                         && shift(from.timestamp_ms) < reset.to.timestamp_ms
                 })
             });
-            has_reset.windows(3).any(|days| days == [true; 3])
+            has_reset.into_iter().filter(|it| *it).count() >= 3
         })
     }
 
@@ -478,6 +530,12 @@ impl<'a> Part<'a> {
             // Unlike a fall to 0, this rollover continues a flow.
             Some(rollover) if slice_indices(&peers, 0..*rollover).len() >= 2 => value,
             _ if has_zero => 0,
+            Some(&rollover)
+                if self.is_small(&self.movements[rollover])
+                    && peers.contains(&rollover.wrapping_sub(1)) =>
+            {
+                value
+            }
             Some(_) => value / ROLLOVER_DIVISOR,
             None => value,
         }
