@@ -131,7 +131,7 @@ class Part:
     def is_long(self, step: Step) -> bool:
         return step.get_duration_ms() > 2 * self.counter.hold_ms
 
-    def has_suspect_endpoint(self, index: int, context: range) -> bool:
+    def has_suspect_endpoint(self, index: int, stretch: range, context: range) -> bool:
         """Returns whether the step at index is a long rise that may start or end at a glitch."""
         step = self.steps[index]
         if not (self.is_long(step) and step.is_rise()):
@@ -144,8 +144,9 @@ class Part:
             self.levels[context.start : index],
             self.levels[index + 2 : context.stop + 1],
         )
-        return any(low < level - tolerance <= high for level in earlier) or any(
-            low <= level + tolerance < high for level in later
+        rise_count = len(slice_indices(self.rises, index + 1, stretch.stop))
+        return any(low < level - tolerance <= high for level in earlier) or (
+            rise_count <= 2 and any(low <= level + tolerance < high for level in later)
         )
 
     def find_stretch(self, index: int, context: range) -> range:
@@ -345,7 +346,7 @@ class Part:
         context = self.find_context(step)
         stretch = self.find_stretch(index, context)
         extended_context = self.extend_context(step, context)
-        has_suspect_endpoint = self.has_suspect_endpoint(index, extended_context)
+        has_suspect_endpoint = self.has_suspect_endpoint(index, stretch, extended_context)
         if not has_suspect_endpoint and self.is_sustained(index, stretch):
             return True
         peer_count = len(self.list_peers(index, stretch))

@@ -34,6 +34,8 @@ const RETURN_DIVISOR: i128 = 8;
 const MAX_MIRROR_RATIO: i128 = 16;
 /// A step is long if its duration exceeds this many holds.
 const LONG_HOLD_COUNT: u64 = 2;
+/// A fall refutes the end of a long rise only if at most this many rises lie between them.
+const MAX_GLITCH_RISE_COUNT: usize = 2;
 /// Within how many windows of a step the resets and meter changes are that decide it.
 const RESET_WINDOW_COUNT: u64 = 3;
 /// For how many windows a stated first value confirms a rise of at most the base.
@@ -343,12 +345,14 @@ impl<'a> Part<'a> {
         let tolerance =
             compute_noise(movement.step.from.value).max(movement.get_volume() / BACKFLOW_DIVISOR);
         let (low, high) = (movement.from_level, movement.to_level);
+        let rise_count = slice_indices(&self.rises, index + 1..scope.stretch.end).len();
         (movement.get_start_value() == 0
             && self.find_first_value(index, RESET_WINDOW_COUNT) != Some(0))
             || (self.movements[context.start..index].iter())
                 .any(|earlier| (low + 1..=high).contains(&(earlier.from_level - tolerance)))
-            || (self.movements[index + 1..context.end].iter())
-                .any(|later| (low..high).contains(&(later.to_level + tolerance)))
+            || (rise_count <= MAX_GLITCH_RISE_COUNT
+                && (self.movements[index + 1..context.end].iter())
+                    .any(|later| (low..high).contains(&(later.to_level + tolerance))))
     }
 
     fn is_sustained(&self, scope: &Scope) -> bool {
