@@ -136,7 +136,8 @@ class Part:
         step = self.steps[index]
         if not (self.is_long(step) and step.is_rise()):
             return False
-        if step.start.value == 0 and self.find_first_value(step) != 0:
+        follows_rise = index > context.start and self.steps[index - 1].is_rise()
+        if step.start.value == 0 and not follows_rise and self.find_first_value(step) != 0:
             return True
         tolerance = max(abs(step.start.value) // NOISE_DIVISOR, step.movement // 1024)
         low, high = self.levels[index : index + 2]

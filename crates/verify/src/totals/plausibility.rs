@@ -346,7 +346,11 @@ impl<'a> Part<'a> {
             compute_noise(movement.step.from.value).max(movement.get_volume() / BACKFLOW_DIVISOR);
         let (low, high) = (movement.from_level, movement.to_level);
         let rise_count = slice_indices(&self.rises, index + 1..scope.stretch.end).len();
+        // A rise that ends at 0 is a rollover. The return of such a dropout would be a fall.
+        let follows_rise =
+            slice_indices(&self.rises, context.start..index).last() == Some(&index.wrapping_sub(1));
         (movement.get_start_value() == 0
+            && !follows_rise
             && self.find_first_value(index, RESET_WINDOW_COUNT) != Some(0))
             || (self.movements[context.start..index].iter())
                 .any(|earlier| (low + 1..=high).contains(&(earlier.from_level - tolerance)))
