@@ -13,3 +13,7 @@ reproduced it.
 in `tests/gateway/test_outputs.py` expected the rows of each sensor's last reading, and now expects the last row of each sensor and variable.
 
 **Cost.** Each request searches the replica once for each group that has ended. This was not measured.
+
+**A fault of that fix.** In one run of `tests/checks/promises.sh`, an answer without a quorum had the measured variables at index 10 and the rated one at 28,
+because one group came from the replica's latest reading and the other from a search. A group now takes the last reading in its ranges that any group has
+(`groups_share_a_later_reading_only_inside_their_ranges`). That run was not reproduced.

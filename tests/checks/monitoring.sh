@@ -17,7 +17,7 @@ require_debian_packages systemd-analyze systemd
 
 "$PASTNET" init --stations 7 --sensors 1 > /dev/null
 "$PASTNET" up --no-gateway
-address=$(sed -n 's/.* metrics=//p' "$PASTNET_DEPLOYMENT/run/stations/station-0.log")
+address=$(sed -n 's/.*bound the metrics address //p' "$PASTNET_DEPLOYMENT/run/stations/station-0.log")
 # No sensor runs, so nothing is sealed and the gateway sends this authority no request.
 mkdir -p "$PASTNET_DEPLOYMENT/gateway"
 cat > "$PASTNET_DEPLOYMENT/gateway/gateway.toml" << END

@@ -28,6 +28,8 @@ const CONCURRENT_SEARCH_COUNT: usize = 8;
 struct LatestReading {
     sensor: SensorId,
     variables: BTreeSet<String>,
+    /// The timestamps at which those variables have rows.
+    ranges: Vec<SensorRange>,
     reading: Reading,
 }
 
@@ -87,6 +89,7 @@ pub async fn get_latest(
                 sensor,
                 variables,
                 reading,
+                ..
             } in cell.readings
             {
                 // The reading is in a selected range, so its site needs no filter.
@@ -126,6 +129,20 @@ fn group_variables(
     groups
 }
 
+/// Gives each of one sensor's `groups`, which ascend by index, the last reading in its ranges that any
+/// of them has. The replica's latest reading and a search can be of different moments.
+fn share_later_readings(groups: &mut [LatestReading]) {
+    for index in 0..groups.len() {
+        let (ranges, later_groups) = (&groups[index].ranges, &groups[index + 1..]);
+        let later = later_groups
+            .iter()
+            .rfind(|later| (ranges.iter()).any(|range| range.contains(later.reading.timestamp_ms)));
+        if let Some(reading) = later.map(|later| later.reading.clone()) {
+            groups[index].reading = reading;
+        }
+    }
+}
+
 /// Returns the latest readings of `sensors`, which are of one cell.
 async fn find_latest_readings(
     gateway: &Gateway,
@@ -158,6 +175,7 @@ async fn find_latest_readings(
             Some(reading) => readings.extend(reading.map(|reading| LatestReading {
                 sensor,
                 variables,
+                ranges,
                 reading,
             })),
             None => searches.push(async move {
@@ -188,6 +206,7 @@ async fn find_latest_readings(
                 let latest = reading.map(|reading| LatestReading {
                     sensor,
                     variables,
+                    ranges,
                     reading,
                 });
                 ApiResult::Ok((latest, attestation))
@@ -205,6 +224,9 @@ async fn find_latest_readings(
     }
     let get_key = |latest: &LatestReading| (latest.sensor, latest.reading.index);
     readings.sort_by_key(get_key);
+    (readings.chunk_by_mut(|left, right| left.sensor == right.sensor))
+        .for_each(share_later_readings);
+    readings.sort_by_key(get_key);
     readings.dedup_by(|latest, previous| {
         let is_same = get_key(latest) == get_key(previous);
         if is_same {
@@ -218,4 +240,37 @@ async fn find_latest_readings(
         attestation,
         has_searched,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::Verdict;
+
+    use super::*;
+
+    #[test]
+    fn groups_share_a_later_reading_only_inside_their_ranges() {
+        let create_group = |index: u32, from_ms, to_ms| LatestReading {
+            sensor: SensorId(0),
+            variables: BTreeSet::new(),
+            ranges: vec![SensorRange::new(SensorId(0), from_ms, to_ms)],
+            reading: Reading {
+                index,
+                timestamp_ms: index.into(),
+                payload: Default::default(),
+                verdict: Verdict::Verified,
+                received_at_s: None,
+                is_omitted: false,
+                is_anchored: false,
+                facts: None,
+            },
+        };
+        let mut groups = [
+            create_group(3, 0, 5),
+            create_group(10, 0, u64::MAX),
+            create_group(28, 7, u64::MAX),
+        ];
+        share_later_readings(&mut groups);
+        assert_eq!(groups.map(|group| group.reading.index), [3, 28, 28]);
+    }
 }
