@@ -7,20 +7,19 @@
 
 **Cause.** A notary signed the time at which it had first stored the reading, although that block's own witness was wrong.
 
-**Fix.** The reading whose block carries this slot's witness gets the time at which the valid witness arrived. With a `window_length` of 1 that is every reading.
+**First fix.** The reading whose block carries this slot's witness gets the time at which the valid witness arrived. With a `window_length` of 1 that is every reading.
 
 **Test.** `reading_planted_with_an_invalid_witness_gets_the_time_of_the_valid_one`.
 
-**Still open.** With a longer window, most slots' witnesses travel in later blocks. Such a slot sees the same blocks at the same times whether a living sensor sent the reading or an origin
+**What remained.** With a longer window, most slots' witnesses travel in later blocks. Such a slot sees the same blocks at the same times whether a living sensor sent the reading or an origin
 planted it, so no rule accepts only the first. Signing the time of the window's last block for every reading would end it. `received_at` would then be one or two sample periods after the arrival for
-most readings, and a sensor's last acked readings before any compromise time would be `unverifiable`. `limits/planted_inside_window.py` shows what remains.
+most readings, and a sensor's last acked readings before any compromise time would be `unverifiable`.
 
-**Attempt.** That rule was built: `vouch_readings` signs `complete_s`, and `STORED_WHILE_ALIVE` goes. The simulator's checker then needs no 60 s of grace for a planted reading. The script passed
+**Fix.** That rule was built: `vouch_readings` signs `complete_s`, and `STORED_WHILE_ALIVE` goes. The simulator's checker then needs no 60 s of grace for a planted reading. The script passed
 three times of three, and so did all 78 regression scenarios under the stricter checker, and the process tests `receive_times`, `query` and `clones`.
 
-It is not adopted yet, because `tests/checks/promises.sh` passed seed 0 and failed seed 1, in one run on an overloaded machine. One answer broke the rule `series`: without a quorum, `/api/v1/latest` gave a
-sensor's measured variables at index 10 and its rated one at index 28, and the checker merges such lines into one reading. Nothing found links that to receive times, but the failure was not
-reproduced without the rule.
+One run of `tests/checks/promises.sh` failed with it, through [an unrelated fault of `latest`](bug-latest-omits-ended-variables.md). The test is
+`reading_stored_before_its_witness_gets_the_time_of_the_witness`; the earlier rule gave other times for the same input.
 
 One simulated cell, with 200 sensors at 10 s, a window of 3, 2% radio loss, seals every 10 minutes and 26,395 readings:
 

@@ -37,8 +37,6 @@ pub mod flag {
     pub const VARIANT: u8 = 1 << 1;
     /// The row counts against its source's quota.
     pub const USES_QUOTA: u8 = 1 << 2;
-    /// A recent valid witness showed that the sensor was alive when the row was stored.
-    pub const STORED_WHILE_ALIVE: u8 = 1 << 3;
     /// This station vouched for the reading.
     pub const VOUCHED: u8 = 1 << 4;
     /// An earlier holder of this slot vouched for the reading, or `k + 1` slots did before it expired.
@@ -117,8 +115,7 @@ impl Row {
     pub(super) fn adopt_block(&mut self, block: &Row) {
         self.bytes = block.bytes.clone();
         self.stored_s = block.stored_s;
-        self.flags &= !flag::STORED_WHILE_ALIVE;
-        self.flags |= block.flags & (flag::HAS_WITNESSES | flag::STORED_WHILE_ALIVE);
+        self.flags |= block.flags & flag::HAS_WITNESSES;
     }
 
     /// Returns the indices and timestamps that `rows` span. They ascend, and are at least one.

@@ -10,8 +10,6 @@ use crate::history::{Query, Row, Rule, Setup, Verdict};
 
 /// The period of a sensor's time chain.
 const KEY_PERIOD_MS: u64 = 10_000;
-/// The longest time by which a notary's receive time may precede the reading's witness.
-const WITNESS_GRACE_MS: u64 = 60_000;
 /// `received_at` is rounded down to seconds.
 const RECEIVE_TIME_RESOLUTION_MS: u64 = 1_000;
 
@@ -372,23 +370,13 @@ impl QueryCheck<'_> {
         }
     }
 
-    /// Returns the earliest true receive time. A reading planted before a theft counts from the theft,
-    /// less the grace time if the sensor was still alive shortly before.
+    /// Returns the earliest true receive time. A reading planted before a theft counts from the theft.
     fn get_earliest_receipt_ms(&self, key: ReadingKey) -> Option<u64> {
         if let Some(taken) = self.log.get_genuine(key) {
             return Some(taken.heard_ms);
         }
         let sent_ms = *self.log.forged.get(&key)?;
-        let theft = self.log.theft.as_ref()?;
-        let was_alive =
-            theft.at_ms <= theft.last_sample_ms + 2 * WITNESS_GRACE_MS + self.get_clock_slack_ms();
-        Some(
-            sent_ms.max(
-                theft
-                    .at_ms
-                    .saturating_sub(if was_alive { WITNESS_GRACE_MS } else { 0 }),
-            ),
-        )
+        Some(sent_ms.max(self.log.theft.as_ref()?.at_ms))
     }
 
     fn check_ordering(&mut self, key: ReadingKey, row: &Row) {

@@ -400,11 +400,13 @@ fn verified_reading_stays_verified_under_any_later_compromise_time() {
 #[test]
 fn planted_reading_must_be_received_after_the_theft() {
     let planted = create_reading(6, 110, "9", 110);
-    assert_rules(
-        create_theft(400, &[&planted]),
-        [create_answer(410, Verdict::Verified, &[&planted])],
-        &[Rule::TimeBounds],
-    );
+    for (theft_s, answer_s) in [(120, 130), (400, 410)] {
+        assert_rules(
+            create_theft(theft_s, &[&planted]),
+            [create_answer(answer_s, Verdict::Verified, &[&planted])],
+            &[Rule::TimeBounds],
+        );
+    }
 }
 
 #[test]

@@ -15,8 +15,6 @@ const MAX_ROWS: usize = 2_000_000;
 const RESERVED_ROWS: usize = 64;
 /// Holes in one sensor's sealed indices beyond which its frames are refused.
 const MAX_CLOSED_RANGES: usize = 4096;
-/// How recent a valid witness must be for a storage time to count as the receive time.
-pub const LIVENESS_WINDOW_S: u32 = 60;
 
 /// The outcome of offering blocks to the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,12 +118,6 @@ impl Series {
 
     /// `gap` is the result of [`Self::find_gap`].
     fn store_blocks(&mut self, state: &mut CellState, blocks: &mut Vec<Row>, gap: Option<usize>) {
-        let alive_until_s = self.last_witnessed_ms / 1000 + u64::from(LIVENESS_WINDOW_S);
-        for block in blocks.iter_mut() {
-            if (1..=alive_until_s).contains(&block.stored_s.into()) {
-                block.flags |= flag::STORED_WHILE_ALIVE;
-            }
-        }
         let last = (blocks.last()).map(|last| (last.source.get_slot(), last.index));
         if let Some(row_offset) = gap {
             self.insert_blocks(state, row_offset, blocks);

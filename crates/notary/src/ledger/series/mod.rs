@@ -55,8 +55,6 @@ pub struct Series {
     /// Ordered by [`Row::reading`], without those in `chunks`. A variant follows the row with its reading.
     rows: Vec<Row>,
     link_key: LinkKey,
-    /// The latest timestamp in a window whose witness was valid.
-    last_witnessed_ms: u64,
     key_proof: key_proof::KeyProof,
     closed: ClosedRanges,
     /// The latest timestamp of a vouched or certified reading.

@@ -128,10 +128,10 @@ fn encode_leaf(blocks: &[Row], received_s: u32) -> Vec<u8> {
 }
 
 #[test]
-fn live_sensor_gets_the_storage_time_of_each_reading() {
+fn reading_stored_before_its_witness_gets_the_time_of_the_witness() {
     let mut ledger = create_started_ledger();
     deliver_promptly(&mut ledger, 1..=3);
-    assert_eq!(take_vouches(&mut ledger), [(1, 10), (2, 20), (3, 30)]);
+    assert_eq!(take_vouches(&mut ledger), [(1, 30), (2, 30), (3, 30)]);
 }
 
 #[test]
@@ -178,7 +178,7 @@ fn reading_planted_with_an_invalid_witness_gets_the_time_of_the_valid_one() {
         START_MS + 30_000,
     );
     deliver(&mut ledger, &blocks[2..], START_MS + 50_000);
-    assert_eq!(take_vouches(&mut ledger), [(1, 20), (2, 20), (3, 50)]);
+    assert_eq!(take_vouches(&mut ledger), [(1, 50), (2, 50), (3, 50)]);
 }
 
 #[test]
@@ -692,7 +692,7 @@ fn successor_vouches_before_its_first_valid_witness_only_after_k_plus_one_slots(
             assert_eq!(take_vouches(&mut ledger), [(block[0].index, 95)]);
         }
         deliver_promptly(&mut ledger, 10..=12);
-        assert_eq!(take_vouches(&mut ledger), [(10, 100), (11, 110), (12, 120)]);
+        assert_eq!(take_vouches(&mut ledger), [(10, 120), (11, 120), (12, 120)]);
     }
 }
 

@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use pastnet_protocol::count_skipped_samples;
 
-use super::admission::LIVENESS_WINDOW_S;
 use super::witness::{Branch, Check, ValidWindow};
 use super::{OpenWindow, Series};
 use crate::backlog::BACKLOG_AGE_MS;
@@ -185,7 +184,6 @@ impl Series {
         };
         let rows = valid.readings.iter().map(|offset| &self.rows[*offset]);
         let witness_s = get_stored_s(&self.rows[valid.witness]);
-        let witness_index = self.rows[valid.witness].index;
         let complete_s = rows.clone().map(get_stored_s).fold(witness_s, u32::max);
         if !rows.clone().all(|row| rules.is_dated_by(row, complete_s)) {
             return VouchOutcome::AwaitingBlocks;
@@ -201,7 +199,6 @@ impl Series {
         if last_ms > wall_ms {
             return VouchOutcome::Deferred;
         }
-        self.last_witnessed_ms = self.last_witnessed_ms.max(last_ms);
         self.key_proof.record_witness(complete_s);
         let mut outcome = VouchOutcome::Closed;
         let expiry_ms = wall_ms.saturating_sub(rules.witness_retention_ms);
@@ -216,18 +213,12 @@ impl Series {
                 outcome = VouchOutcome::AwaitingTestimony;
                 continue;
             }
-            // A captured origin can plant a reading before its witness exists, so the storage
-            // time counts only if the sensor was alive then and the witness followed promptly.
-            // `is_early` is a copy of the window's last block that arrived without the valid witness.
-            let is_early = index == witness_index && row.stored_s < witness_s;
-            let is_prompt = row.has(flag::STORED_WHILE_ALIVE)
-                && !is_early
-                && complete_s - row.stored_s <= LIVENESS_WINDOW_S
-                && rules.is_dated_by(row, row.stored_s);
             // A reading that claims a large clock error can be stored long before its timestamp, and so
             // before an end of service that precedes that.
             let earliest_s = (timestamp_ms.saturating_sub(rules.clock_tolerance_ms) / 1000) as u32;
-            let received_s = earliest_s.max(if is_prompt { row.stored_s } else { complete_s });
+            // `row.stored_s` proves nothing: a captured origin can store a reading without the sensor's
+            // keys, and supply its witness after a theft.
+            let received_s = earliest_s.max(complete_s);
             let (is_open, unsigned) = (!row.is_settled(rules.quorum), &mut state.unsigned);
             row.flags |= flag::VOUCHED;
             (state.quotas).add_open_vouches(is_open.into(), &mut self.usage);
