@@ -78,8 +78,8 @@ def main():
         f"five declared: {len(remaining_keys)} of {len(rows)} rows; earlier: {len(archived_keys)}"
     )
     check_condition(
-        bool(rows) and remaining_keys < archived_keys,
-        f"with five declared stations, the archive verifies {len(remaining_keys)} of {len(rows)} rows; expected fewer than {len(archived_keys)}",
+        bool(rows) and not remaining_keys,
+        f"with five declared stations, the archive verifies {len(remaining_keys)} of {len(rows)} rows; expected none",
     )
     result = cluster.run_command("total", *options, *archive, check=False)
     row = (parse_csv(result.stdout) or [{}])[0]
