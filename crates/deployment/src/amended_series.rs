@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use pastnet_evidence::{FieldValue, Registry, SeriesEffect, SeriesEntry, Variable};
+use pastnet_evidence::{FieldValue, Record, Registry, SeriesEffect, SeriesEntry, Variable};
 use pastnet_protocol::SensorId;
 use pastnet_rows::{are_stage_units_compatible, intersect_ranges};
 
@@ -16,6 +16,7 @@ use crate::site_series::{
     AmendedSensors, OverruledRatings, SiteSeries, are_units_equal, depends_on_unit,
     describe_record, list_installed_descriptions, require_no_conflicts,
 };
+use crate::void_series::list_site_void_copies;
 
 /// New field values, by `corrected_from_ms` and sensor.
 pub type SensorAmendments = BTreeMap<Option<u64>, BTreeMap<SensorId, Vec<FieldValue>>>;
@@ -352,9 +353,11 @@ impl ChangeBuilder {
         let is_renamed = |entry: &SeriesEntry| get_new_name(entry).is_some();
         let sensors = sensors.collect();
         let overruled = OverruledRatings::new(registry, &sensors);
+        let void_copies = list_site_void_copies(registry, &sensors);
+        let is_void_copy = |record: &Record| void_copies.iter().any(|(it, _)| it.record == record);
         let (overruled_records, records): (Vec<_>, Vec<_>) =
             (list_selected_records(registry, sensors, is_renamed).into_iter())
-                .partition(|(record, _)| overruled.contains_record(record));
+                .partition(|(record, _)| overruled.contains_record(record) || is_void_copy(record));
         self.withdraw_records(overruled_records, reason)?;
         for (record, sensors) in records {
             if let Some(entry) = record.get_series_entry()

@@ -29,6 +29,7 @@ mod station_keys;
 mod succession;
 pub mod time;
 mod transaction;
+mod void_series;
 
 pub use addresses::allocate_gateway_address;
 pub use amended_series::{SensorAmendments, SeriesAmendment};

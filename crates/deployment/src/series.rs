@@ -10,8 +10,9 @@ use pastnet_protocol::SensorId;
 use crate::change::ChangeBuilder;
 use crate::site_series::{
     AmendedSensors, DeviceRecord, SeriesConflict, SiteSeries, are_equivalent, list_active_records,
-    list_device_records, require_no_conflicts,
+    require_no_conflicts,
 };
+use crate::void_series::{list_series_sensors, list_void_copies};
 
 /// Returns whether the later of two entries can replace the earlier one.
 fn are_competing(left: &SeriesEntry, right: &SeriesEntry) -> bool {
@@ -69,88 +70,6 @@ pub fn has_root_record(registry: &Registry, entry: &SeriesEntry) -> bool {
         .any(|(record, _)| registry.is_root_key(record.get_signer()))
 }
 
-/// Returns the record that [`ChangeBuilder::rename_series_record`] has signed in place of `record`.
-fn find_renamed_record<'a>(
-    registry: &'a Registry,
-    sensor: SensorId,
-    record: &Record,
-) -> Option<DeviceRecord<'a>> {
-    let entry = record.get_series_entry()?;
-    let is_root = |record: &Record| registry.is_root_key(record.get_signer());
-    let withdrawal = registry
-        .list_all_series_records(sensor)
-        .iter()
-        .find(|other| {
-            let effect = other.get_series_entry().map(|entry| &entry.effect);
-            is_root(other) && effect == Some(&SeriesEffect::Withdrawal(record.id()))
-        })?;
-    list_device_records(registry, sensor)
-        .into_iter()
-        .find(|item| {
-            let other = item.entry;
-            is_root(item.record)
-                && item.record.get_issued_at_ms() == withdrawal.get_issued_at_ms()
-                && (other.from_ms, &other.effect) == (entry.from_ms, &entry.effect)
-                && (&other.site, &other.variable) != (&entry.site, &entry.variable)
-        })
-}
-
-/// The records of each entry, with their devices, by [`encode_entry`].
-type EntryIndex<'a> = BTreeMap<Vec<u8>, Vec<(DeviceRecord<'a>, SensorId)>>;
-
-fn encode_entry(entry: &SeriesEntry) -> Result<Vec<u8>> {
-    Ok(serde_json::to_vec(entry)?)
-}
-
-/// Indexes all ratings, shifts and annotations, in force or not. It reads each device once.
-fn build_entry_index(registry: &Registry) -> Result<EntryIndex<'_>> {
-    let sensors = (registry.list_records()).flat_map(|record| match record.get_body() {
-        RecordBody::Series(series) => &series.sensors[..],
-        _ => &[],
-    });
-    let mut index = EntryIndex::new();
-    for sensor in BTreeSet::from_iter(sensors.copied()) {
-        for item in list_device_records(registry, sensor) {
-            (index.entry(encode_entry(item.entry)?).or_default()).push((item, sensor));
-        }
-    }
-    Ok(index)
-}
-
-/// Returns the first of `records` that `is_candidate`, under its latest names, if it is void.
-/// `records` are those of one entry.
-fn find_void_original<'a>(
-    registry: &'a Registry,
-    records: &[(DeviceRecord<'a>, SensorId)],
-    is_candidate: impl Fn(&Record) -> bool,
-) -> Option<(DeviceRecord<'a>, SensorId)> {
-    let candidates = records.iter().filter(|(item, sensor)| {
-        is_candidate(item.record)
-            && (!item.is_withdrawn || find_renamed_record(registry, *sensor, item.record).is_some())
-    });
-    let &(mut item, sensor) = candidates.min_by_key(|(item, _)| item.get_order())?;
-    if registry.is_record_effective(item.record) {
-        return None;
-    }
-    while item.is_withdrawn
-        && let Some(renamed) = find_renamed_record(registry, sensor, item.record)
-    {
-        item = renamed;
-    }
-    Some((item, sensor))
-}
-
-/// Returns the records of `entry` in `index` that are in force.
-fn list_indexed_records<'a>(
-    registry: &Registry,
-    index: &EntryIndex<'a>,
-    entry: &SeriesEntry,
-) -> Result<Vec<(DeviceRecord<'a>, SensorId)>> {
-    let mut records = (index.get(&encode_entry(entry)?).cloned()).unwrap_or_default();
-    records.retain(|(item, _)| !item.is_withdrawn && registry.is_record_effective(item.record));
-    Ok(records)
-}
-
 impl ChangeBuilder {
     /// Signs each of `entries` for the devices of its site, in one record for each cell. It signs
     /// nothing for a device on which an equal entry is in force, so that a repeated offset does not
@@ -168,7 +87,17 @@ impl ChangeBuilder {
     ) -> Result<()> {
         let sites = BTreeSet::from_iter(entries.iter().map(|entry| entry.site.clone()));
         self.change_series(&sites, |builder| {
-            (entries.iter()).try_for_each(|entry| builder.sign_missing_entry(entry, device))
+            (sites.iter()).try_for_each(|site| builder.withdraw_void_copies(site))?;
+            (entries.iter()).try_for_each(|entry| builder.sign_missing_entry(entry, device))?;
+            for site in &sites {
+                let series = SiteSeries::new(&builder.change.registry, site);
+                ensure!(
+                    !(series.void_copies.iter()).any(|(item, _)| entries.contains(item.entry)),
+                    "the record would count as a copy of an equal one at site {site:?} that `key revoke` \
+                     has voided; give it another reason"
+                );
+            }
+            Ok(())
         })
     }
 
@@ -184,54 +113,39 @@ impl ChangeBuilder {
         })
     }
 
-    /// Withdraws the copies of the entries whose first record was effective in `previous` and is now
-    /// void, and those that an earlier revocation of the same key has missed. A void copy leaves its
-    /// original in force. Returns the entries that had copies.
+    /// Withdraws the copies of the entries whose first record is void, also those that an earlier
+    /// revocation has missed. `previous` is the registry without this change's revocation. Returns the
+    /// entries that had copies.
     pub fn withdraw_voided_series(
         &mut self,
         previous: &Registry,
         reason: &str,
     ) -> Result<Vec<SeriesEntry>> {
         let registry = &self.change.registry;
-        let index = build_entry_index(registry)?;
-        let was_effective = |record: &Record| previous.is_record_effective(record);
-        let is_affected = |record: &Record| {
-            let get_id = |it: &Registry| it.get_revocation(record.get_signer()).map(Record::id);
-            was_effective(record) || get_id(previous) != get_id(registry)
-        };
-        let is_voided = |(item, _): &(DeviceRecord<'_>, SensorId)| {
-            is_affected(item.record) && !registry.is_record_effective(item.record)
-        };
-        let mut entries = BTreeMap::new();
-        for records in (index.values()).filter(|records| records.iter().any(is_voided)) {
-            if let Some((item, _)) = find_void_original(registry, records, was_effective)
-                && !item.is_withdrawn
-            {
-                entries.insert(encode_entry(item.entry)?, item.entry);
-            } else if let Some((item, sensor)) = find_void_original(registry, records, is_affected)
-            {
-                // An entry that is added again reaches all devices at once, so no copy precedes it.
-                let first = (list_indexed_records(registry, &index, item.entry)?.into_iter())
-                    .min_by_key(|(other, id)| (other.record.get_issued_at_ms(), *id != sensor));
-                if first.is_some_and(|(_, id)| id != sensor) {
-                    entries.insert(encode_entry(item.entry)?, item.entry);
-                }
+        let sensors = registry.list_records().flat_map(list_series_sensors);
+        let copies = list_void_copies(registry, Some(previous), &sensors.copied().collect());
+        let records = group_device_records(copies.into_iter());
+        let mut entries = Vec::new();
+        for entry in records.iter().filter_map(|(it, _)| it.get_series_entry()) {
+            if !entries.contains(entry) {
+                entries.push(entry.clone());
             }
         }
-        let (mut withdrawn, mut copies) = (Vec::new(), Vec::new());
-        for entry in entries.into_values() {
-            let active = list_indexed_records(registry, &index, entry)?;
-            let records = group_device_records(active.into_iter());
-            withdrawn.extend((!records.is_empty()).then(|| entry.clone()));
-            copies.extend(records);
-        }
-        self.withdraw_records(copies, reason)?;
-        Ok(withdrawn)
+        self.withdraw_records(records, reason)?;
+        Ok(entries)
+    }
+
+    /// Withdraws the operator-signed copies of void records at `site`, as a partial revocation leaves them.
+    fn withdraw_void_copies(&mut self, site: &str) -> Result<()> {
+        let series = SiteSeries::new(&self.change.registry, site);
+        let records = group_device_records(series.list_withdrawable_copies());
+        self.withdraw_records(records, "It is a copy of a void record")
     }
 
     /// Gives every device of `sites` the entries of its site that are not ambiguous, once each.
     pub fn complete_series(&mut self, sites: &BTreeSet<String>) -> Result<()> {
         for site in sites {
+            self.withdraw_void_copies(site)?;
             let series = SiteSeries::new(&self.change.registry, site);
             let (copies, duplicates) = (
                 series.list_missing_copies(),
@@ -285,7 +199,7 @@ impl ChangeBuilder {
     }
 
     /// Replaces `record` by one with `entry`, for `sensors`. The new record and the withdrawal have one
-    /// issue time, by which [`find_renamed_record`] links them.
+    /// issue time, by which `find_renamed_record` links them.
     pub(crate) fn rename_series_record(
         &mut self,
         (record, sensors): (Record, Vec<SensorId>),

@@ -1,6 +1,7 @@
 //! Derives a site's entries in force from the series records of its devices, and what each device lacks.
 //!
 //! A record or a withdrawal that awaits its attestation counts as in force, except an overruled rating.
+//! The copy of a void record does not.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt;
@@ -9,6 +10,8 @@ use std::ops::Range;
 use pastnet_evidence::{Rating, Record, Registry, Sensor, SeriesEffect, SeriesEntry};
 use pastnet_protocol::{Decimal, SensorId};
 use pastnet_rows::{get_unit_sizes, intersect_ranges, list_descriptions, parse_rate};
+
+use crate::void_series::{SensorRecord, list_site_void_copies};
 
 /// A series record of one device.
 #[derive(Clone, Copy)]
@@ -259,6 +262,8 @@ pub struct SiteSeries<'a> {
     pub(crate) devices: Vec<SiteDevice<'a>>,
     /// One record of each distinct entry, in stored order. Of tied entries, only the one that applies.
     pub(crate) entries: Vec<DeviceRecord<'a>>,
+    /// The records in force that are copies of a void one. `devices` and `entries` omit them.
+    pub(crate) void_copies: Vec<SensorRecord<'a>>,
 }
 
 impl<'a> SiteSeries<'a> {
@@ -277,6 +282,9 @@ impl<'a> SiteSeries<'a> {
         let mut ids = BTreeSet::from_iter(registry.list_site_sensors(site));
         ids.extend(joining);
         let overruled = OverruledRatings::new(registry, &ids);
+        let mut void_copies = list_site_void_copies(registry, &ids);
+        void_copies.retain(|(item, _)| item.entry.site == site);
+        let void_ids = HashSet::<_>::from_iter(void_copies.iter().map(|(it, _)| it.record.id()));
         let mut devices = Vec::from_iter(ids.into_iter().map(|id| {
             let mut descriptions = (amended.get(&id).cloned())
                 .unwrap_or_else(|| list_installed_descriptions(registry, id));
@@ -285,6 +293,7 @@ impl<'a> SiteSeries<'a> {
                 .into_iter()
                 .filter(|item| item.entry.site == site && registry.is_record_effective(item.record))
                 .filter(|item| !overruled.contains_record(item.record))
+                .filter(|item| !void_ids.contains(&item.record.id()))
                 .partition(|item| item.is_withdrawn);
             SiteDevice {
                 id,
@@ -320,7 +329,15 @@ impl<'a> SiteSeries<'a> {
             registry,
             devices,
             entries,
+            void_copies,
         }
+    }
+
+    /// Iterates over those of `void_copies` that an operator key can withdraw. The repeated revocation
+    /// withdraws the others.
+    pub(crate) fn list_withdrawable_copies(&self) -> impl Iterator<Item = SensorRecord<'a>> {
+        (self.void_copies.iter().copied())
+            .filter(|(item, _)| !self.registry.is_root_key(item.record.get_signer()))
     }
 
     /// Returns the timestamps that `entry` applies to, until its end or the entry that supersedes it.
@@ -532,7 +549,9 @@ impl<'a> SiteSeries<'a> {
 
     /// Returns whether [`crate::ChangeBuilder::complete_series`] has nothing to sign.
     pub fn is_complete(&self) -> bool {
-        self.list_missing_copies().is_empty() && self.list_duplicate_offsets().is_empty()
+        self.list_missing_copies().is_empty()
+            && self.list_duplicate_offsets().is_empty()
+            && self.list_withdrawable_copies().next().is_none()
     }
 }
 

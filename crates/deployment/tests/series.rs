@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use pastnet_deployment::{
-    ChangeBuilder, Coverage, SensorAmendments, SeriesAmendment, SiteSeries,
+    ChangeBuilder, Coverage, SensorAmendments, SensorSpec, SeriesAmendment, SiteSeries,
     describe_unused_records, list_series_conflicts,
 };
 use pastnet_evidence::test_support::{CELL, START_MS, TestCell};
@@ -561,6 +561,95 @@ fn repeated_revocation_keeps_a_void_entry_that_was_added_again() {
         for device in [DEVICE, second, third] {
             assert_eq!(fixture.list_entries(device), entries);
         }
+    }
+}
+
+/// Adds a device of the site `weir` with `key`.
+fn add_site_device(fixture: &mut Fixture, key: &RecordKey, name: &str) -> SensorId {
+    let spec = SensorSpec {
+        name: name.to_owned(),
+        site: "weir".to_owned(),
+        ..SensorSpec::from(fixture.cell.registry.get_sensor(DEVICE).unwrap())
+    };
+    (fixture.apply_change_with_key(key, |builder| builder.add_sensors(&[spec]).map(drop))).unwrap();
+    fixture.cell.registry.find_sensor(name).unwrap()
+}
+
+#[test]
+fn repeated_revocation_keeps_an_entry_that_was_added_again_after_its_device_became_void() {
+    let mut fixture = Fixture::new();
+    let (key, operator_key) = (
+        fixture.issue_operator_key(),
+        fixture.cell.operator_key.clone(),
+    );
+    let entries = [SeriesEntry {
+        site: "weir".to_owned(),
+        ..create_rating("2", "m")
+    }];
+    add_site_device(&mut fixture, &key, "first");
+    (fixture.apply_change_with_key(&key, |builder| builder.add_series_entries(&entries))).unwrap();
+    fixture.void_key(&key);
+    let second = add_site_device(&mut fixture, &operator_key, "second");
+    fixture.add_entries(&entries);
+    let third = fixture.replace_sensor(second, "third");
+    for _ in 0..2 {
+        fixture.void_key(&key);
+        assert_eq!(fixture.list_entries(second), entries);
+        assert_eq!(fixture.list_entries(third), entries);
+    }
+}
+
+/// Returns a stolen key, and the device that has a copy of its void rating of [`DEVICE`].
+fn create_missed_copy(fixture: &mut Fixture) -> (RecordKey, SensorId) {
+    let (entries, key) = ([create_rating("100", "m")], fixture.issue_operator_key());
+    (fixture.apply_change_with_key(&key, |builder| builder.add_series_entries(&entries))).unwrap();
+    let stale = fixture.cell.registry.clone();
+    fixture.void_key(&key);
+    let successor = fixture.replace_stale_sensor(&stale);
+    assert_eq!(fixture.list_entries(successor), entries);
+    (key, successor)
+}
+
+#[test]
+fn missed_copy_of_a_void_entry_does_not_spread_and_completion_withdraws_it() {
+    let mut fixture = Fixture::new();
+    let (_, second) = create_missed_copy(&mut fixture);
+    let third = fixture.replace_sensor(second, "third");
+    assert_eq!(fixture.list_entries(third), []);
+    assert!(!SiteSeries::new(&fixture.cell.registry, SITE).is_complete());
+    fixture.complete_series();
+    for device in [DEVICE, second, third] {
+        assert_eq!(fixture.list_entries(device), []);
+    }
+}
+
+#[test]
+fn repeated_revocation_keeps_an_entry_that_was_added_again_beside_a_missed_copy() {
+    let mut fixture = Fixture::new();
+    let (key, successor) = create_missed_copy(&mut fixture);
+    let entries = [create_rating("100", "m")];
+    fixture.add_entries(&entries);
+    fixture.void_key(&key);
+    assert_eq!(fixture.list_entries(DEVICE), entries);
+    assert_eq!(fixture.list_entries(successor), entries);
+}
+
+#[test]
+fn revocation_of_the_key_that_added_an_entry_again_withdraws_its_copies() {
+    let mut fixture = Fixture::new();
+    let (entries, first_key) = ([create_offset("1")], fixture.issue_operator_key());
+    let second_key = RecordKey::from_seed(&[10; 32]);
+    fixture.cell.add_root_record(RecordBody::Operator(NamedKey {
+        name: "second".to_owned(),
+        key: second_key.get_public_key(),
+    }));
+    let mut device = DEVICE;
+    for (key, name) in [(first_key, "b"), (second_key, "c")] {
+        (fixture.apply_change_with_key(&key, |it| it.add_series_entries(&entries))).unwrap();
+        device = fixture.replace_sensor(device, name);
+        assert_eq!(fixture.list_entries(device), entries);
+        fixture.void_key(&key);
+        assert_eq!(fixture.list_entries(device), []);
     }
 }
 

@@ -38,15 +38,32 @@ impl Registry {
             .filter(|list| matches!(list.get_body(), RecordBody::RecordList(_)))
     }
 
-    /// Derives again which ids the latest revocation of `key` retains.
-    pub(super) fn update_retained_ids(&mut self, key: &[u8; 32]) {
-        let records = (self.get_revocation(key).into_iter())
-            .flat_map(|revocation| self.list_record_lists(revocation).chain([revocation]));
-        let ids = records.flat_map(|record| match record.get_body() {
+    /// Iterates over the ids that `revocation` retains.
+    fn list_revocation_ids<'a>(&'a self, revocation: &'a Record) -> impl Iterator<Item = &'a Hash> {
+        let records = self.list_record_lists(revocation).chain([revocation]);
+        records.flat_map(|record| match record.get_body() {
             RecordBody::Revocation(revocation) => revocation.retained_records.as_slice(),
             RecordBody::RecordList(list) => &list.records,
             _ => &[],
-        });
+        })
+    }
+
+    /// Returns the issue time of the first revocation that neither retains nor exempts `record`.
+    pub fn find_void_time_ms(&self, record: &Record) -> Option<u64> {
+        let is_voiding = |revocation: &&Record| {
+            matches!(revocation.get_body(), RecordBody::Revocation(body) if !body.is_exempt(record.get_body()))
+                && !self
+                    .list_revocation_ids(revocation)
+                    .any(|id| *id == record.id())
+        };
+        let revocations = (self.index).list_records(Topic::Revocation(*record.get_signer()));
+        (revocations.iter().find(is_voiding)).map(Record::get_issued_at_ms)
+    }
+
+    /// Derives again which ids the latest revocation of `key` retains.
+    pub(super) fn update_retained_ids(&mut self, key: &[u8; 32]) {
+        let ids = (self.get_revocation(key).into_iter())
+            .flat_map(|revocation| self.list_revocation_ids(revocation));
         let ids = Arc::new(ids.copied().collect());
         self.retained_ids.insert(*key, ids);
     }
