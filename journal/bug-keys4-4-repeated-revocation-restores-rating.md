@@ -10,5 +10,5 @@
 
 **Test.** `repeated_revocation_withdraws_a_copy_that_the_first_did_not_know` and its counterpart `repeated_revocation_keeps_a_void_entry_that_was_added_again` in `crates/deployment/tests/series.rs`.
 
-**Cost.** The repetition also withdraws, with a warning, an equal entry that was added again while a missed copy was in force, or after the original's device became void.
-Until the repetition, a missed copy stays in force, and `publish` can spread it.
+**Cost.** The repetition also withdrew [some entries that were added again](bug-last4-1-repeated-revocation-withdrew-added-rating.md), and until then
+[`publish` could spread a missed copy](bug-void-rating-spread-after-partial-revocation.md). Both are fixed.
