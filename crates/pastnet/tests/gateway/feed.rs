@@ -566,11 +566,12 @@ fn a_complete_cell_waits_for_the_batches_of_the_others_behind_a_load_balancer() 
     );
     cluster.run_ok(&["up", "--timeout", "120s"]);
     let registry = cluster.open_deployment().load_registry().unwrap();
-    // Each sensor fills its cell's share of a response, and one more ends the batch: three and four in all.
+    // Each sensor fills its cell's share of a response. Where the replica splits a series decides whether
+    // one more response ends the batch, so the first cell takes 1 or 2 and the second 3 or 4.
     let values = "value\n".to_owned() + &"1.5\n".repeat(50_000);
     std::fs::write(cluster.get_path("values.csv"), values).unwrap();
     let mut replays = Vec::new();
-    for (cell, sensor_count) in registry.list_cells().into_iter().zip([2, 3]) {
+    for (cell, sensor_count) in registry.list_cells().into_iter().zip([1, 3]) {
         let sensors = Vec::from_iter(registry.list_cell_sensors(cell));
         for (_, sensor) in &sensors[sensors.len() - sensor_count..] {
             let replay = [
@@ -595,32 +596,33 @@ fn a_complete_cell_waits_for_the_batches_of_the_others_behind_a_load_balancer() 
         second_address,
         cluster.open_deployment().get_gateway_address(),
     ];
-    // The response without its rows.
+    // The response without its rows, and their number.
     let fetch_head = |address: SocketAddr, cursor: &str| {
         let response = send_request_to(address, &format!("/api/v1/changes?cursor={cursor}"));
-        let (head, _) = response.body.split_once(",\"rows\":[")?;
-        serde_json::from_str::<Value>(&format!("{head}}}")).ok()
+        let (head, rows) = response.body.split_once(",\"rows\":[")?;
+        let head = serde_json::from_str::<Value>(&format!("{head}}}")).ok()?;
+        Some((head, rows.matches("\"verdict\":").count()))
     };
     for address in addresses {
         let mut cursor = String::new();
         wait_until("the gateway has read everything", || {
-            fetch_head(address, &cursor).is_some_and(|head| {
+            fetch_head(address, &cursor).is_some_and(|(head, _)| {
                 cursor = head["cursor"].as_str().unwrap().into();
                 head["has_more"] == false && head["cells_without_quorum"] == serde_json::json!([])
             })
         });
     }
-    // A proof can expire on a loaded machine, which delays its cell by a response.
-    for _ in 0..5 {
-        let mut head = serde_json::json!({"cursor": ""});
+    // A proof can expire on a loaded machine, which rightly ends the pause. Without the pause, every
+    // client gets the rows of the first cell twice.
+    wait_for("a complete copy that has got each row once", || {
+        let (mut cursor, mut row_count) = (String::new(), 0);
         for address in addresses.into_iter().cycle().take(4) {
-            head = wait_for("a quorum", || {
-                fetch_head(address, head["cursor"].as_str().unwrap()).ok_or(String::new())
-            });
+            let (head, count) = fetch_head(address, &cursor).ok_or("no quorum")?;
+            (cursor, row_count) = (head["cursor"].as_str().unwrap().into(), row_count + count);
+            if head["has_more"] == false && row_count == 4 * 50_000 {
+                return Ok(());
+            }
         }
-        if head["has_more"] == false {
-            return;
-        }
-    }
-    panic!("has_more is true after the fourth response of each of 5 clients");
+        Err(format!("4 responses have {row_count} rows"))
+    });
 }
