@@ -183,3 +183,15 @@ def test_requests_are_paced_and_only_tokens_under_the_configured_root_are_stored
         anchor = next(archive.rglob("*.anchor")).read_bytes()
         (authority.directory / "token.tst").write_bytes(anchor[10 + 32 * anchor[9] :])
         assert b"TSA" in authority.run_openssl("ts -reply -token_in -token_out -text -in token.tst")
+
+        cluster.run_command("down")
+        truncated, altered = sorted(archive.rglob("*.anchor"))[:2]
+        truncated.write_bytes(truncated.read_bytes()[:12])
+        altered.write_bytes(altered.read_bytes()[:-4] + bytes(4))
+        cluster.run_command("up")
+        for path in (truncated, altered):
+            pattern = path.name.split(".")[0] + ".*.anchor"
+            wait_until(
+                f"{path.name} has a replacement",
+                lambda pattern=pattern: len(list(archive.rglob(pattern))) == 2,
+            )

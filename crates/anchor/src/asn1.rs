@@ -4,6 +4,7 @@
 
 use cms::cert::x509::ext::Extensions;
 use cms::cert::x509::spki::AlgorithmIdentifierOwned;
+use cms::signed_data::{EncapsulatedContentInfo, SignerInfos};
 use der::asn1::{BitString, Int, ObjectIdentifier, OctetString};
 use der::{Any, Sequence};
 
@@ -40,6 +41,19 @@ pub struct TimeStampResp {
     pub time_stamp_token: Option<Any>,
 }
 
+/// RFC 5652 section 5.1. The type in `cms` rejects attribute certificates and repeated certificates.
+#[derive(Sequence)]
+pub struct SignedData {
+    pub version: u8,
+    pub digest_algorithms: Any,
+    pub encap_content_info: EncapsulatedContentInfo,
+    #[asn1(context_specific = "0", tag_mode = "IMPLICIT", optional = "true")]
+    pub certificates: Option<Vec<Any>>,
+    #[asn1(context_specific = "1", tag_mode = "IMPLICIT", optional = "true")]
+    pub crls: Option<Vec<Any>>,
+    pub signer_infos: SignerInfos,
+}
+
 #[derive(Clone, Debug, Default, Sequence)]
 pub struct Accuracy {
     pub seconds: Option<u32>,
@@ -52,7 +66,8 @@ pub struct Accuracy {
 #[derive(Clone, Debug, Sequence)]
 pub struct TstInfo {
     pub version: u8,
-    pub policy: ObjectIdentifier,
+    /// Unused. [`ObjectIdentifier`] rejects a short one, such as 1.2.3.
+    pub policy: Any,
     pub message_imprint: MessageImprint,
     pub serial_number: Int,
     pub gen_time: Any,

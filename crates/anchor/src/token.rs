@@ -1,15 +1,14 @@
 //! Parsing of a `TimeStampToken`.
 
-use cms::cert::CertificateChoices;
 use cms::cert::x509::Certificate;
 use cms::cert::x509::ext::pkix::SubjectKeyIdentifier;
 use cms::content_info::ContentInfo;
-use cms::signed_data::{SignedData, SignerIdentifier, SignerInfo};
+use cms::signed_data::{SignerIdentifier, SignerInfo};
 use der::asn1::OctetString;
 use der::oid::db::{rfc5911::ID_SIGNED_DATA, rfc5912::ID_SHA_256};
 use der::{Decode, Encode, Tag, Tagged};
 
-use crate::asn1::{ID_TST_INFO, TstInfo};
+use crate::asn1::{ID_TST_INFO, SignedData, TstInfo};
 use crate::batch::InclusionProof;
 use crate::{AnchorError, MAX_TOKEN_BYTES};
 
@@ -59,13 +58,11 @@ impl Token {
         let [signer] = signed_data.signer_infos.0.as_slice() else {
             return Err(malformed("expected exactly one signer"));
         };
-        let certificates: Vec<Certificate> =
-            (signed_data.certificates.iter().flat_map(|set| set.0.iter()))
-                .filter_map(|choice| match choice {
-                    CertificateChoices::Certificate(certificate) => Some(certificate.clone()),
-                    CertificateChoices::Other(_) => None,
-                })
-                .collect();
+        // Every other kind of certificate has a context-specific tag.
+        let certificates: Vec<Certificate> = (signed_data.certificates.iter().flatten())
+            .filter(|choice| choice.tag() == Tag::Sequence)
+            .map(|choice| choice.decode_as())
+            .collect::<Result<_, _>>()?;
         let signer_certificate = (certificates
             .iter()
             .find(|certificate| is_signer(certificate, &signer.sid)))

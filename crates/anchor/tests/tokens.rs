@@ -1,5 +1,6 @@
 //! `data/` holds the responses of OpenSSL 3.0 (`tests/gateway/timestamp_authority.py`) to `request.tsq`.
 //! `data/profiles/generate.sh` writes the files beside it.
+//! `data/forms/` holds the responses of `create_reply` in `tests/known_bugs/files/timestamp_mock.py`.
 
 use pastnet_anchor::{AnchorError, DigestBatch, TimestampRequest, Token, TrustedRoots};
 
@@ -145,4 +146,17 @@ fn a_token_of_a_batch_covers_only_its_own_digest() {
     assert_eq!(batch.encode_token(4, token_der), expected.concat());
     let bare_token = REQUEST.parse_response(RSA_RESPONSE).unwrap();
     assert!(bare_token.covers(&REQUEST.imprint) && !bare_token.covers(&[8; 32]));
+}
+
+#[test]
+fn unused_certificates_and_a_short_policy_do_not_invalidate_a_token() {
+    let roots = TrustedRoots::from_pem(include_bytes!("data/forms/root.pem")).unwrap();
+    for response in [
+        &include_bytes!("data/forms/attribute-certificate.tsr")[..],
+        include_bytes!("data/forms/repeated-certificate.tsr"),
+        include_bytes!("data/forms/short-policy.tsr"),
+    ] {
+        let token = REQUEST.parse_response(response).unwrap();
+        assert_eq!(token.verify(&roots), Ok(()));
+    }
 }

@@ -7,12 +7,16 @@ use anyhow::{Context, Result, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use tokio::sync::OnceCell;
 
 /// The largest object that is read, before and after decompression.
 pub const MAX_OBJECT_BYTES: usize = 512 << 20;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+/// Limits one request to S3. An object of 4 MiB takes 9 minutes at 64 kbit/s.
+const REQUEST_TIMEOUT: &str = "15m";
+/// Limits the silence within a response to a read or a listing.
+const READ_TIMEOUT: &str = "30s";
 
 /// Returns the `ring` provider after making it the process-wide default, which HTTPS clients need.
 #[allow(deprecated, reason = "the replacement needs rustls 0.24")]
@@ -24,26 +28,65 @@ pub fn get_tls_provider() -> Arc<rustls::crypto::CryptoProvider> {
 }
 
 #[derive(Clone)]
-pub struct Store(Arc<dyn ObjectStore>);
+pub struct Store {
+    reader: Arc<dyn ObjectStore>,
+    /// Has no read timeout, which would run during the whole upload.
+    writer: Arc<dyn ObjectStore>,
+    literal_prefix: Path,
+    /// Releases up to 0.4.0 percent-encoded the prefix.
+    encoded_prefix: Path,
+    selected_prefix: Arc<OnceCell<Path>>,
+}
 
 impl Store {
     /// Opens `location`. All later paths are relative to `prefix` inside it.
     pub fn open(location: &str, prefix: &str) -> Result<Self> {
-        Ok(Self(match location.split_once("://") {
+        match location.split_once("://") {
             None => {
-                let store = LocalFileSystem::new_with_prefix(location)?.with_fsync(true);
-                Arc::new(PrefixStore::new(store, prefix))
+                let store = Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true));
+                Self::new(store.clone(), store, prefix)
             }
-            Some(("s3", path)) => open_bucket(AmazonS3Builder::from_env(), path, prefix)?,
+            Some(("s3", path)) => open_bucket(AmazonS3Builder::from_env(), path, prefix),
             Some((scheme, _)) => {
                 bail!("the scheme is {scheme:?}; expected a directory or s3://BUCKET/PREFIX")
             }
-        }))
+        }
+    }
+
+    fn new(
+        reader: Arc<dyn ObjectStore>,
+        writer: Arc<dyn ObjectStore>,
+        prefix: &str,
+    ) -> Result<Self> {
+        let parts = Vec::from_iter(prefix.split('/').filter(|part| !part.is_empty()));
+        Ok(Self {
+            reader,
+            writer,
+            literal_prefix: Path::parse(parts.join("/"))?,
+            encoded_prefix: Path::from(prefix),
+            selected_prefix: Arc::default(),
+        })
+    }
+
+    /// Returns `path` inside the literal prefix, unless only the encoded one has objects.
+    async fn resolve_path(&self, path: &str) -> Result<Path> {
+        let has_objects = async |prefix: &Path| {
+            let listing = self.reader.list_with_delimiter(Some(prefix)).await?;
+            anyhow::Ok(!listing.common_prefixes.is_empty() || !listing.objects.is_empty())
+        };
+        let select_prefix = || async {
+            let (literal, encoded) = (&self.literal_prefix, &self.encoded_prefix);
+            let is_encoded =
+                literal != encoded && !has_objects(literal).await? && has_objects(encoded).await?;
+            anyhow::Ok(if is_encoded { encoded } else { literal }.clone())
+        };
+        let prefix = self.selected_prefix.get_or_try_init(select_prefix).await?;
+        Ok(prefix.parts().chain(Path::from(path).parts()).collect())
     }
 
     pub async fn write_object(&self, path: &str, bytes: Vec<u8>) -> Result<()> {
-        self.0
-            .put(&Path::from(path), bytes.into())
+        self.writer
+            .put(&self.resolve_path(path).await?, bytes.into())
             .await
             .with_context(|| format!("cannot write {path} to the archive"))?;
         Ok(())
@@ -51,8 +94,8 @@ impl Store {
 
     pub async fn read_object(&self, path: &str) -> Result<Vec<u8>> {
         let object = self
-            .0
-            .get(&Path::from(path))
+            .reader
+            .get(&self.resolve_path(path).await?)
             .await
             .with_context(|| format!("cannot read {path} from the archive"))?;
         let size_bytes = object.meta.size;
@@ -66,8 +109,8 @@ impl Store {
     /// Returns the names of the objects directly inside `directory`.
     pub async fn list_objects(&self, directory: &str) -> Result<Vec<String>> {
         let listing = self
-            .0
-            .list_with_delimiter(Some(&Path::from(directory)))
+            .reader
+            .list_with_delimiter(Some(&self.resolve_path(directory).await?))
             .await?;
         Ok(listing
             .objects
@@ -79,8 +122,8 @@ impl Store {
     /// Returns the names of the directories directly inside `directory`.
     pub async fn list_directories(&self, directory: &str) -> Result<Vec<String>> {
         let listing = self
-            .0
-            .list_with_delimiter(Some(&Path::from(directory)))
+            .reader
+            .list_with_delimiter(Some(&self.resolve_path(directory).await?))
             .await?;
         Ok(listing
             .common_prefixes
@@ -91,7 +134,7 @@ impl Store {
 }
 
 /// Opens `prefix` inside `path`, which is `BUCKET` or `BUCKET/PREFIX`.
-fn open_bucket(builder: AmazonS3Builder, path: &str, prefix: &str) -> Result<Arc<dyn ObjectStore>> {
+fn open_bucket(builder: AmazonS3Builder, path: &str, prefix: &str) -> Result<Store> {
     // Without this check, object_store would ask the cloud metadata address for credentials.
     ensure!(
         builder
@@ -101,7 +144,8 @@ fn open_bucket(builder: AmazonS3Builder, path: &str, prefix: &str) -> Result<Arc
     );
     let (bucket, path) = path.split_once('/').unwrap_or((path, ""));
     get_tls_provider();
-    let store = builder
+    let get_key = AmazonS3ConfigKey::Client;
+    let builder = builder
         .with_bucket_name(bucket)
         // A bucket with Object Lock refuses a write without a checksum.
         .with_checksum_algorithm(Checksum::SHA256)
@@ -109,11 +153,13 @@ fn open_bucket(builder: AmazonS3Builder, path: &str, prefix: &str) -> Result<Arc
             retry_timeout: RETRY_TIMEOUT,
             ..Default::default()
         })
-        .build()?;
-    Ok(Arc::new(PrefixStore::new(
-        store,
-        format!("{path}/{prefix}"),
-    )))
+        .with_config(get_key(ClientConfigKey::Timeout), REQUEST_TIMEOUT);
+    let reader = (builder.clone()).with_config(get_key(ClientConfigKey::ReadTimeout), READ_TIMEOUT);
+    Store::new(
+        Arc::new(reader.build()?),
+        Arc::new(builder.build()?),
+        &format!("{path}/{prefix}"),
+    )
 }
 
 #[cfg(test)]
@@ -143,16 +189,62 @@ mod tests {
         .unwrap();
     }
 
-    #[tokio::test]
-    async fn a_bucket_with_object_lock_accepts_a_write() {
+    /// Opens a bucket whose server is `serve`.
+    fn open_mock_bucket(serve: fn(&TcpListener)) -> Store {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let builder = AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
             .with_allow_http(true)
             .with_access_key_id("gateway")
             .with_secret_access_key("secret");
-        std::thread::spawn(move || serve_locked_bucket(&listener));
-        let store = Store(open_bucket(builder, "basin/archive", "v1").unwrap());
+        std::thread::spawn(move || serve(&listener));
+        open_bucket(builder, "basin/archive", "v1").unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_bucket_with_object_lock_accepts_a_write() {
+        let store = open_mock_bucket(serve_locked_bucket);
         store.write_object("object", b"abc".into()).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn an_object_that_arrives_steadily_outlasts_the_read_timeout() {
+        let store = open_mock_bucket(|listener| {
+            let (mut stream, _) = listener.accept().unwrap();
+            (BufReader::new(&stream).lines()).find(|line| line.as_ref().unwrap().is_empty());
+            let headers = "ETag: \"1\"\r\nLast-Modified: Thu, 01 Jan 2026 00:00:00 GMT";
+            write!(
+                stream,
+                "HTTP/1.1 200 OK\r\n{headers}\r\nContent-Length: 32\r\n\r\n"
+            )
+            .unwrap();
+            for _ in 0..32 {
+                std::thread::sleep(Duration::from_secs(1));
+                stream.write_all(b"x").unwrap();
+            }
+        });
+        assert_eq!(store.read_object("object").await.unwrap(), [b'x'; 32]);
+    }
+
+    #[tokio::test]
+    async fn a_prefix_is_literal_unless_only_its_encoded_form_has_objects() {
+        const LITERAL: &str = "río ~#/v1/directory/object";
+        const ENCODED: &str = "r%C3%ADo %7E%23/v1/directory/object";
+        for (existing, expected) in [
+            (&[][..], LITERAL),
+            (&[ENCODED], ENCODED),
+            (&[ENCODED, LITERAL], LITERAL),
+        ] {
+            let bucket = Arc::new(object_store::memory::InMemory::new());
+            for path in existing {
+                let path = Path::parse(path).unwrap();
+                bucket.put(&path, "old".into()).await.unwrap();
+            }
+            let store = Store::new(bucket.clone(), bucket.clone(), "/río ~#//v1").unwrap();
+            let result = store.write_object("directory/object", b"new".into());
+            result.await.unwrap();
+            let object = bucket.get(&Path::parse(expected).unwrap()).await.unwrap();
+            assert_eq!(object.bytes().await.unwrap(), "new", "{existing:?}");
+        }
     }
 }

@@ -1,11 +1,12 @@
 //! Obtains an RFC 3161 token for every archived seal, with one request for all that wait.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use pastnet_anchor::{DigestBatch, MAX_TOKEN_BYTES, TimestampRequest, Token, TrustedRoots};
-use pastnet_archive::get_tls_provider;
+use pastnet_archive::{DamagedToken, get_tls_provider};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Hash;
 use pastnet_evidence::read::SegmentId;
@@ -28,6 +29,8 @@ const MAX_QUEUED_SEALS: usize = 65_536;
 struct SealQueue {
     /// Ascending by time, with the statement's digest once it has been read.
     seals: BTreeMap<(SegmentId, CellId), Option<Hash>>,
+    /// Those of `seals` that have a damaged token.
+    damaged_seals: BTreeSet<(SegmentId, CellId)>,
     next_request_at: Instant,
 }
 
@@ -72,6 +75,7 @@ impl Authority {
             http,
             queue: Mutex::new(SealQueue {
                 seals: BTreeMap::new(),
+                damaged_seals: BTreeSet::new(),
                 next_request_at: Instant::now() + MIN_REQUEST_INTERVAL,
             }),
         })
@@ -122,9 +126,16 @@ impl Archiver {
         let anchored: BTreeSet<_> = tokens.iter().map(|id| (id.seal, &id.authority)).collect();
         let segments = self.archive.list_segments(cell, from_ms..u64::MAX).await?;
         for authority in &self.authorities {
-            let seals = &mut authority.queue.lock().await.seals;
+            let SealQueue {
+                seals,
+                damaged_seals,
+                ..
+            } = &mut *authority.queue.lock().await;
+            damaged_seals.retain(|seal| seals.contains_key(seal));
             for &segment in &segments {
-                if anchored.contains(&(segment, &authority.name)) {
+                if anchored.contains(&(segment, &authority.name))
+                    && !damaged_seals.contains(&(segment, cell))
+                {
                     seals.remove(&(segment, cell));
                 } else if segment.is_signed {
                     seals.entry((segment, cell)).or_default();
@@ -132,6 +143,40 @@ impl Archiver {
             }
             while seals.len() > MAX_QUEUED_SEALS {
                 seals.pop_first();
+            }
+        }
+        Ok(())
+    }
+
+    /// Queues the seals that end in `window_ms` with each authority whose tokens of them are all damaged.
+    pub(super) async fn audit_tokens(&self, cell: CellId, window_ms: &Range<u64>) -> Result<()> {
+        if self.authorities.is_empty() {
+            return Ok(());
+        }
+        let ids = self.archive.list_tokens(cell, window_ms.clone()).await?;
+        let fingerprint = self.gateway.client.get_registry().fingerprint();
+        for ids in ids.chunk_by(|a, b| (a.seal, &a.authority) == (b.seal, &b.authority)) {
+            let seal = ids[0].seal;
+            let is_issuer = |authority: &&Authority| authority.name == ids[0].authority;
+            let Some(authority) = self.authorities.iter().find(is_issuer) else {
+                continue;
+            };
+            if seal.last_ms >= window_ms.end {
+                continue;
+            }
+            let digest = (self.read_statement(cell, &seal).await?).digest(&fingerprint);
+            let mut has_valid_token = false;
+            for id in ids {
+                has_valid_token |= match self.archive.read_token(cell, id).await {
+                    Ok(token) => token.covers(&digest) && token.verify(&authority.roots).is_ok(),
+                    Err(error) if error.is::<DamagedToken>() => false,
+                    Err(error) => return Err(error),
+                };
+            }
+            if !has_valid_token {
+                let queue = &mut *authority.queue.lock().await;
+                queue.seals.insert((seal, cell), Some(digest));
+                queue.damaged_seals.insert((seal, cell));
             }
         }
         Ok(())

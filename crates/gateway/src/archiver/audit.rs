@@ -134,7 +134,8 @@ impl Archiver {
         for window_ms in windows_ms {
             let seals = (self.audit_segments(cell, &window_ms, &mut stations)).await;
             let checkpoints = self.audit_checkpoints(cell, &window_ms).await;
-            if let Err(error) = seals.and(checkpoints) {
+            let tokens = self.audit_tokens(cell, &window_ms).await;
+            if let Err(error) = seals.and(checkpoints).and(tokens) {
                 queue.add_urgent_range(window_ms);
                 result = result.and(Err(error));
             }
