@@ -107,6 +107,8 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
         version = 6
     if kind == "record_list" or (kind == "revocation" and any(map(value.get, VERSION_6_MEMBERS))):
         version = 6
+    if kind == "root_list" and value.get("survivor") is not None:
+        version = 6
     require(document["version"] == version, "a record has an unknown version")
     digests, entries = [], []
     schemas = list_entry_schemas(kind, value, len(texts))

@@ -111,7 +111,7 @@ HEADERS: dict[str, Schema] = {
     "cells": [{"id": U16}],
     "replacement": {"cell": U16, "change": SLOT_CHANGE},
     "recovery": {"cell": U16, "at_ms": U64, "survivors": [U16], "changes": [SLOT_CHANGE]},
-    "root_list": {"cell": U16, "roots": [Digest]},
+    "root_list": {"cell": U16, "roots": [Digest], "survivor": Omissible(U16)},
     "record_list": {"records": [Digest]},
     "operator": NAMED_KEY,
     "revocation": {

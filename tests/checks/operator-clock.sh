@@ -79,7 +79,12 @@ expect_refusal recover-cell --lost "${members[@]}" --reason test --yes
 
 # Without any reference, completeness must stay unproven until after the true time.
 "$PASTNET" down
-run_with_offset -1h recover-cell --lost "${members[@]}" --reason test --yes
+# A clock that is behind by more than the margin of a day contradicts the operator's --last-running.
+for option in --archive=none "--last-running=$(date --utc +%FT%TZ)"; do
+    if run_with_offset -2d recover-cell --lost "${members[@]}" --reason test --yes "$option" 2> output; then exit 1; fi
+    grep -q "this machine's clock" output
+done
+run_with_offset -1h recover-cell --lost "${members[@]}" --reason test --yes --trust-local-clock
 recovered_ms=$(sed -n 's/.*"recovery":{"cell":0,"at_ms":\([0-9]*\).*/\1/p' deployment/registry)
 [ "$recovered_ms" -gt "$(date +%s)000" ]
 

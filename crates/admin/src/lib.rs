@@ -18,7 +18,9 @@ mod update;
 
 pub use addition::Addition;
 pub use keys::{KeyEntry, KeyRole, list_keys};
-pub use replacement::{NewStation, OperatorEnvironment, Procedure, ReplacementOptions};
+pub use replacement::{
+    NewStation, OperatorEnvironment, Procedure, RecoveryOptions, ReplacementOptions,
+};
 pub use restore::RestoreReport;
 pub use session::Session;
 pub use time_confirmation::ConfirmationReport;

@@ -83,6 +83,12 @@ impl Session {
             .iter()
             .map(|member| member.station)
             .collect();
+        let remedy = match registry.list_recoveries(cell).next() {
+            Some(_) => {
+                "; if the cell was recovered without this archive, repeat that `pastnet recover-cell` with it as --archive, and then this command"
+            }
+            None => "",
+        };
         for id in archive.list_segments(cell, 0..u64::MAX).await? {
             let mut deliveries = self.put_segment(&mut members, cell, id, &[]).await;
             let is_needed = deliveries.contains(&SegmentDelivery::Refused);
@@ -104,7 +110,7 @@ impl Session {
                 report.seal_count += 1;
                 report.restored_count += usize::from(is_needed);
             } else {
-                report.failures.push(format!("the archived seal {} of cell {cell} is unreadable, corrupt or lacks valid signatures", hex::encode(id.root)));
+                report.failures.push(format!("the archived seal {} of cell {cell} is unreadable, corrupt or lacks valid signatures{remedy}", hex::encode(id.root)));
             }
             on_seal();
         }

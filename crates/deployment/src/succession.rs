@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{
-    Record, RecordBody, Recovery, Registry, Replacement, RootList, SigningHistory, SlotChange,
-    Station, get_exposure_limit, get_key_period, list_station_cells,
+    Hash, Record, RecordBody, Recovery, Registry, Replacement, RootList, Scope, SigningHistory,
+    SlotChange, Station, get_exposure_limit, get_key_period, list_station_cells,
 };
 use pastnet_protocol::{CellId, StationId};
 use rand::CryptoRng;
@@ -70,6 +70,20 @@ pub fn get_settled_time_ms(registry: &Registry, cell: CellId) -> u64 {
     since_ms
         + windows.max().unwrap_or(0).min(MAX_SETTLING_MS)
         + 2 * registry.parameters().testimony_interval_ms
+}
+
+/// Iterates over the lists that the recoveries of `cell` made for `survivor`, each with its record id.
+fn list_survivor_root_lists(
+    registry: &Registry,
+    cell: CellId,
+    survivor: StationId,
+) -> impl Iterator<Item = (Hash, &RootList)> {
+    (registry.list_scope_records(Scope::Global)).filter_map(move |record| match record.get_body() {
+        RecordBody::RootList(list) if (list.cell, list.survivor) == (cell, Some(survivor)) => {
+            Some((record.id(), list))
+        }
+        _ => None,
+    })
 }
 
 impl ChangeBuilder {
@@ -153,6 +167,68 @@ impl ChangeBuilder {
         Ok(successors)
     }
 
+    /// Stores the `roots` of archived summaries by `survivor`, so that its later retirement keeps them
+    /// valid. The recovered cell cannot prove the completeness of their time again. Needs the root key.
+    pub fn add_survivor_roots(
+        &mut self,
+        cell: CellId,
+        survivor: StationId,
+        mut roots: Vec<Hash>,
+    ) -> Result<()> {
+        let lists = list_survivor_root_lists(self.get_registry(), cell, survivor);
+        let listed = BTreeSet::from_iter(lists.flat_map(|(_, list)| list.roots.iter().copied()));
+        roots.retain(|root| !listed.contains(root));
+        self.add_root_lists(cell, Some(survivor), &roots).map(drop)
+    }
+
+    /// Signs `recovery` again if it omits one of `voided_ids`, or a root that a lost station of
+    /// `successions` signed with a retired key. The later record applies. Needs the root key.
+    pub fn amend_recovery(
+        &mut self,
+        recovery: &Record,
+        successions: &[Succession],
+        voided_ids: &[Hash],
+    ) -> Result<()> {
+        let RecordBody::Recovery(original) = recovery.get_body() else {
+            anyhow::bail!("expected a recovery record, got {recovery:?}");
+        };
+        let (cell, mut amended) = (original.cell, original.clone());
+        self.now_ms = self.now_ms.max(recovery.get_issued_at_ms() + 1);
+        for succession in successions {
+            let tenure = self.get_registry().get_tenure(cell, succession.retired);
+            let tenure = tenure.context("a lost station has no tenure in the recovered cell")?;
+            let period = (tenure.retirement_period).context("a lost station is not retired")?;
+            let change = (amended.changes.iter_mut().find(|it| it.slot == tenure.slot))
+                .context("the recovery does not change the slot of a lost station")?;
+            let mut roots = succession.history.list_roots(cell, period);
+            roots.retain(|root| !tenure.is_root_listed(root));
+            change.listed_records.extend(voided_ids);
+            (change.root_list_ids).extend(self.add_root_lists(cell, None, &roots)?);
+        }
+        if amended != *original {
+            self.add_records(vec![RecordBody::Recovery(amended)])?;
+        }
+        Ok(())
+    }
+
+    /// Adds `roots` in as few records as possible, and returns their ids.
+    fn add_root_lists(
+        &mut self,
+        cell: CellId,
+        survivor: Option<StationId>,
+        roots: &[Hash],
+    ) -> Result<Vec<Hash>> {
+        let add_list = |roots: &[Hash]| {
+            let list = RootList {
+                cell,
+                roots: roots.to_vec(),
+                survivor,
+            };
+            Ok(self.add_record(RecordBody::RootList(list))?.id())
+        };
+        roots.chunks(MAX_RECORD_ROOTS).map(add_list).collect()
+    }
+
     fn add_successor(
         &mut self,
         succession: &Succession,
@@ -202,24 +278,20 @@ impl ChangeBuilder {
             .list_endorsed_records(cell)
             .filter(may_rest_on_retired_key);
         let listed_records = endorsed.map(Record::id).collect();
-        let mut chunks = roots.chunks(MAX_RECORD_ROOTS).map(<[_]>::to_vec);
-        let listed_roots = chunks.next().unwrap_or_default();
-        let first_index = self.change.records.len();
-        let lists = chunks.map(|roots| RecordBody::RootList(RootList { cell, roots }));
-        self.add_records(lists.collect())?;
+        let lists = list_survivor_root_lists(registry, cell, succession.retired);
+        let mut root_list_ids = Vec::from_iter(lists.map(|(id, _)| id));
+        let (listed_roots, further_roots) = roots.split_at(roots.len().min(MAX_RECORD_ROOTS));
+        root_list_ids.extend(self.add_root_lists(cell, None, further_roots)?);
         Ok(SlotChange {
             slot,
             generation: generation.context("the slot has had 65,535 holders")?,
             station: successor,
             since_ms,
             last_proven_period,
-            listed_roots,
+            listed_roots: listed_roots.to_vec(),
             listed_records,
             listed_by: succession.history.list_sources(cell),
-            root_list_ids: self.change.records[first_index..]
-                .iter()
-                .map(Record::id)
-                .collect(),
+            root_list_ids,
         })
     }
 

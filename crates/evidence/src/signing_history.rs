@@ -37,15 +37,18 @@ impl SigningHistory {
         }
     }
 
-    /// Adds the digest of `summary` as a root, if the summary is valid. The station must be its signer.
+    /// Adds the digest of `summary` as a root, if its signature is valid. The station must be its signer.
     pub fn add_summary(
         &mut self,
         registry: &Registry,
         verifier: &mut SignatureVerifier,
         summary: &Summary,
     ) {
-        if summary.verify(registry, verifier).is_ok() {
-            let digest = summary.body.digest(&registry.fingerprint());
+        let digest = summary.body.digest(&registry.fingerprint());
+        if verifier
+            .verify(registry, &digest, &summary.signature)
+            .is_ok()
+        {
             self.add_root(
                 (summary.body.selection.cell, digest),
                 summary.signature.period,
@@ -96,10 +99,15 @@ impl SigningHistory {
     pub fn get_exposure(&self, cell: CellId, limit: u32, default_period: u32) -> (u32, Vec<Hash>) {
         let period = self.get_latest_period().max(self.earliest_exposure);
         let first_period = period.unwrap_or(default_period).min(limit);
+        (first_period, self.list_roots(cell, first_period))
+    }
+
+    /// Returns the roots of `cell` that were signed in `first_period` or later.
+    pub fn list_roots(&self, cell: CellId, first_period: u32) -> Vec<Hash> {
         let roots = (self.periods.iter())
             .filter(|((other, _), period)| *other == cell && **period >= first_period)
             .map(|((_, root), _)| *root);
-        (first_period, roots.collect())
+        roots.collect()
     }
 }
 

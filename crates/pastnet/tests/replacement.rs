@@ -239,6 +239,34 @@ fn replacement_is_not_signed_beside_that_of_a_lower_station_id() {
 }
 
 #[test]
+fn recovery_without_a_clock_reference_needs_an_earlier_time_from_the_operator() {
+    let cluster = Cluster::initialize(7, 1, &[]);
+    let names = Vec::from_iter((0..7).map(|number| format!("station-{number}")));
+    let mut recovery = vec!["recover-cell", "--reason=test", "--yes", "--lost"];
+    recovery.extend(names.iter().map(String::as_str));
+    let count_records = || cluster.open_deployment().load_registry().unwrap().len();
+    let record_count = count_records();
+    let future = format!(
+        "--last-running={}",
+        jiff::Timestamp::now() + jiff::SignedDuration::from_hours(48)
+    );
+    for (option, expected) in [
+        ("--archive=none", "nothing can check this machine's clock"),
+        (
+            "--last-running=now",
+            "nothing can check this machine's clock",
+        ),
+        (&future, "before --last-running"),
+    ] {
+        let error = cluster.run_failing(&[&recovery[..], &[option]].concat());
+        assert!(error.contains(expected), "{option}: {error}");
+        assert_eq!(count_records(), record_count, "{option}");
+    }
+    recovery.push("--last-running=2020-01-01T00:00:00Z");
+    cluster.run_ok(&recovery);
+}
+
+#[test]
 fn recovery_refuses_a_missing_archive_and_a_revoked_survivor() {
     let cluster = Cluster::start(7, 2, &FAST_PARAMETERS);
     let history = cluster.run_fleet("2s");

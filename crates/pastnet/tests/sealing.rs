@@ -126,7 +126,14 @@ fn cell_that_lost_every_station_is_restored_from_the_archive() {
         .for_each(|name| std::fs::remove_dir_all(get_data_directory(&cluster, name)).unwrap());
     assert!(cluster.run_failing(&["restore"]).contains("recover-cell"));
 
-    let mut recovery = vec!["recover-cell", "--reason", "flood", "--yes", "--lost"];
+    let mut recovery = vec![
+        "recover-cell",
+        "--trust-local-clock",
+        "--reason",
+        "flood",
+        "--yes",
+        "--lost",
+    ];
     recovery.extend(names.iter().map(String::as_str));
     cluster.run_ok(&recovery);
     // The new stations serve other times, and do not pass off the archived ones as empty.
@@ -220,7 +227,12 @@ fn gateway_returns_the_lost_records_with_the_seals() {
     office.run_ok(&["down"]);
     std::fs::remove_dir_all(office.get_path("deployment/stations")).unwrap();
     let names = Vec::from_iter((0..7).map(|number| format!("station-{number}")));
-    let mut recovery = vec!["recover-cell", "--archive", location.to_str().unwrap()];
+    let mut recovery = vec![
+        "recover-cell",
+        "--trust-local-clock",
+        "--archive",
+        location.to_str().unwrap(),
+    ];
     recovery.extend(["--reason", "flood", "--yes", "--lost"]);
     recovery.extend(names.iter().map(String::as_str));
     vault.run_ok(&recovery);

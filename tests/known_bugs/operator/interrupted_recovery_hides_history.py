@@ -41,6 +41,7 @@ def main():
     cluster.kill_gateway()
     cluster.kill_stations(*STATIONS)
     command = [BINARY, "recover-cell", "--lost", *STATIONS, "--reason", "Wildfire", "--yes"]
+    command.append("--trust-local-clock")
     if "control" not in sys.argv:
         strace = [
             "strace",

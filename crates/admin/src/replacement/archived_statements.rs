@@ -1,18 +1,30 @@
 //! Takes from the archive what a recovery cannot learn from survivors.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use pastnet_archive::Archive;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{Change, Succession, get_exposure_limit};
-use pastnet_evidence::{SignatureVerifier, get_key_period};
-use pastnet_protocol::CellId;
+use pastnet_evidence::{Hash, Registry, SignatureVerifier, SigningHistory, get_key_period};
+use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::{
     FileSystem, OsFileSystem, SegmentReader, SegmentStore, get_segment_directory,
 };
 
 use crate::Session;
+
+/// The digests of the archived summaries that each survivor has signed.
+pub(super) type SurvivorRoots = BTreeMap<StationId, Vec<Hash>>;
+
+/// Returns the latest key period from which the statements of the lost `station` can need listing.
+fn get_listing_limit(registry: &Registry, cell: CellId, station: StationId) -> u32 {
+    let retirement_period =
+        (registry.get_tenure(cell, station)).and_then(|it| it.retirement_period);
+    get_exposure_limit(registry, station, get_wall_time_ms())
+        .min(retirement_period.unwrap_or(u32::MAX))
+}
 
 impl Session {
     /// Opens the archive at `location` and stores its registry records locally, so that the new
@@ -51,16 +63,15 @@ impl Session {
 
     /// Adds the archived seals and unsealable certificates of `cell` to the history of each lost station.
     /// Without this, one that no survivor holds would lose the signatures of their last key period.
-    pub(crate) fn collect_archived_statements(
+    pub(super) fn collect_archived_statements(
         &self,
         archive: &Archive,
         cell: CellId,
         successions: &mut [Succession],
-    ) -> Result<()> {
+    ) -> Result<SurvivorRoots> {
         let registry = self.get_registry();
-        let now_ms = get_wall_time_ms();
         let get_earliest_ms = |succession: &Succession| {
-            let limit = get_exposure_limit(&registry, succession.retired, now_ms);
+            let limit = get_listing_limit(&registry, cell, succession.retired);
             registry.get_earliest_timestamp_ms(
                 succession
                     .history
@@ -120,16 +131,16 @@ impl Session {
     }
 
     /// Adds the archived summaries of each lost station's last key period to its history, so that the
-    /// checkpoints of that period still prove their completeness.
+    /// checkpoints of that period still prove their completeness. Returns those of the survivors.
     fn collect_archived_summaries(
         &self,
         archive: &Archive,
         cell: CellId,
         successions: &mut [Succession],
-    ) -> Result<()> {
-        let (registry, now_ms) = (self.get_registry(), get_wall_time_ms());
+    ) -> Result<SurvivorRoots> {
+        let registry = self.get_registry();
         let get_exposed_period = |succession: &Succession| {
-            let limit = get_exposure_limit(&registry, succession.retired, now_ms);
+            let limit = get_listing_limit(&registry, cell, succession.retired);
             succession.history.get_exposure(cell, limit, u32::MAX).0
         };
         let first_period = successions.iter().map(get_exposed_period).min();
@@ -137,17 +148,32 @@ impl Session {
         // An as-of time is the least of a quorum's, so it can precede a signature's key period.
         ids.retain(|id| Some(get_key_period(id.as_of_ms).saturating_add(1)) >= first_period);
         let mut verifier = SignatureVerifier::default();
+        // The successors of a recovery that is amended prove nothing about the time before it.
+        let lost = successions
+            .iter()
+            .filter_map(|it| registry.get_tenure(cell, it.retired));
+        let end_ms = lost.filter_map(|tenure| tenure.until_ms).min();
+        let is_survivor = |station| {
+            registry.get_tenure(cell, station).is_some_and(|tenure| {
+                tenure.until_ms.is_none() && end_ms.is_none_or(|end_ms| tenure.since_ms < end_ms)
+            })
+        };
+        let mut survivors = BTreeMap::<StationId, SigningHistory>::new();
         for id in ids {
             let checkpoint = self.runtime.block_on(archive.read_checkpoint(cell, &id));
             let checkpoint = checkpoint.inspect_err(|error| tracing::warn!("skipping: {error:#}"));
             let pages = checkpoint.unwrap_or_default().pages;
             for summary in pages.iter().flat_map(|page| &page.summaries) {
-                let is_signer = |it: &&mut Succession| it.retired == summary.get_station();
-                if let Some(succession) = successions.iter_mut().find(is_signer) {
-                    (succession.history).add_summary(&registry, &mut verifier, summary);
-                }
+                let signer = summary.get_station();
+                let history = match successions.iter_mut().find(|it| it.retired == signer) {
+                    Some(succession) => &mut succession.history,
+                    None if is_survivor(signer) => survivors.entry(signer).or_default(),
+                    None => continue,
+                };
+                history.add_summary(&registry, &mut verifier, summary);
             }
         }
-        Ok(())
+        let survivors = survivors.into_iter();
+        Ok((survivors.map(|(station, history)| (station, history.list_roots(cell, 0)))).collect())
     }
 }

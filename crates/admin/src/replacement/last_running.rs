@@ -81,6 +81,24 @@ pub(super) fn require_time_after_signatures(
     Ok(())
 }
 
+/// Fails unless the operator has stated `last_running_ms` and it is at most `now_ms`, the time of a clock
+/// that no station could check. Every lost reading then precedes the recovery, however wrong that clock is.
+pub(super) fn require_independent_time(last_running_ms: Option<u64>, now_ms: u64) -> Result<()> {
+    let now = pastnet_client::rows::format_timestamp(now_ms);
+    let Some(last_running_ms) = last_running_ms else {
+        bail!(
+            "no station answers, so nothing can check this machine's clock, which shows {now}. Pass the \
+             date and time at which the stations stopped as --last-running, or --trust-local-clock if \
+             you have checked the clock"
+        );
+    };
+    ensure!(
+        last_running_ms <= now_ms,
+        "this machine's clock is at {now}, before --last-running; correct one of them"
+    );
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use pastnet_evidence::test_support::*;

@@ -3,6 +3,7 @@
 //! The procedures reach the stations, the clock and the deployment only through
 //! [`OperatorEnvironment`], so the simulator runs them unchanged.
 
+mod amendment;
 mod archived_statements;
 mod collection;
 mod last_running;
@@ -19,6 +20,7 @@ use pastnet_evidence::{Record, Registry};
 use pastnet_protocol::{CellId, StationId};
 
 pub use self::procedure::{NewStation, Procedure, ReplacementOptions};
+pub use self::session::RecoveryOptions;
 
 /// What an operator with the root key has at hand.
 #[expect(async_fn_in_trait, reason = "the futures are polled on one thread")]

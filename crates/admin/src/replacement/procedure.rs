@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use pastnet_deployment::{
-    Change, SensorIssuer, SigningHistory, StationAddresses, Succession, list_station_cells,
+    Change, ChangeBuilder, SensorIssuer, SigningHistory, StationAddresses, Succession,
+    list_station_cells,
 };
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{Record, RecordBody, Registry, Scope, Station};
@@ -217,10 +218,19 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
 
     /// Signs the change that completes [`Self::prepare_recovery`].
     pub fn sign_recovery(&mut self, cell: CellId, successions: &[Succession]) -> Result<Change> {
+        Ok(self.build_recovery(cell, successions)?.finish())
+    }
+
+    /// Like [`Self::sign_recovery`], for a caller that adds further records.
+    pub(super) fn build_recovery(
+        &mut self,
+        cell: CellId,
+        successions: &[Succession],
+    ) -> Result<ChangeBuilder> {
         let mut builder = self.environment.start_change()?;
         builder.recover_cell(self.issuer, cell, successions, self.reason, &mut self.rng)?;
         require_distinct_addresses(&builder)?;
-        Ok(builder.finish())
+        Ok(builder)
     }
 }
 
@@ -319,7 +329,7 @@ fn find_common_cell(registry: &Registry, stations: &[Station]) -> Result<CellId>
         let station_cells = list_station_cells(registry, station.id);
         ensure!(
             !station_cells.is_empty(),
-            "station {:?} holds no slot; if an earlier recovery was interrupted, run `pastnet publish`",
+            "station {:?} holds no slot; to complete or amend an earlier recovery, name all its lost stations and no other",
             station.name
         );
         cells.extend(station_cells);
@@ -338,7 +348,7 @@ fn find_revocation(registry: &Registry, station: StationId) -> Option<&Record> {
         .find(|record| matches!(record.get_body(), RecordBody::Revocation(body) if body.key == key))
 }
 
-fn find_successor_name(registry: &Registry, retired: &Station) -> Result<String> {
+pub(super) fn find_successor_name(registry: &Registry, retired: &Station) -> Result<String> {
     let find_in_cell = |cell| {
         let tenure = registry.get_tenure(cell, retired.id)?;
         let mut tenures = registry.list_tenures(cell).iter();

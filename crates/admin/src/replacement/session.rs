@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_deployment::time::{TypedTime, get_wall_time_ms};
 use pastnet_deployment::{Change, ChangeBuilder};
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{Record, RecordBody, Registry};
@@ -12,9 +12,24 @@ use pastnet_protocol::{CellId, StationId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
-use super::last_running::{apply_last_running_time, require_time_after_signatures};
+use super::archived_statements::SurvivorRoots;
+use super::last_running::{
+    apply_last_running_time, require_independent_time, require_time_after_signatures,
+};
 use super::{NewStation, OperatorEnvironment, Procedure, ReplacementOptions};
 use crate::Session;
+
+/// What the operator knows about a cell's loss.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RecoveryOptions<'a> {
+    /// The archive whose seals stay valid.
+    pub archive_location: Option<&'a str>,
+    /// Whether a completed recovery is amended from that archive. Whoever has found the lost stations
+    /// since may have written to it, so the operator must have chosen it.
+    pub allows_amendment: bool,
+    /// When the lost stations stopped. Older seals stay valid, also if the archive lacks them.
+    pub last_running: Option<TypedTime>,
+}
 
 impl Session {
     /// Runs [`Procedure::replace_station`]. Needs the root and authority keys.
@@ -34,14 +49,13 @@ impl Session {
     }
 
     /// Replaces the lost members of a cell without a quorum, and returns the successors' names.
-    /// All other members must answer. The seals in the archive, if one is given, stay valid, and so
-    /// do older ones than `last_running_ms` if it lacks them. Needs the root and authority keys.
+    /// All other members must answer. A rerun completes or amends the recovery. Needs the root and
+    /// authority keys.
     pub fn recover_cell(
         &self,
         new_stations: &[NewStation],
         reason: &str,
-        archive_location: Option<&str>,
-        last_running_ms: Option<u64>,
+        options: RecoveryOptions,
     ) -> Result<Vec<String>> {
         let mut procedure = Procedure {
             environment: self,
@@ -51,13 +65,26 @@ impl Session {
         };
         // The lost stations may be newer than the local registry.
         self.try_refresh_all_cells();
-        let archive = archive_location
+        let last_running_ms = (options.last_running)
+            .map(|time| time.resolve_ms(self.get_registry().get_time_zone()))
+            .transpose()
+            .map_err(anyhow::Error::msg)?;
+        let archive = (options.archive_location)
             .map(|location| self.import_archived_records(location))
             .transpose()
             .context("cannot read the archive; if it is lost too, pass `--archive none`")?;
+        let amending_archive = archive.as_ref().filter(|_| options.allows_amendment);
+        if let Some(names) = self.repeat_recovery(new_stations, amending_archive)? {
+            return Ok(names);
+        }
+        if !self.trusts_local_clock() && !self.runtime.block_on(self.client.check_clock())? {
+            let is_typed = !matches!(options.last_running, Some(TypedTime::Now(_)));
+            require_independent_time(last_running_ms.filter(|_| is_typed), get_wall_time_ms())?;
+        }
         let (cell, mut successions) = self.block_on(procedure.prepare_recovery(new_stations))?;
+        let mut survivor_roots = SurvivorRoots::new();
         if let Some(archive) = &archive {
-            self.collect_archived_statements(archive, cell, &mut successions)?;
+            survivor_roots = self.collect_archived_statements(archive, cell, &mut successions)?;
             // Another machine may have used a station id meanwhile.
             self.try_refresh_all_cells();
         }
@@ -66,7 +93,11 @@ impl Session {
             require_time_after_signatures(&registry, &successions, now_ms)?;
         }
         apply_last_running_time(&registry, &mut successions, last_running_ms, now_ms)?;
-        let change = procedure.sign_recovery(cell, &successions)?;
+        let mut builder = procedure.build_recovery(cell, &successions)?;
+        for (survivor, roots) in survivor_roots {
+            builder.add_survivor_roots(cell, survivor, roots)?;
+        }
+        let change = builder.finish();
         match &archive {
             Some(archive) => self.commit_with_catalogs(change, archive, cell)?,
             None => self.commit_change(change)?,

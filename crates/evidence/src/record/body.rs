@@ -316,12 +316,15 @@ pub struct SlotChange {
     pub listed_records: Vec<Hash>,
 }
 
-/// Holds roots that do not fit into the record of their [`SlotChange`].
+/// Holds roots for a [`SlotChange`], and has no effect until one names it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RootList {
     pub cell: CellId,
     #[serde(with = "hex_list")]
     pub roots: Vec<Hash>,
+    /// The survivor of a recovery that signed `roots`. The change that retires it names this list.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub survivor: Option<StationId>,
 }
 
 /// Replaces one member of a cell that has a quorum.
@@ -395,6 +398,7 @@ impl RecordBody {
     pub(super) fn get_version(&self) -> u8 {
         match self {
             Self::RecordList(_) => 6,
+            Self::RootList(list) if list.survivor.is_some() => 6,
             Self::Sensors(batch) if batch.key_epoch > 0 => 6,
             Self::Revocation(revocation)
                 if !revocation.record_list_ids.is_empty()

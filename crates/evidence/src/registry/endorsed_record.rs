@@ -3,15 +3,37 @@
 //! Retired keys must not make one, and a replacement must not end one. So the replacement lists the
 //! cell's records by id, and any other needs enough endorsements by keys that are not retired.
 
+use pastnet_protocol::{CellId, StationId};
+
 use super::index::Topic;
 use super::{Registry, Tenure};
 use crate::{
-    Claim, CompromiseProof, Finding, Record, Signature, SignatureVerifier, SlotSet,
+    Claim, CompromiseProof, Finding, Record, Scope, Signature, SignatureVerifier, SlotSet,
     compute_endorsement_digest,
 };
 
 /// How far a claim's time could lie after the end of an endorser's tenure in release 0.2.
 const MAX_UNMIGRATED_LEAD_MS: u64 = 60_000;
+
+impl Registry {
+    /// Iterates over the records of `cell` that would be effective if `stations` were not retired, and are not.
+    pub fn list_records_voided_by<'a>(
+        &'a self,
+        cell: CellId,
+        stations: &'a [StationId],
+    ) -> impl Iterator<Item = &'a Record> {
+        let ids = self.scope_ids.get(&Scope::Cell(cell)).into_iter().flatten();
+        ids.map(|id| &self.records[id]).filter(|record| {
+            EndorsedRecord::new(self, record).is_some_and(|record| {
+                !record.is_effective()
+                    && record.has_enough_endorsers(|signature, tenure| {
+                        stations.contains(&tenure.station)
+                            || !tenure.is_key_retired(signature.period)
+                    })
+            })
+        })
+    }
+}
 
 /// One copy of a cell's declaration or attestation, under the records of `registry`.
 pub(super) struct EndorsedRecord<'a> {

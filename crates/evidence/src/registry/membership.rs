@@ -32,6 +32,11 @@ pub struct Tenure {
 }
 
 impl Tenure {
+    /// Returns whether the station's retired keys count for the statement with `root`.
+    pub fn is_root_listed(&self, root: &Hash) -> bool {
+        self.listed_roots.contains(root)
+    }
+
     /// Returns whether `member` must check its disk for signatures that the retirement voids. The
     /// members that gave a list never do, so a quorum always stays intact.
     pub fn may_void_data_of(&self, member: StationId) -> bool {

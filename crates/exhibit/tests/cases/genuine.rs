@@ -392,7 +392,11 @@ fn add_newer_record_cases(cases: &mut CaseWriter<'_>) {
             let roots = (history.seals.iter().flatten())
                 .map(|seal| seal.statement.root)
                 .collect();
-            let list = RecordBody::RootList(RootList { cell: CELL, roots });
+            let list = RecordBody::RootList(RootList {
+                cell: CELL,
+                roots,
+                survivor: Some(pastnet_protocol::StationId(0)),
+            });
             let mut change = history.cell.create_change(0, 7, END_MS + DAY_MS, &[]);
             change.root_list_ids = vec![history.cell.add_root_record(list).id()];
             let reason = "flooded".to_owned();

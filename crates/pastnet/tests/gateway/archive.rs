@@ -267,7 +267,14 @@ fn certificates_that_no_seal_can_replace_are_archived_and_restored() {
     for name in &names {
         fs::remove_dir_all(deployment.open_station(name).unwrap().get_data_directory()).unwrap();
     }
-    let mut recovery = vec!["recover-cell", "--reason", "flood", "--yes", "--lost"];
+    let mut recovery = vec![
+        "recover-cell",
+        "--trust-local-clock",
+        "--reason",
+        "flood",
+        "--yes",
+        "--lost",
+    ];
     recovery.extend(names.iter().map(String::as_str));
     cluster.run_ok(&recovery);
     wait_until("the new stations have a quorum", || {

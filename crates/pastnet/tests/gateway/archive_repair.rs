@@ -42,7 +42,7 @@ fn run_words(cluster: &Cluster, command: &str) -> std::process::Output {
     cluster.run_command(&Vec::from_iter(command.split(' ')))
 }
 
-fn wait_for_success(cluster: &Cluster, command: &str) {
+pub(super) fn wait_for_success(cluster: &Cluster, command: &str) {
     wait_for(command, || {
         let _ = fs::remove_dir_all(cluster.get_path("exhibit"));
         let output = run_words(cluster, command);
@@ -186,7 +186,7 @@ fn running_gateway_serves_and_archives_a_cell_after_the_recovery_of_all_members(
     let names = Vec::from_iter((0..7).map(|number| format!("station-{number}")));
     names.iter().for_each(|name| cluster.kill_station(name));
     let recovery = format!(
-        "recover-cell --reason flood --yes --lost {}",
+        "recover-cell --trust-local-clock --reason flood --yes --lost {}",
         names.join(" ")
     );
     let output = run_words(&cluster, &recovery);
@@ -204,7 +204,7 @@ fn running_gateway_serves_and_archives_a_cell_after_the_recovery_of_all_members(
 }
 
 /// Waits until the gateway has completed a pass that began after this call.
-fn wait_for_archive_pass(cluster: &Cluster) {
+pub(super) fn wait_for_archive_pass(cluster: &Cluster) {
     for _ in 0..2 {
         let start_ms = get_wall_time_ms();
         wait_until("the gateway has completed a pass", || {
@@ -276,6 +276,34 @@ fn repaired_archive_proves_its_whole_range_after_a_recovery() {
 fn archive_proves_its_last_millisecond_after_a_recovery() {
     let (cluster, root, row_count) = start_fully_archived_cluster();
     recover_three_members(&cluster);
+    assert_eq!(verify_archived_exhibit(&cluster, &root), Ok(row_count));
+}
+
+#[test]
+fn archive_proves_its_range_after_the_replacement_of_a_survivor() {
+    let (cluster, root, row_count) = start_fully_archived_cluster();
+    let location = cluster.get_path("deployment/gateway/archive");
+    let fingerprint = cluster.open_deployment().get_root_fingerprint();
+    let archive = Archive::open(location.to_str().unwrap(), fingerprint).unwrap();
+    // A quorum has at least two of the survivors 3 to 6.
+    let survivor = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let ids = archive
+            .list_checkpoints(CellId(0), 0..u64::MAX)
+            .await
+            .unwrap();
+        let checkpoint = archive.read_checkpoint(CellId(0), &ids[0]).await.unwrap();
+        let summaries = checkpoint.pages[0].summaries.iter();
+        summaries
+            .map(|summary| summary.get_station().0)
+            .max()
+            .unwrap()
+    });
+    recover_three_members(&cluster);
+    wait_for_success(
+        &cluster,
+        &format!("replace-station --id station-{survivor} --no-wait --reason test --yes"),
+    );
+    wait_for_archive_pass(&cluster);
     assert_eq!(verify_archived_exhibit(&cluster, &root), Ok(row_count));
 }
 

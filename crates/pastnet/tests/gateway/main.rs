@@ -7,6 +7,7 @@ mod archive_repair;
 mod common;
 mod feed;
 mod monitoring;
+mod recovery;
 mod replica;
 mod selection;
 mod sensor_things;

@@ -70,7 +70,7 @@ fn perform_succession(
     fault: &ScheduledFault,
 ) -> Result<()> {
     let topology = &context.topology;
-    let session = Session::open(deployment)?;
+    let mut session = Session::open(deployment)?;
     let successors = describe_successors(context, fault);
     if fault.kind == (FaultKind::Recover {}) {
         // The survivors deliver rekeys before the command returns, and the checker needs this event first.
@@ -85,7 +85,8 @@ fn perform_succession(
                 at_ms: get_wall_time_ms(),
             });
         }
-        session.recover_cell(&successors, "scenario", None, None)?;
+        session.set_max_minority_offset_ms(u64::MAX);
+        session.recover_cell(&successors, "scenario", Default::default())?;
     } else {
         for successor in &successors {
             session.replace_station(successor, "scenario", OPTIONS)?;

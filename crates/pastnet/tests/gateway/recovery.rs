@@ -1,0 +1,164 @@
+//! The loss of a whole cell and of the operator's machine, and their recovery from the documented backup.
+
+use std::process::Command;
+
+use super::archive_repair::{wait_for_archive_pass, wait_for_success};
+use super::common::wait_for;
+use super::*;
+
+const MANUAL: &str = include_str!("../../../../docs/operations.md");
+const FLOW_SENSORS: &str = "id,site,variables,units\na,weir,flow,l/s\nb,pump,flow,l/s\n";
+const RECOVERY: &str = "recover-cell --reason flood --yes --trust-local-clock \
+    --lost station-0 station-1 station-2 station-3 station-4 station-5 station-6";
+
+#[track_caller]
+fn run_line(machine: &Cluster, line: &str) -> String {
+    machine.run_ok(&Vec::from_iter(line.split_whitespace()))
+}
+
+fn run_shell(machine: &Cluster, script: &str) {
+    let mut shell = Command::new("sh");
+    let shell = shell.args(["-c", script]).current_dir(machine.get_path(""));
+    assert!(shell.status().unwrap().success(), "{script}");
+}
+
+/// Returns a new machine with the manual's backup of `office`, whose gateway is stopped meanwhile.
+fn restore_backup(office: &Cluster) -> Cluster {
+    let backup = MANUAL
+        .lines()
+        .find(|line| line.starts_with("tar -cf backup.tar"));
+    run_line(office, "down");
+    run_shell(office, backup.unwrap());
+    let machine = Cluster::create_empty();
+    let path = office.get_path("backup.tar");
+    run_shell(&machine, &format!("tar -xpf '{}'", path.display()));
+    machine
+}
+
+/// Waits until an exhibit from the archive has as many verified rows of each sensor as the cell.
+fn wait_until_all_archived(office: &Cluster, sensors: &[&str]) {
+    let root = office.open_deployment().get_root_fingerprint();
+    for sensor in sensors {
+        let count_verified = |csv: &str| csv.matches(",verified,").count();
+        let expected = count_verified(&run_line(office, &format!("query --sensor {sensor}")));
+        assert!(expected > 0, "sensor {sensor} has no verified row");
+        let export = format!(
+            "exhibit --sensor {sensor} --archive deployment/gateway/archive --root {root} --output exhibit"
+        );
+        wait_for("the archive to cover every reading", || {
+            let _ = std::fs::remove_dir_all(office.get_path("exhibit"));
+            office.run_command(&Vec::from_iter(export.split_whitespace()));
+            let csv = std::fs::read_to_string(office.get_path("exhibit/readings.csv"));
+            let count = count_verified(&csv.unwrap_or_default());
+            (count == expected)
+                .then_some(())
+                .ok_or(format!("{count} of {expected} rows"))
+        });
+    }
+    wait_for_archive_pass(office);
+}
+
+/// Returns every row with its verdict, and the total and the covered time of each site until `to`.
+fn read_results(machine: &Cluster, to: &str) -> (Vec<Value>, Vec<[Value; 3]>) {
+    let mut rows = wait_for("a quorum", || match machine.query_rows(&["--all"]) {
+        (rows, true) => Ok(rows),
+        _ => Err("query failed".to_owned()),
+    });
+    // A station can hold a certificate with an earlier receipt than the archived seal's.
+    rows.iter_mut()
+        .for_each(|row| row["received_at"] = Value::Null);
+    rows.sort_by_key(|row| (row["sensor"].to_string(), row["index"].as_u64()));
+    let total =
+        format!("total --site weir --site pump --variable flow --unit l --to {to} --format jsonl");
+    let totals = parse_json_lines(run_line(machine, &total).as_bytes());
+    let get_fields = |row: &Value| ["site", "total", "covered_ms"].map(|name| row[name].clone());
+    (rows, totals.iter().map(get_fields).collect())
+}
+
+/// Adds readings, a second device, an exclusion and a declaration to `office`, and archives them.
+/// Returns a time after the last reading.
+fn extend_history(office: &Cluster) -> String {
+    run_line(office, "replace-sensor --id b --new-id b2");
+    office.run_fleet("3s");
+    common::wait_until("every reading is verified", || {
+        let (rows, is_complete) = office.query_rows(&["--all"]);
+        is_complete && rows.iter().all(|row| row["verdict"] == "verified")
+    });
+    wait_until_all_archived(office, &["a", "b", "b2"]);
+    let (rows, _) = office.query_rows(&["--sensor", "a"]);
+    let get_timestamp = |row: &Value| row["timestamp"].as_str().unwrap().to_owned();
+    let [first, second, last] = [0, 1, rows.len() - 1].map(|index| get_timestamp(&rows[index]));
+    run_line(
+        office,
+        &format!(
+            "annotate --site weir --variable flow --from {first} --to {second} --exclude --reason ice --yes"
+        ),
+    );
+    run_line(
+        office,
+        &format!("declare --sensor a --at {last} --reason opened --yes"),
+    );
+    wait_for_archive_pass(office);
+    jiff::Timestamp::now().to_string()
+}
+
+#[track_caller]
+fn assert_same_results(
+    actual: (Vec<Value>, Vec<[Value; 3]>),
+    expected: (Vec<Value>, Vec<[Value; 3]>),
+) {
+    for verdict in ["verified", "tainted"] {
+        assert!(
+            expected.0.iter().any(|row| row["verdict"] == verdict),
+            "no row is {verdict}"
+        );
+    }
+    let covered_sites =
+        (expected.1.iter()).filter(|[.., covered_ms]| covered_ms.as_u64() > Some(0));
+    assert_eq!(covered_sites.count(), 2);
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn new_machine_recovers_every_row_verdict_and_total_from_the_backup() {
+    let office = start_cluster_with(FLOW_SENSORS);
+    let to = extend_history(&office);
+    let expected = read_results(&office, &to);
+    let machine = restore_backup(&office);
+    let successors = run_line(&machine, RECOVERY);
+    assert_eq!(run_line(&machine, RECOVERY), successors);
+    wait_for_success(&machine, "restore");
+    assert_same_results(read_results(&machine, &to), expected);
+}
+
+#[test]
+fn recovery_from_an_outdated_backup_is_amended_from_the_complete_archive() {
+    let office = start_cluster_with(FLOW_SENSORS);
+    wait_until_all_archived(&office, &["a"]);
+    let machine = restore_backup(&office);
+    run_line(&office, "up --timeout 120s");
+    let to = extend_history(&office);
+    let expected = read_results(&office, &to);
+    run_line(&office, "down");
+    run_line(&machine, RECOVERY);
+    let archive = office.get_path("deployment/gateway/archive");
+    let restore = ["restore", "--archive", archive.to_str().unwrap()];
+    wait_until("`restore` names the remedy for the voided seals", || {
+        machine
+            .run_failing(&restore)
+            .contains("repeat that `pastnet recover-cell`")
+    });
+    let amendment = format!("{RECOVERY} --archive {}", archive.display());
+    run_line(&machine, &amendment);
+    machine.run_ok(&restore);
+    assert_same_results(read_results(&machine, &to), expected);
+
+    let count_recoveries = || {
+        let registry = machine.open_deployment().load_registry().unwrap();
+        registry
+            .list_recoveries(pastnet_protocol::CellId(0))
+            .count()
+    };
+    run_line(&machine, &amendment);
+    assert_eq!(count_recoveries(), 2);
+}
