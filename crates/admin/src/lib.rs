@@ -5,6 +5,7 @@
 
 mod addition;
 mod attestation;
+mod isolated_stations;
 mod keys;
 mod outbox;
 mod publication;

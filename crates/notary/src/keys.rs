@@ -16,6 +16,7 @@ use pastnet_storage::key_files::{
 use zeroize::Zeroizing;
 
 use crate::marks::MarkStore;
+use crate::membership_file::MembershipFile;
 use crate::replacement::KeyProofFile;
 use crate::time_mark::TimeMark;
 use crate::{FatalError, Now, Result};
@@ -57,6 +58,14 @@ impl KeyStore {
     pub fn read_initial_records(&self) -> Result<Vec<Record>> {
         decode_records(&read_required(&*self.file_system, REGISTRY_FILE)?)
             .map_err(|error| create_key_file_error(REGISTRY_FILE, error))
+    }
+
+    /// See [`MembershipFile::open`].
+    pub fn open_membership_file(
+        &self,
+        initial_records: &[Record],
+    ) -> Result<(MembershipFile, Vec<Record>)> {
+        MembershipFile::open(self.file_system.clone(), initial_records)
     }
 
     /// Returns `None` if the operator has not installed the secret.

@@ -13,6 +13,7 @@ use pastnet_storage::FileSystem;
 
 use crate::backlog::BlockState;
 use crate::context::Context;
+use crate::gossip::Gossip;
 use crate::keys::{KeyStore, MAX_CONFIRMATION_OFFSET_MS};
 use crate::message::{CellMessage, PeerMessage, RegistryMessage};
 use crate::notary::{Notary, refuse_request};
@@ -43,6 +44,7 @@ pub struct Node {
     station: Station,
     outbox: Outbox,
     record_sync: RecordSync,
+    gossip: Gossip,
     relay: Relay,
     leases: Leases,
     notaries: BTreeMap<CellId, Notary>,
@@ -72,6 +74,7 @@ impl Node {
         };
         let mut node = Self {
             record_sync: RecordSync::default(),
+            gossip: Gossip::default(),
             relay: Relay::open(&station, (config.seed >> 32) as u16)?,
             leases: Leases::open(&*station.data, now)?,
             station,
@@ -340,22 +343,15 @@ impl Node {
             (self.station.registry_store).store_records(records.unwrap_or_default())?;
         }
         if self.maintenance_count.is_multiple_of(GOSSIP_INTERVAL) {
-            self.gossip_registry(self.maintenance_count / GOSSIP_INTERVAL);
+            self.gossip_registry();
         }
         self.maintenance_count += 1;
         Ok(())
     }
 
-    /// Compares global records with one fixed cell, a different slot in each `round`. Heartbeats
-    /// do the same within a cell, so records spread over a bounded number of connections.
-    fn gossip_registry(&mut self, round: u64) {
+    fn gossip_registry(&mut self) {
         let store = &self.station.registry_store;
-        let number = usize::from(self.station.config.station.0);
-        let cells = store.registry().list_cells();
-        if let Some(cell) = cells.get(number % cells.len().max(1))
-            && let Some(members) = store.registry().get_members(*cell)
-        {
-            let peer = members[(round as usize + number) % members.len()].station;
+        for peer in (self.gossip).select_peers(store.registry(), self.station.config.station) {
             let message = RegistryMessage::Digest(store.get_digest(Scope::Global), true);
             self.outbox.send(peer, &PeerMessage::Registry(message));
         }
@@ -371,6 +367,7 @@ impl StationLogic for Node {
             Input::Peer { station, message } => self.handle_peer_message(station, message)?,
             Input::Unreachable { station } => {
                 self.record_sync.handle_unreachable(station);
+                self.gossip.handle_unreachable(station);
                 self.relay.handle_unreachable_origin(io, station);
                 (self.notaries.values_mut()).for_each(|notary| notary.handle_unreachable(station));
             }

@@ -13,6 +13,7 @@ use pastnet_storage::{FileSystem, Log};
 
 use crate::keys::{KeyStore, create_key_file_error};
 use crate::marks::{MarkStore, skip_lost_sequences};
+use crate::membership_file::MembershipFile;
 use crate::record_quota::check_record_quota;
 use crate::{FatalError, NodeConfig, Result};
 
@@ -22,6 +23,7 @@ pub(crate) struct RegistryStore {
     registry: Registry,
     log: Log,
     marks: MarkStore,
+    membership_file: MembershipFile,
     digests: BTreeMap<Scope, u64>,
 }
 
@@ -29,6 +31,7 @@ impl RegistryStore {
     /// If the log has lost committed records, marks the station's slots as stale and rewrites it.
     pub fn open(config: &NodeConfig, keys: &KeyStore, data: Arc<dyn FileSystem>) -> Result<Self> {
         let mut records = keys.read_initial_records()?;
+        let (mut membership_file, saved_records) = keys.open_membership_file(&records)?;
         let mut logged = Vec::new();
         let (mut log, recovery) = Log::open(data, LOG_DIRECTORY, |_, bytes| {
             logged.push(decode_records(bytes))
@@ -38,6 +41,7 @@ impl RegistryStore {
                 decoded.map_err(|error| FatalError::Format(format!("registry log: {error}")))?,
             );
         }
+        records.extend(saved_records);
         let mut registry = Registry::new(config.root);
         let (_, error) = registry.insert_valid(records);
         if registry.list_cells().is_empty() {
@@ -54,7 +58,9 @@ impl RegistryStore {
         }
         // A crash can leave records beyond the mark, and this process confirms them without a write.
         keys.marks.record_commit(None, log.sequence())?;
+        membership_file.save_records(&registry)?;
         Ok(Self {
+            membership_file,
             digests: compute_digests(&registry),
             registry,
             log,
@@ -75,6 +81,9 @@ impl RegistryStore {
             self.log.commit()?;
             self.marks.record_commit(None, self.log.sequence())?;
             self.digests = compute_digests(&self.registry);
+            if (new_records.iter()).any(|record| record.scope() == Scope::Global) {
+                self.membership_file.save_records(&self.registry)?;
+            }
         }
         Ok(error.map(|error| error.to_string()))
     }

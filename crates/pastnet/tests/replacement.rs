@@ -342,3 +342,22 @@ fn cell_without_a_quorum_is_recovered_from_its_survivors() {
         "completeness must be reported as unproven"
     );
 }
+
+#[test]
+fn publish_informs_a_relay_that_was_off_while_the_only_cell_was_recovered() {
+    let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
+    cluster.run_ok(&["add", "--stations", "1", "--relay-only"]);
+    cluster.run_ok(&["down"]);
+    let lost = Vec::from_iter((0..7).map(|number| format!("station-{number}")));
+    let mut recovery = vec!["recover-cell", "--reason", "wildfire", "--yes", "--lost"];
+    recovery.extend(lost.iter().map(String::as_str));
+    cluster.run_ok(&recovery);
+    cluster.start_stations();
+    let relay = cluster.open_deployment().open_station("station-7").unwrap();
+    wait_until("the recovery record at the relay", || {
+        cluster.run_ok(&["publish"]);
+        let bytes = std::fs::read(relay.get_keys_directory().join("membership"));
+        let records = pastnet_evidence::decode_records(&bytes.unwrap_or_default());
+        (records.iter().flatten()).any(|record| record.get_body().get_slot_changes().len() == 7)
+    });
+}

@@ -4,7 +4,7 @@ use pastnet_protocol::StationId;
 
 use super::Registry;
 use super::index::Topic;
-use crate::{RecordBody, Station, StationAddresses};
+use crate::{Record, RecordBody, Station, StationAddresses};
 
 /// The most fallbacks of one station. Each costs a listening socket, and a dial by each reader.
 const MAX_FALLBACK_COUNT: usize = 16;
@@ -44,6 +44,18 @@ impl Registry {
             }
         }
         fallbacks
+    }
+
+    /// Returns the effective address changes of `station` that were inserted first, at most as many as
+    /// it has fallbacks, and the latest one.
+    pub(super) fn list_address_records(&self, station: StationId) -> Vec<&Record> {
+        let is_effective = |record: &&Record| self.is_record_effective(record);
+        let inserted = self.stations.list_address_changes(station).iter();
+        let mut records = Vec::from_iter(inserted.filter(is_effective).take(MAX_FALLBACK_COUNT));
+        let changes = self.index.list_records(Topic::AddressChange(station));
+        let latest = changes.iter().rfind(is_effective);
+        records.extend(latest.filter(|latest| records.iter().all(|it| it.id() != latest.id())));
+        records
     }
 
     /// Returns the backhaul addresses of [`Self::list_fallback_addresses`] that `station` lacks at present.

@@ -9,8 +9,8 @@ use super::index::Topic;
 use super::membership::Membership;
 use super::{Member, Registry, Tenure, TestimonyScope};
 use crate::{
-    Declaration, Device, Hash, KEY_PERIOD_MS, Record, RecordBody, Recovery, Signature, SlotId,
-    SlotSet, Statement, Station, get_period_start_ms,
+    Declaration, Device, Hash, KEY_PERIOD_MS, Record, RecordBody, Recovery, Scope, Signature,
+    SlotId, SlotSet, Statement, Station, get_period_start_ms,
 };
 
 /// Who holds a transport key.
@@ -48,6 +48,19 @@ impl Registry {
     /// Iterates over all stations, retired ones included, by id.
     pub fn list_stations(&self) -> impl Iterator<Item = &Station> {
         self.stations.list_stations()
+    }
+
+    /// Returns the records from which a station derives its addresses and its peers, each after those
+    /// that it depends on: the global ones that only the root key may sign, and a bounded number of each
+    /// station's address changes.
+    pub fn list_membership_records(&self) -> Vec<&Record> {
+        let root_records = (self.list_scope_records(Scope::Global))
+            .filter(|record| record.get_body().needs_root_key() && record.get_claim().is_none());
+        let address_records =
+            (self.list_stations()).flat_map(|it| self.list_address_records(it.id));
+        let mut records = Vec::from_iter(root_records.chain(address_records));
+        records.sort_by_key(|record| super::get_dependency_rank(record));
+        records
     }
 
     /// Returns the id of the station called `name`.

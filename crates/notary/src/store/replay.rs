@@ -120,8 +120,15 @@ fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location)
             }
             Some(SealRecord::Stored(seal)) => {
                 // If the catalog lists `seal.id`, a missing file is repaired like a corrupt one.
-                is_complete = segments.is_in_catalog(&seal.id)? || segments.contains(&seal.id)?;
-                io.store.last_seal = is_complete.then_some(seal);
+                let is_listed = segments.is_in_catalog(&seal.id)?;
+                if is_listed {
+                    // Releases up to 0.4.0 did not record it.
+                    segments.add_recent_seal(&seal.id)?;
+                }
+                let is_held = is_listed || segments.contains(&seal.id)?;
+                // The operator gives up a seal by deleting only its file and its entry.
+                is_complete = is_held || segments.is_recent_seal(&seal.id);
+                io.store.last_seal = is_held.then_some(seal);
             }
             None => return Err(create_format_error(io.store)),
         },

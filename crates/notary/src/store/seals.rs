@@ -39,7 +39,7 @@ pub struct StoredSeal {
 pub(super) enum SealRecord {
     /// The segment is about to be written, and its readings are sealed if it exists.
     Storing(SegmentId),
-    /// The segment is durable, so its absence proves that the disk lost data.
+    /// The segment is durable, so its absence proves that the disk lost data, unless the operator has given it up.
     Stored(StoredSeal),
 }
 
@@ -130,6 +130,7 @@ pub fn store_seal(io: &mut SlotIo<'_>, segment: &Segment) -> Result<usize> {
     let attached = attach_testimony(io, segment);
     (io.store.segments).insert(attached.as_ref().unwrap_or(segment))?;
     if id.is_signed {
+        io.store.segments.add_recent_seal(&id)?;
         let stored_ms = io.context.now.wall_ms;
         io.store.record_last_seal(StoredSeal { id, stored_ms });
     }

@@ -10,6 +10,7 @@ mod custody;
 mod golden;
 mod lora;
 mod loss;
+mod membership;
 mod negative_acks;
 mod overload;
 mod paging;

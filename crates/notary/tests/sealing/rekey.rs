@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Replaces the station at `retired`, which must be the oldest member, and starts its successor.
-fn replace_oldest_member(cell: &mut TestCell, retired: usize) {
+pub fn replace_oldest_member(cell: &mut TestCell, retired: usize) {
     cell.stations[retired].node = None;
     cell.run_for(3000);
     let members = retired + 1..cell.stations.len();

@@ -176,3 +176,58 @@ fn stale_disk_with_thousands_of_corrupt_segments_reports_all_and_keeps_running()
     cell.run_for(60_000);
     assert_eq!(cell.get_status(0).damaged_segments, CORRUPT_COUNT);
 }
+
+/// Stops the station and removes each file whose path contains `pattern`.
+fn remove_files(cell: &mut TestCell, station_index: usize, pattern: &str) {
+    let station = &mut cell.stations[station_index];
+    station.node = None;
+    for (name, _) in station.data.list_all_files() {
+        if name.contains(pattern) {
+            station.data.remove(&name).unwrap();
+        }
+    }
+}
+
+#[test]
+fn cell_serves_after_every_member_has_given_up_a_recent_seal() {
+    for newer_count in [0, 1] {
+        let mut cell = start_cell();
+        cell.run_for(4 * INTERVAL_MS);
+        assert_all_sealed(&mut cell, 0..STATION_COUNT);
+        let id = *cell.list_segments(0).iter().nth_back(newer_count).unwrap();
+        let pattern = format!("/{}-{}-", id.first_ms, id.last_ms);
+        (0..STATION_COUNT).for_each(|index| remove_files(&mut cell, index, &pattern));
+        assert!(!cell.list_segments(0).contains(&id));
+        for _ in 0..2 {
+            (0..STATION_COUNT).for_each(|index| cell.restart(index));
+            cell.run_for(5000);
+            for index in 0..STATION_COUNT {
+                let response = cell.request_summary(index, SENSOR);
+                assert!(matches!(response, Response::Summary(_)), "{response:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn loss_or_rollback_of_the_segments_with_their_catalog_is_stale() {
+    for is_rolled_back in [false, true] {
+        let mut cell = start_cell();
+        cell.run_for(3 * INTERVAL_MS);
+        let data = cell.stations[0].data.clone();
+        let mut backup = Vec::new();
+        for (name, _) in data.list_all_files() {
+            if is_rolled_back && name.contains(".seal") {
+                backup.push((data.read_file(&name).unwrap().unwrap(), name));
+            }
+        }
+        let seal_count = cell.list_segments(0).len();
+        while cell.list_segments(0).len() == seal_count {
+            cell.run_for(1000);
+        }
+        cell.run_for(2000);
+        remove_files(&mut cell, 0, ".seal");
+        (backup.iter()).for_each(|(bytes, name)| data.replace_file(name, bytes).unwrap());
+        assert!(is_stale_at_start(&mut cell, 0));
+    }
+}

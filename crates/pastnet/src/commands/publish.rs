@@ -12,7 +12,8 @@ use crate::arguments::DeploymentArgument;
 ///
 /// Run it after an interrupted command, after `add --offline`, and after starting the stations of a
 /// new or recovered cell on their hosts. It also gives each device the ratings, shifts and annotations
-/// of its site that it lacks, and fails if one of them is ambiguous.
+/// of its site that it lacks, and fails if one of them is ambiguous. A station that was off while all
+/// its peers were replaced learns of their successors.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  pastnet publish")]
 pub struct Arguments {
@@ -23,6 +24,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
     println!("Published {} changes.", session.publish_changes()?);
+    session.update_isolated_stations();
     session.complete_all_series()?;
     Ok(ExitCode::SUCCESS)
 }

@@ -7,6 +7,12 @@ use pastnet_evidence::read::SegmentId;
 use super::{Partition, SegmentStore, name};
 use crate::file_system::{get_parent, join_path};
 
+/// The file in each partition of the catalog that lists the paths given to [`SegmentStore::add_recent_seal`].
+/// It has the extension of the entries, so that a pattern which deletes all of them deletes it too.
+const RECENT_FILE: &str = "recent.seal.entry";
+/// More seals than an intact log names.
+const MAX_RECENT_SEAL_COUNT: usize = 32;
+
 impl SegmentStore {
     /// Durably records that the segments `ids`, which ascend, exist. Reads that overlap one fail
     /// while it has no file.
@@ -46,6 +52,34 @@ impl SegmentStore {
     pub fn is_in_catalog(&self, id: &SegmentId) -> io::Result<bool> {
         let entry = self.file_system.open_file(&self.get_catalog_path(id))?;
         Ok(entry.is_some())
+    }
+
+    /// Durably records that the catalog has listed `id`. That outlasts the deletion of its entry, but
+    /// not the loss or rollback of its directory.
+    pub fn add_recent_seal(&self, id: &SegmentId) -> io::Result<()> {
+        let (mut paths, path) = (self.read_recent_paths(id), name::format_path(id));
+        if paths.contains(&path) {
+            return Ok(());
+        }
+        paths.push(path);
+        let text = paths[paths.len().saturating_sub(MAX_RECENT_SEAL_COUNT)..].join("\n");
+        (self.file_system).replace_file(&self.get_recent_path(id), text.as_bytes())
+    }
+
+    /// Returns whether `id` is among the last seals of its partition that [`Self::add_recent_seal`] recorded.
+    pub fn is_recent_seal(&self, id: &SegmentId) -> bool {
+        self.read_recent_paths(id).contains(&name::format_path(id))
+    }
+
+    fn read_recent_paths(&self, id: &SegmentId) -> Vec<String> {
+        // An unreadable file counts as empty, which can only make a missing seal count as a lost disk.
+        let bytes = self.file_system.read_file(&self.get_recent_path(id));
+        let bytes = bytes.ok().flatten().unwrap_or_default();
+        Vec::from_iter(String::from_utf8_lossy(&bytes).lines().map(str::to_owned))
+    }
+
+    fn get_recent_path(&self, id: &SegmentId) -> String {
+        join_path(get_parent(&self.get_catalog_path(id)), RECENT_FILE)
     }
 
     /// Returns whether there is no catalog, as in a store of release 0.1.
