@@ -385,6 +385,8 @@ fn possible_sample_period_column_needs_an_option() {
         ("Frequency", "5 min"),
         ("Interval (s)", "300"),
         ("Takt", "1h"),
+        ("Cadence (min)", "15"),
+        ("Logging rate", "15m"),
     ] {
         let table = format!("id,{name}\na,{value}\n").into_bytes();
         let error = find_table_error(&table, &[]).unwrap();
@@ -445,4 +447,22 @@ fn addition_follows_the_radio_plan() {
         sensor.window_length,
         pastnet_protocol::get_long_window_length(20_000)
     );
+}
+
+#[test]
+fn sample_period_in_words_or_with_a_thousands_separator_is_refused() {
+    for (table, expected) in [
+        (
+            "id,Frequency\na,15 min\nb,n/a\n",
+            "may be the sample period",
+        ),
+        ("id,Frequency\na,Hourly\n", "may be the sample period"),
+        ("id,Sample period (s)\na,\"3,600\"\n", "thousands"),
+        ("id,Sample period\na,1.440 min\n", "thousands"),
+    ] {
+        let error = find_table_error(table.as_bytes(), &[]).unwrap_or_default();
+        assert!(error.contains(expected), "{table}: {error}");
+    }
+    let table = b"id,Sample period (s)\na,0.500\nb,\"1,5\"\n";
+    assert_eq!(find_table_error(table, &[]), None);
 }

@@ -374,12 +374,32 @@ fn script_cannot_replay_the_same_values_twice() {
         "1\nNAN\n3\n",
         "5\n6\n7\n8\n",
         "4\n5\n6\n7\n8\n",
+        "4.0\n5\n6.00\n",
     ] {
         assert!(!replay(repeated, &[]), "{repeated:?}");
     }
     assert_eq!(list_verdicts(&cluster, "sensor-0").len(), 6);
     assert!(replay("4\n5\n6\n", &["--yes"]));
     assert!(replay("7\n7\n", &[]) && replay("7\n7\n8\n", &[]));
+}
+
+#[test]
+fn script_cannot_replay_an_overlap_of_one_repeated_value() {
+    let cluster = Cluster::start(7, 1, FAST_TESTIMONY);
+    let replay = |first_hour: usize, values: &[u8]| {
+        let rows = (values.iter().zip(first_hour..))
+            .map(|(value, hour)| format!("2026-07-06 {hour:02}:00,{value}\n"));
+        let text = "time,stage\n".to_owned() + &String::from_iter(rows);
+        std::fs::write(cluster.get_path("values.csv"), text).unwrap();
+        let arguments = "replay values.csv --sensor sensor-0 --column stage --timeout 120s";
+        (cluster
+            .run_command(&Vec::from_iter(arguments.split(' ')))
+            .status)
+            .success()
+    };
+    assert!(replay(0, &[1, 5, 5]));
+    assert!(!replay(1, &[5, 5, 7]) && !replay(2, &[5]));
+    assert!(replay(3, &[5, 5, 7]));
 }
 
 #[test]

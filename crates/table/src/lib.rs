@@ -23,7 +23,7 @@ use std::path::Path;
 
 pub use annotations::{Annotation, read_annotations};
 use limits::{MAX_FILE_BYTES, check_limit};
-pub use rating::{Interpolation, RatingOptions, read_rating};
+pub use rating::{Interpolation, RatingOptions, read_rating, remove_trailing_zeros};
 pub use series_file::SeriesFileError;
 pub use text::{abbreviate, normalize_name};
 #[cfg(feature = "spreadsheets")]
@@ -73,6 +73,14 @@ pub enum TableError {
     NotText { line: usize },
     #[error("the file is not a readable .xlsx workbook: {0}")]
     InvalidWorkbook(String),
+    #[error(
+        "the formula in row {row_number}, column {column_number} of the sheet {sheet_name:?} has no stored result; open and save the file in a spreadsheet program"
+    )]
+    UncalculatedFormula {
+        sheet_name: String,
+        row_number: u32,
+        column_number: u32,
+    },
     #[error("the sheets {0:?} and {1:?} both have the expected columns; hide or delete one")]
     AmbiguousSheet(String, String),
     #[error(
@@ -320,7 +328,14 @@ impl Table {
 
     fn from_rows(mut rows: Vec<Row>, is_header: impl Fn(&Row) -> bool) -> Result<Self, TableError> {
         rows.retain(|row| !is_markup(row));
-        let typical_width = split::find_most_common(rows.iter().map(Row::count_fields)).0;
+        let mut typical_width = split::find_most_common(rows.iter().map(Row::count_fields)).0;
+        // A preamble with one field in each line can be longer than the table.
+        let final_rows = rows.rsplit(|row| row.count_fields() <= 1).next();
+        if let Some([header, _, ..]) = final_rows.filter(|_| typical_width == 1)
+            && is_header(header)
+        {
+            typical_width = header.count_fields();
+        }
         let candidates =
             (rows.iter().enumerate().take(MAX_HEADER_SEARCH_ROWS)).filter(|(_, row)| {
                 row.count_fields() * 2 >= typical_width

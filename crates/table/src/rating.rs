@@ -175,6 +175,7 @@ fn split_unit(text: &str) -> (&str, Option<&str>) {
     match parts.or(text.split_once(',')) {
         Some((name, unit)) => {
             let unit = unit.trim().trim_end_matches([')', ']']).trim();
+            let unit = unit.strip_prefix("in ").unwrap_or(unit);
             (name, Some(unit).filter(|unit| !unit.is_empty()))
         }
         None => (text, None),
@@ -272,7 +273,8 @@ fn parse_points(
     Ok(points)
 }
 
-pub(crate) fn remove_trailing_zeros(mut value: Decimal) -> Decimal {
+/// Returns `value` with its smallest scale, so that equal numbers are identical.
+pub fn remove_trailing_zeros(mut value: Decimal) -> Decimal {
     while value.scale > 0 && value.mantissa % 10 == 0 {
         value = Decimal::new(value.mantissa / 10, value.scale - 1);
     }
@@ -287,6 +289,11 @@ fn select_unit(stated: Option<String>, options: &RatingOptions) -> Result<String
             )))
         }
         (_, Some(option)) => Ok(option.to_owned()),
+        (Some(stated), None) if find_unit(&stated).is_none() => {
+            Err(SeriesFileError::File(format!(
+                "{stated:?} is no known unit of discharge; correct the header, or confirm it with --unit"
+            )))
+        }
         (Some(stated), None) => Ok(stated),
         (None, None) if options.is_unit_optional => Ok(String::new()),
         (None, None) => Err(SeriesFileError::MissingUnit),

@@ -39,6 +39,7 @@ impl<'a> Workbook<'a> {
 
     /// Returns the non-empty rows of a sheet, all of one width, as a CSV export has them.
     pub fn read_rows(&mut self, sheet_name: &str) -> Result<Vec<Row>, TableError> {
+        self.check_formulas(sheet_name)?;
         let mut cells = self.reader.worksheet_cells_reader(sheet_name)?;
         let mut collector = RowCollector::default();
         while let Some((cell, style_id)) = cells.next_cell_with_style_id()? {
@@ -59,6 +60,21 @@ impl<'a> Workbook<'a> {
         rows.iter_mut()
             .for_each(|row| row.cells.resize(width, String::new()));
         Ok(rows)
+    }
+
+    /// Libraries that write workbooks can leave a formula without a result, which would read as an empty cell.
+    fn check_formulas(&mut self, sheet_name: &str) -> Result<(), TableError> {
+        let mut cells = self.reader.worksheet_cells_reader(sheet_name)?;
+        while let Some(cell) = cells.next_cell_with_formula_metadata()? {
+            if cell.formula.is_some() && cell.value == DataRef::Empty {
+                return Err(TableError::UncalculatedFormula {
+                    sheet_name: crate::abbreviate(sheet_name),
+                    row_number: cell.pos.0.saturating_add(1),
+                    column_number: cell.pos.1.saturating_add(1),
+                });
+            }
+        }
+        Ok(())
     }
 }
 

@@ -188,3 +188,30 @@ fn list_keeps_or_names_every_known_identifier() {
         "{result:?}"
     );
 }
+
+#[test]
+fn formula_without_a_stored_result_is_no_empty_cell() {
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet();
+    sheet.write_row(0, 0, ["id", "offset"]).unwrap();
+    sheet.write(1, 0, "a").unwrap();
+    sheet.write_formula(1, 1, "=1+1").unwrap();
+    let saved = std::io::Cursor::new(workbook.save_to_buffer().unwrap());
+    let mut parts = zip::ZipArchive::new(saved).unwrap();
+    let mut edited = zip::ZipWriter::new(std::io::Cursor::new(Vec::new()));
+    for index in 0..parts.len() {
+        let part = parts.by_index(index).unwrap();
+        (edited.start_file(
+            part.name().unwrap(),
+            zip::write::SimpleFileOptions::default(),
+        ))
+        .unwrap();
+        let text = std::io::read_to_string(part)
+            .unwrap()
+            .replace("</f><v>0</v>", "</f><v></v>");
+        std::io::Write::write_all(&mut edited, text.as_bytes()).unwrap();
+    }
+    let result = read_table("book.xlsx", edited.finish().unwrap().into_inner());
+    let message = result.err().unwrap().to_string();
+    assert!(message.contains("row 2, column 2"), "{message}");
+}

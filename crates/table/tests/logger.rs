@@ -414,3 +414,25 @@ fn series_that_follow_each_other_are_refused() {
         "'plot=A'",
     );
 }
+
+#[test]
+fn short_series_after_a_long_one_is_refused() {
+    let first = create_hourly_csv("depth,value", |_| &["10,1"]);
+    let second = "2026-06-01 00:00,50,2\n2026-06-01 01:00,50,3\n";
+    require_error(&(first + second), "'depth=10'");
+}
+
+#[test]
+fn row_that_starts_inside_its_date_is_refused() {
+    let text = "time,value\n3/2/25 08:00,1.21\n3/2/25 08:15,1.22\n2/25 08:45:00,325\n";
+    require_error(text, "line 4 is not a data row");
+    let text = "time,value\n2025-03-01,1\n2025-03-02,2\n2025-03-02T08:00,3\n";
+    assert_eq!(parse_values(text, "value").unwrap().len(), 3);
+}
+
+#[test]
+fn table_can_be_shorter_than_its_preamble() {
+    let text = "Serial_number:\n2000002\nLocation:\nBore 7\nvalue\nUNIT: ft\nDate,Time,value\n\
+        2025/03/02,00:00:00,4.100\n";
+    assert_eq!(parse_values(text, "value").unwrap(), ["4.100"]);
+}

@@ -399,3 +399,14 @@ fn words_after_in_are_no_unit_of_a_column() {
     .unwrap_err();
     assert!(error.contains("expected column names"), "{error}");
 }
+
+#[test]
+fn remark_in_a_header_is_no_unit_of_discharge() {
+    let parse =
+        |header: &str, unit| parse_rating(&format!("{header}\n1,1\n2,2\n"), &create_options(unit));
+    let rating = parse("Stage (in feet),Discharge (in cfs)", None).unwrap();
+    assert_eq!((&*rating.stage_unit, &*rating.unit), ("ft", "ft3/s"));
+    let error = parse("Stage,Discharge (computed)", None).unwrap_err();
+    assert!(error.contains("is no known unit"), "{error}");
+    assert!(parse("Stage,Discharge (buckets)", Some("buckets")).is_ok());
+}

@@ -3,10 +3,10 @@
 use std::fmt;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use pastnet_evidence::{Curve, Rating, Registry, SeriesEffect, SeriesEntry};
 use pastnet_protocol::Decimal;
-use pastnet_rows::{EffectiveEntry, SensorSeries, intersect_ranges};
+use pastnet_rows::{EffectiveEntry, SensorSeries, intersect_ranges, normalize_rate_unit};
 use pastnet_table::logger::DecimalSeparator;
 use pastnet_table::{Interpolation, RatingOptions, read_rating};
 use serde::Serialize;
@@ -85,6 +85,58 @@ impl fmt::Display for OtherRatingTotals {
     }
 }
 
+/// Returns the entries of `site` that apply in the range of `request`.
+fn list_entries<'a>(
+    registry: &'a Registry,
+    site: &str,
+    request: &TotalsRequest,
+) -> Vec<&'a SeriesEntry> {
+    let devices = registry.list_site_devices(site).into_iter();
+    (devices.flat_map(|sensor| SensorSeries::new(registry, sensor).entries().to_vec()))
+        .filter(|item| !intersect_ranges(&item.get_range_ms(), &request.get_range_ms()).is_empty())
+        .map(|item| item.entry)
+        .filter(|entry| entry.site == site)
+        .collect()
+}
+
+/// Iterates over the ratings among `entries` that derive `variable`.
+fn list_ratings<'a>(
+    entries: &[&'a SeriesEntry],
+    variable: &str,
+) -> impl Iterator<Item = (&'a SeriesEntry, &'a Rating)> {
+    entries.iter().filter_map(move |entry| match &entry.effect {
+        SeriesEffect::Rating(rating) if rating.variable == variable => Some((*entry, rating)),
+        _ => None,
+    })
+}
+
+/// Fails if `other` would leave out a stage that the site rates, or give an offset another unit.
+fn check_entry(registry: &Registry, other: &SeriesEntry, request: &TotalsRequest) -> Result<()> {
+    let variable = &request.variable;
+    let entries = list_entries(registry, &other.site, request);
+    let has_offset = (entries.iter()).any(|entry| {
+        entry.variable == *variable && matches!(entry.effect, SeriesEffect::Offset(_))
+    });
+    for (entry, own) in list_ratings(&entries, variable) {
+        ensure!(
+            entry.variable == other.variable,
+            "the site derives {variable:?} from both {:?} and {:?}, and --rating replaces only one; \
+             ask for an exhibit of a period with one",
+            other.variable,
+            entry.variable
+        );
+        let has_own_unit = |(_, rating): (_, &Rating)| {
+            normalize_rate_unit(&rating.unit) == normalize_rate_unit(&own.unit)
+        };
+        ensure!(
+            !has_offset || list_ratings(&[other], variable).all(has_own_unit),
+            "{variable:?} has an offset in {:?}; convert the table of --rating to that unit",
+            own.unit
+        );
+    }
+    Ok(())
+}
+
 /// Returns an entry that applies `rating` at all times to the stage of the latest rating that derives
 /// the variable of `request` at `site` in its range, if there is one. That also supplies the units that `rating` leaves empty.
 pub(crate) fn create_entry(
@@ -93,18 +145,9 @@ pub(crate) fn create_entry(
     request: &TotalsRequest,
     rating: &Rating,
 ) -> Option<SeriesEntry> {
-    let (variable, range_ms) = (request.variable.as_str(), request.get_range_ms());
-    let devices = registry.list_site_devices(site).into_iter();
-    let items = devices.flat_map(|sensor| SensorSeries::new(registry, sensor).entries().to_vec());
-    let (entry, own) = items
-        .filter(|item| !intersect_ranges(&item.get_range_ms(), &range_ms).is_empty())
-        .filter_map(|EffectiveEntry { entry, .. }| match &entry.effect {
-            SeriesEffect::Rating(own) if entry.site == site && own.variable == variable => {
-                Some((entry, own))
-            }
-            _ => None,
-        })
-        .max_by_key(|(entry, _)| entry.from_ms)?;
+    let variable = request.variable.as_str();
+    let entries = list_entries(registry, site, request);
+    let (entry, own) = list_ratings(&entries, variable).max_by_key(|(entry, _)| entry.from_ms)?;
     let select_unit =
         |given: &String, own: &String| if given.is_empty() { own } else { given }.clone();
     let effect = SeriesEffect::Rating(Rating {
@@ -143,13 +186,15 @@ impl<'a> OtherRatingIntegrator<'a> {
             });
             SensorSeries::with_entries(registry, sensor, entries)
         };
-        let integrator = SiteIntegrator::with_series(
-            registry,
-            &entry.site,
-            request,
-            TotalsRules::Current,
-            &get_series,
-        );
+        let integrator = check_entry(registry, entry, request).and_then(|()| {
+            SiteIntegrator::with_series(
+                registry,
+                &entry.site,
+                request,
+                TotalsRules::Current,
+                &get_series,
+            )
+        });
         Self { entry, integrator }
     }
 

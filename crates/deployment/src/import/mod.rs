@@ -30,7 +30,10 @@ pub const MAX_LISTED_ROWS: usize = 1000;
 /// The most bytes of one row's attributes, names included. Every notary of its cell keeps them in memory.
 const MAX_ATTRIBUTE_BYTES: usize = 4096;
 /// Parts of the normalized names that a column of sample periods can have.
-const PERIOD_WORDS: [&str; 7] = [
+const PERIOD_WORDS: [&str; 10] = [
+    "cadence",
+    "lograte",
+    "loggingrate",
     "interval",
     "freq",
     "period",
@@ -146,16 +149,18 @@ impl ImportTable {
             let has_period_name = PERIOD_WORDS
                 .iter()
                 .any(|word| normalized_name.contains(word));
-            let is_duration = |cell: &str| match has_period_name {
-                true => cell.starts_with(char::is_numeric),
-                // `5 m` is a length, and `3H` a label.
-                false => {
-                    cell.ends_with(['s', 'c', 'n', 'h', 'r'])
-                        && parse_sample_period(cell, "").is_ok()
-                }
-            };
             let cells = self.table.rows.iter().map(|row| row.get_cell(*column));
             let mut cells = cells.filter(|cell| !cell.is_empty()).peekable();
+            if has_period_name {
+                return cells.any(|cell| {
+                    cell.starts_with(char::is_numeric)
+                        || ["hourly", "daily"].contains(&normalize_name(cell).as_str())
+                });
+            }
+            // `5 m` is a length, and `3H` a label.
+            let is_duration = |cell: &str| {
+                cell.ends_with(['s', 'c', 'n', 'h', 'r']) && parse_sample_period(cell, "").is_ok()
+            };
             cells.peek().is_some() && cells.all(is_duration)
         };
         let (name, _) = self.attribute_columns.iter().find(is_period)?;

@@ -129,6 +129,14 @@ pub fn split_time_unit(name: &str) -> Option<(&str, &str)> {
 
 /// Parses a sample period. A bare number has the unit that `column_name` ends with.
 pub fn parse_sample_period(text: &str, column_name: &str) -> Result<u64, String> {
+    if let Some((whole, rest)) = text.split_once([',', '.'])
+        && (1..1000).contains(&whole.parse().unwrap_or(0))
+        && rest.chars().take_while(char::is_ascii_digit).count() == 3
+    {
+        return Err(format!(
+            "{text:?} could have a thousands separator or decimal places; write a whole number without a separator"
+        ));
+    }
     let unit = split_time_unit(column_name).filter(|_| !text.contains(char::is_alphabetic));
     let duration = format!("{text}{}", unit.map_or("", |(_, unit)| unit).to_lowercase());
     let period_ms = parse_duration_ms(&duration).map_err(|error| format!("{text:?}: {error}"))?;

@@ -464,3 +464,41 @@ fn other_rating_takes_no_units_from_a_rating_after_the_period() {
         .to_string();
     assert!(text.contains("393300.000000 m3"), "{text}");
 }
+
+#[test]
+fn other_rating_gives_no_total_if_it_would_change_what_a_record_means() {
+    let points = create_points(&[("0", "0"), ("10", "10")]);
+    let rating = create_rating(Curve::Linear { points });
+    let verify_with_unit = |gauge: &Gauge, unit: &str| {
+        let directory = tempfile::tempdir().unwrap();
+        let root = gauge.write(directory.path()).root_fingerprint;
+        let options = VerifyOptions {
+            other_rating: Some(Rating {
+                unit: unit.to_owned(),
+                ..rating.clone()
+            }),
+            ..VerifyOptions::default()
+        };
+        (verify_exhibit(directory.path(), root, options).unwrap()).to_string()
+    };
+    let mut gauge = Gauge::with_ratings(History::new(1));
+    gauge.variable = "discharge";
+    let offset = pastnet_protocol::Decimal::new(1, 0);
+    gauge.add_record(0.0..1.0, SeriesEffect::Offset(offset));
+    gauge.variable = "stage";
+    let text = verify_with_unit(&gauge, "cumecs");
+    assert!(text.contains("396900.000000 m3"), "{text}");
+    let text = verify_with_unit(&gauge, "l/s");
+    assert!(text.contains("has an offset in \"m3/s\""), "{text}");
+
+    // The device calls its stage `head` from the third day on.
+    let (from_ms, value) = (
+        START_MS + 2 * DAY_MS,
+        FieldValue::Variable(0, "head".into()),
+    );
+    amend_sensor(&mut gauge.cell, SENSOR, Some(from_ms), value);
+    gauge.variable = "head";
+    gauge.add_record(48.0..f64::MAX, SeriesEffect::Rating(rating.clone()));
+    let text = verify_with_unit(&gauge, "m3/s");
+    assert!(text.contains("from both \"head\" and \"stage\""), "{text}");
+}

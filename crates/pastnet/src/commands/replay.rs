@@ -13,8 +13,8 @@ use pastnet_client::Query;
 use pastnet_evidence::{Variable, Verdict};
 use pastnet_fleet::{Fleet, Pace, RunOptions};
 use pastnet_protocol::{Decimal, Payload, SensorId};
-use pastnet_table::abbreviate;
 use pastnet_table::logger::{ColumnOptions, LoggerColumn};
+use pastnet_table::{abbreviate, remove_trailing_zeros};
 
 use crate::arguments::{DecimalArgument, DeploymentArgument, parse_duration};
 use crate::confirmation::require_confirmation;
@@ -170,7 +170,11 @@ fn replay_column(arguments: &Arguments, sensor_name: &str, column: &LoggerColumn
     let mut fleet = Fleet::open(&connection.deployment, &registry, Some(&[sensor]))?;
     let (reading_count, is_drained) = (fleet.get_sensor(sensor))
         .map_or((0, true), |state| (state.next_index(), state.is_drained()));
+    // Holds the file's own time of the last value that was replayed.
+    let last_time_path = (connection.deployment.get_run_directory())
+        .join(format!("replay-{}-{channel_index}", sensor.0));
     if reading_count > 0 {
+        let last_time = std::fs::read_to_string(&last_time_path).unwrap_or_default();
         tracing::warn!(
             "{sensor_name} has already taken {reading_count} readings; the file's {} values will follow them, \
              dated now, and cannot be removed",
@@ -182,7 +186,7 @@ fn replay_column(arguments: &Arguments, sensor_name: &str, column: &LoggerColumn
                     "An earlier run left unacked readings, possibly of this file. Add the values?",
                     false,
                 )?;
-            } else if repeats_readings(&connection, sensor, channel_index, &column.values)? {
+            } else if repeats_readings(&connection, sensor, channel_index, column, &last_time)? {
                 require_confirmation(
                     "The sensor already has the file's first values. Add them again?",
                     false,
@@ -217,6 +221,11 @@ fn replay_column(arguments: &Arguments, sensor_name: &str, column: &LoggerColumn
         taken.len()
     );
     report.require_drained()?;
+    let result = std::fs::create_dir_all(connection.deployment.get_run_directory())
+        .and_then(|()| std::fs::write(&last_time_path, &column.times[row_count - 1]));
+    if let Err(error) = result {
+        tracing::warn!("cannot write {}: {error}", last_time_path.display());
+    }
     let (first, last) = (taken[0], taken[row_count - 1]);
     let elapsed_s = started_at.elapsed().as_secs_f64();
     println!(
@@ -244,42 +253,43 @@ fn replay_column(arguments: &Arguments, sensor_name: &str, column: &LoggerColumn
     Ok(())
 }
 
-/// Returns whether the readings of `sensor` hold the first `values`, or end with several of them,
+/// Returns whether the readings of `sensor` hold the first values of `column`, or end with some of them,
 /// as after a finished or interrupted replay of the same file or of an overlapping download. One
-/// equal value is no sign of that.
+/// repeated value is a sign of that only if its row has `last_time`, at which the previous file ended.
 fn repeats_readings(
     connection: &Connection,
     sensor: SensorId,
     channel_index: usize,
-    values: &[Option<Decimal>],
+    column: &LoggerColumn,
+    last_time: &str,
 ) -> Result<bool> {
-    let first_values = &values[..values.len().min(IDENTIFYING_VALUE_COUNT)];
-    if first_values.len() < 2 {
-        return Ok(false);
-    }
+    let normalize_value = |value: Option<Decimal>| value.map(remove_trailing_zeros);
+    let first_values = column.values.iter().copied().take(IDENTIFYING_VALUE_COUNT);
+    let first_values = Vec::from_iter(first_values.map(normalize_value));
     let mut latest_values = VecDeque::new();
     for page in connection.read_pages(Query::new(vec![sensor], 0, u64::MAX)) {
         let page = page.context("nothing was replayed; the sensor's readings cannot be read")?;
         for reading in page.series.iter().flat_map(|series| &series.readings) {
             let payload = Payload::decode(&reading.payload).ok();
-            latest_values.extend(payload.and_then(|payload| payload.values().nth(channel_index)));
+            let value = payload.and_then(|payload| payload.values().nth(channel_index));
+            latest_values.extend(value.map(normalize_value));
             if latest_values.len() > first_values.len() {
                 latest_values.pop_front();
             }
-            if latest_values == first_values {
+            if first_values.len() > 1 && latest_values == first_values {
                 return Ok(true);
             }
         }
     }
     let latest_values = latest_values.make_contiguous();
     let mut distinct_values = Vec::new();
-    Ok((1..first_values.len()).any(|count| {
-        let value = first_values[count - 1];
-        if !distinct_values.contains(&value) {
-            distinct_values.push(value);
+    Ok((0..first_values.len()).any(|index| {
+        if !distinct_values.contains(&first_values[index]) {
+            distinct_values.push(first_values[index]);
         }
-        distinct_values.len() >= MIN_OVERLAP_VALUE_COUNT
-            && latest_values.ends_with(&first_values[..count])
+        let has_last_time = !last_time.is_empty() && column.times[index] == last_time;
+        (has_last_time || distinct_values.len() >= MIN_OVERLAP_VALUE_COUNT)
+            && latest_values.ends_with(&first_values[..=index])
     }))
 }
 

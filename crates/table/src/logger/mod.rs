@@ -101,6 +101,8 @@ pub struct LoggerColumn {
     pub name: String,
     /// `None` is a missing value.
     pub values: Vec<Option<Decimal>>,
+    /// The time of each value as the file spells it. It is empty if the file has none.
+    pub times: Vec<String>,
     /// The number of missing values by their spelling in the file; a blank cell is `""`.
     pub missing_counts: BTreeMap<String, usize>,
     /// The number of values, by their spelling, that are a thousand times the column's median.
@@ -149,9 +151,14 @@ impl LoggerColumn {
         let rows = rows::list_data_rows(table, column_index, options)?;
         let rows = series::select_series(table, rows, column_index, &options.row_filters)?;
         let sentinels = Sentinels::new(rows.iter().map(|row| row.get_cell(column_index)), options);
+        let (time_indices, _) = series::partition_columns(table, rows[0], column_index);
         let mut column = Self {
             name: table.header.get_cell(column_index).to_owned(),
             values: Vec::with_capacity(rows.len()),
+            times: Vec::from_iter(
+                rows.iter()
+                    .map(|row| series::join_cells(row, &time_indices)),
+            ),
             missing_counts: BTreeMap::new(),
             outlier_counts: BTreeMap::new(),
         };

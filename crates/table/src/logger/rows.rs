@@ -270,10 +270,12 @@ pub fn is_time(cell: &str) -> bool {
     (group_count >= 3 || group_count == 2 && cell.contains(':')) && parse_number(cell).is_none()
 }
 
-/// Returns the number of words and numbers before the first colon of `time`, up to 3. A time that has
+/// Returns the number of words and numbers before the hour of `time`, up to 3. A time that has
 /// lost the start of its date has fewer than the others; one that omits seconds or midnight does not.
 fn count_date_parts(time: &str) -> usize {
-    let start = time.split(':').next().unwrap_or_default();
-    let parts = start.split(|character: char| !character.is_alphanumeric());
+    let date = (time.split_once(':')).map_or(time, |(start, _)| {
+        start.trim_end_matches(|character: char| character.is_ascii_digit())
+    });
+    let parts = date.split(|character: char| !character.is_alphanumeric());
     parts.filter(|part| !part.is_empty()).take(3).count()
 }

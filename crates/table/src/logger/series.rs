@@ -1,6 +1,6 @@
 //! Selects one series from a file in long format, whose value column interleaves several.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use crate::{Row, Table, abbreviate, normalize_name};
 
@@ -44,9 +44,7 @@ pub fn select_series<'a>(
             });
         }
     }
-    let (time_indices, other_indices): (Vec<_>, Vec<_>) = (0..table.header.cells.len())
-        .filter(|&index| index != value_index)
-        .partition(|&index| is_time(rows[0].get_cell(index)));
+    let (time_indices, other_indices) = partition_columns(table, rows[0], value_index);
     let count_distinct = |indices: &[usize]| {
         let get_cells =
             |row: &&'a Row| Vec::from_iter(indices.iter().map(|&index| row.get_cell(index)));
@@ -74,7 +72,10 @@ pub fn select_series<'a>(
                 && (is_sorted_by_series || pair_count * 10 >= rows.len() * 9)
         };
         let is_series_column = SERIES_COLUMN_NAMES.contains(&normalize_name(name).as_str())
-            || !time_indices.is_empty() && (splits_times() || has_cycle(&time_groups, index));
+            || !time_indices.is_empty()
+                && (splits_times()
+                    || has_cycle(&time_groups, index)
+                    || has_contained_run(&rows, &time_indices, index));
         if !is_series_column {
             continue;
         }
@@ -103,4 +104,36 @@ fn has_cycle(time_groups: &[&[&Row]], index: usize) -> bool {
         earlier.clone().any(|cell| cell != first_cell) && earlier.eq(later)
     };
     pairs.clone().filter(is_cycle).count() * 2 > pairs.count()
+}
+
+/// Returns whether the column at `index` has each of its values in one run of several rows, and some run has
+/// only times that another has too. The hour that daylight saving time repeats is followed by new times.
+fn has_contained_run(rows: &[&Row], time_indices: &[usize], index: usize) -> bool {
+    let runs = rows.chunk_by(|first, second| first.get_cell(index) == second.get_cell(index));
+    let mut values = HashSet::new();
+    let is_whole_series =
+        |run: &[&'_ Row]| run.len() > 1 && values.insert(run[0].get_cell(index).to_owned());
+    if !runs.clone().all(is_whole_series) || values.len() < 2 {
+        return false;
+    }
+    let list_times = |run: &[&Row]| {
+        HashSet::<String>::from_iter(run.iter().map(|row| join_cells(row, time_indices)))
+    };
+    let run_times = Vec::from_iter(runs.map(list_times));
+    let mut run_counts = HashMap::<&String, usize>::new();
+    for time in run_times.iter().flatten() {
+        *run_counts.entry(time).or_default() += 1;
+    }
+    (run_times.iter()).any(|times| times.len() > 1 && times.iter().all(|time| run_counts[time] > 1))
+}
+
+/// Returns the indices of the columns other than `value_index` in which `row` has a time, and those of the rest.
+pub fn partition_columns(table: &Table, row: &Row, value_index: usize) -> (Vec<usize>, Vec<usize>) {
+    (0..table.header.cells.len())
+        .filter(|&index| index != value_index)
+        .partition(|&index| is_time(row.get_cell(index)))
+}
+
+pub fn join_cells(row: &Row, indices: &[usize]) -> String {
+    Vec::from_iter(indices.iter().map(|&index| row.get_cell(index))).join(" ")
 }
