@@ -7,4 +7,6 @@
 - **Test.** `repeated_init_keeps_the_radio_settings` in `crates/pastnet/tests/provisioning.rs`.
 - **Cost.** None.
 
-**Still open.** The digest differs between releases, so the same `init` cannot restore the `radio.toml` of a deployment of 0.2.0.
+**Second part.** The same `init` did not restore the `radio.toml` of a deployment of 0.2.0. Later releases give a radio's sensors longer windows before they
+compute the digest. `init` now omits that step if the unchanged input has the stored digest and the first records have no migration, and it says when it has
+written the file. The test is `repeated_init_restores_the_radio_settings_of_release_0_2`.

@@ -37,7 +37,7 @@ from exhibit_schema import (
 )
 from exhibit_series import Channel, SeriesEntry, get_members, list_channels
 
-ROOT_KINDS = {"parameters", "stations", "cells", "replacement", "recovery", "operator"}
+ROOT_KINDS = {"parameters", "stations", "cells", "replacement", "recovery", "operator", "lease"}
 ROOT_KINDS |= {"revocation", "rekeys", "root_list", "delivery_limit", "migration", "record_list"}
 OPERATOR_KINDS = {"reader", "sensor_range", "declaration", "withdrawal", "sites", "amendment"}
 OPERATOR_KINDS |= {"end_of_service", "activation", "address_change", "time_zone", "series"}
@@ -107,7 +107,7 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
         version = 6
     if kind == "record_list" or (kind == "revocation" and any(map(value.get, VERSION_6_MEMBERS))):
         version = 6
-    if kind == "root_list" and value.get("survivor") is not None:
+    if kind == "lease" or (kind == "root_list" and value.get("survivor") is not None):
         version = 6
     require(document["version"] == version, "a record has an unknown version")
     digests, entries = [], []

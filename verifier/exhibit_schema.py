@@ -113,6 +113,7 @@ HEADERS: dict[str, Schema] = {
     "recovery": {"cell": U16, "at_ms": U64, "survivors": [U16], "changes": [SLOT_CHANGE]},
     "root_list": {"cell": U16, "roots": [Digest], "survivor": Omissible(U16)},
     "record_list": {"records": [Digest]},
+    "lease": {"station": U16, "holder": Digest},
     "operator": NAMED_KEY,
     "revocation": {
         "key": Digest,

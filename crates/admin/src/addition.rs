@@ -52,7 +52,12 @@ impl Session {
         require_distinct_addresses(&builder)?;
         let change = builder.finish();
         if let Some(settings) = radio_settings {
-            let previous = (&*self.get_registry(), &self.deployment.load_coverage()?);
+            let previous = (
+                &*self.get_registry(),
+                &self
+                    .deployment
+                    .load_current_coverage(&self.get_registry())?,
+            );
             RadioPlan::check_change(settings, [previous, (&change.registry, &change.coverage)])?;
         }
         let report = PlanReport::new(&change.registry, &change.coverage);
@@ -79,6 +84,17 @@ impl Session {
         {
             self.publish_changes()?;
             return self.complete_sensors(&[successor], Some(sensor));
+        }
+        if (self
+            .deployment
+            .load_current_coverage(&registry)?
+            .get_audible_stations(sensor))
+        .is_empty()
+        {
+            tracing::warn!(
+                "another machine added {name:?}, so {new_name:?} gets the nearest stations as relays; \
+                 name other audible stations with `pastnet add --update` before you export it"
+            );
         }
         let mut builder = self.start_change(key)?;
         builder.replace_sensor(sensor, new_name)?;

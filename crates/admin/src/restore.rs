@@ -44,7 +44,7 @@ impl Session {
             .block_on(async { Archive::open(location, self.deployment.get_root_fingerprint()) })?;
         let archived_registry = self.runtime.block_on(archive.load_registry())?;
         self.try_refresh_all_cells();
-        self.client.merge_archived_records(&archived_registry);
+        self.client.merge_archived_records(&archived_registry, true);
         let changes = self.deployment.list_unpublished_changes()?.into_iter();
         let queued = Vec::from_iter(changes.flat_map(|change| change.records));
         let queued_cells = Vec::from_iter(list_new_cells(&queued));

@@ -31,7 +31,8 @@ impl Session {
 
     /// Returns the names of the sensors in service that no station in service but `relays` hears.
     pub fn list_sensors_heard_only_by(&self, relays: &[StationId]) -> Result<Vec<String>> {
-        let (registry, coverage) = (self.get_registry(), self.deployment.load_coverage()?);
+        let registry = self.get_registry();
+        let coverage = self.deployment.load_current_coverage(&registry)?;
         let is_lost = |station: &StationId| {
             relays.contains(station) || !registry.is_station_in_service(*station)
         };

@@ -342,7 +342,8 @@ impl Session {
         addition: &mut Addition,
         correction: Option<Correction>,
     ) -> Result<Update> {
-        let (registry, coverage) = (self.get_registry(), self.deployment.load_coverage()?);
+        let registry = self.get_registry();
+        let coverage = self.deployment.load_current_coverage(&registry)?;
         let inventory = &mut addition.inventory;
         let row_count = inventory.stations.len() + inventory.sensors.len();
         let mut update = Update {

@@ -35,7 +35,13 @@ fn is_colliding_addition(registry: &Registry, archived: &Registry, record: &Reco
 
 /// Returns whether `record` of `archived` changes a slot that `registry` has given to another station.
 /// A gateway archives its machine's queued replacement, which can then be discarded and repeated.
-fn is_discarded_succession(registry: &Registry, archived: &Registry, record: &Record) -> bool {
+/// If `is_current`, a quorum lacks whatever `registry` lacks, so it suffices that the successor's id is in use.
+fn is_discarded_succession(
+    registry: &Registry,
+    archived: &Registry,
+    record: &Record,
+    is_current: bool,
+) -> bool {
     let cell = match record.get_body() {
         _ if record.get_superseded_id().is_some() => return false,
         RecordBody::Replacement(replacement) => replacement.cell,
@@ -51,16 +57,21 @@ fn is_discarded_succession(registry: &Registry, archived: &Registry, record: &Re
     record.get_body().get_slot_changes().iter().any(|change| {
         let holder = (registry.list_tenures(cell).iter())
             .find(|it| (it.slot, it.generation) == (change.slot, change.generation))
-            .and_then(|it| registry.get_station(it.station));
+            .and_then(|it| registry.get_station(it.station))
+            .or(registry.get_station(change.station).filter(|_| is_current));
         let successor = successors.iter().find(|it| it.id == change.station);
         (holder.zip(successor)).is_some_and(|(holder, it)| holder.signing_root != it.signing_root)
     })
 }
 
 /// Returns the records of `archived`, without the additions and successions that collide with `registry`.
-fn list_compatible_records(registry: &Registry, archived: &Registry) -> Vec<Record> {
+fn list_compatible_records(
+    registry: &Registry,
+    archived: &Registry,
+    is_current: bool,
+) -> Vec<Record> {
     let discarded = (archived.list_scope_records(Scope::Global))
-        .filter(|record| is_discarded_succession(registry, archived, record));
+        .filter(|record| is_discarded_succession(registry, archived, record, is_current));
     let times_ms = HashSet::<_>::from_iter(discarded.map(Record::get_issued_at_ms));
     // The records of one change have one time.
     let is_discarded = |record: &Record| {
@@ -76,9 +87,10 @@ fn list_compatible_records(registry: &Registry, archived: &Registry) -> Vec<Reco
 
 impl Client {
     /// Adds the records of an archive to the registry, except for those that collide with it.
-    pub fn merge_archived_records(&self, archived: &Registry) {
+    /// `is_current` says that the cells concerned have a quorum, whose records the registry holds.
+    pub fn merge_archived_records(&self, archived: &Registry, is_current: bool) {
         let mut registry = Registry::clone(&self.get_registry());
-        registry.insert_valid(list_compatible_records(&registry, archived));
+        registry.insert_valid(list_compatible_records(&registry, archived, is_current));
         self.merge_registry(&Arc::new(registry));
     }
 
@@ -175,10 +187,29 @@ mod tests {
         archived
             .insert_all([discarded.clone(), repeated.clone()].concat())
             .unwrap();
-        let records = list_compatible_records(&current, &archived);
+        let records = list_compatible_records(&current, &archived, false);
         assert!(discarded.iter().all(|record| !records.contains(record)));
         assert!(repeated.iter().all(|record| records.contains(record)));
-        let records = list_compatible_records(&cell.registry, &archived);
+        let records = list_compatible_records(&cell.registry, &archived, true);
         assert!(discarded.iter().all(|record| records.contains(record)));
+    }
+
+    #[test]
+    fn archived_replacement_is_left_out_if_a_quorum_has_given_its_id_to_a_relay() {
+        let mut cell = TestCell::new(1);
+        let discarded = create_replacement(&cell, 9, START_MS + 1000);
+        let mut archived = cell.registry.clone();
+        archived.insert_all(discarded.clone()).unwrap();
+        let mut relay = cell.registry.get_station(StationId(8)).unwrap().clone();
+        relay.id = StationId(9);
+        cell.add_root_record(RecordBody::Stations(vec![relay]));
+        for is_current in [true, false] {
+            let records = list_compatible_records(&cell.registry, &archived, is_current);
+            assert!(
+                discarded
+                    .iter()
+                    .all(|record| records.contains(record) != is_current)
+            );
+        }
     }
 }

@@ -16,7 +16,9 @@ use serde::Serialize;
 use crate::coverage::{Coverage, StationList};
 use crate::issuer::get_key_epoch;
 use crate::planner::{Candidate, Topology, assign_regions, choose_cell_count, form_cells};
-use crate::spec::{SensorSpec, StationAddresses, StationSpec, check_sensors, check_stations};
+use crate::spec::{
+    SensorClass, SensorSpec, StationAddresses, StationSpec, check_sensors, check_stations,
+};
 use crate::station_keys::{StationKeys, derive_public_key};
 use pastnet_storage::config_files::generate_seed;
 
@@ -294,10 +296,17 @@ impl ChangeBuilder {
             ..SensorSpec::from(previous)
         };
         self.check_new_sensors(std::slice::from_ref(&spec))?;
-        let assignment = (
-            retired.cell(),
-            self.change.coverage.get_audible_stations(retired).into(),
-        );
+        let mut relays = StationList::from(self.change.coverage.get_audible_stations(retired));
+        // Only the machine that added `retired` knows its relays.
+        if relays.is_empty() {
+            let spec = SensorSpec {
+                audible_station_count: SensorClass::default().audible_station_count,
+                ..spec.clone()
+            };
+            let mut topology = Topology::new(registry, &self.change.coverage);
+            relays = topology.assign_sensors(&[spec])?.remove(0).1;
+        }
+        let assignment = (retired.cell(), relays);
         let definition = self.define_sensor(&spec, Some(retired));
         self.end_service(&[Device::Sensor(retired)], &format!("Replaced by {name}"))?;
         Ok(self.register_sensors(vec![definition], vec![assignment])?[0])

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
+use pastnet_evidence::Registry;
 use pastnet_protocol::{CellId, SensorId, StationId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use crate::succession::find_successor;
 
 const VERSION: u8 = 1;
 
@@ -41,6 +44,32 @@ impl Coverage {
         for station in self.cells.values_mut().flatten().flatten() {
             if *station == retired {
                 *station = successor;
+            }
+        }
+    }
+
+    /// Applies the replacements of stations and sensors in `registry`, which other machines may have made.
+    pub(crate) fn apply_replacements(&mut self, registry: &Registry) {
+        let mut successors = BTreeMap::new();
+        // A successor has a higher id than its predecessor, so descending order resolves a chain of them.
+        for station in Vec::from_iter(registry.list_stations()).into_iter().rev() {
+            if registry.is_key_revoked(&station.transport_key)
+                && let Some(successor) = find_successor(registry, station.id)
+            {
+                successors.insert(
+                    station.id,
+                    *successors.get(&successor).unwrap_or(&successor),
+                );
+            }
+        }
+        for station in self.cells.values_mut().flatten().flatten() {
+            *station = *successors.get(station).unwrap_or(station);
+        }
+        for (id, sensor) in registry.list_sensors() {
+            if let Some(predecessor) = sensor.predecessor
+                && self.get_audible_stations(id).is_empty()
+            {
+                self.set_audible_stations(id, self.get_audible_stations(predecessor).into());
             }
         }
     }

@@ -51,6 +51,12 @@ struct Config {
 
 impl ConfigFile for Config {}
 
+fn compute_spec_digest(spec: &DeploymentSpec) -> Result<String> {
+    Ok(blake3::hash(&postcard::to_stdvec(spec)?)
+        .to_hex()
+        .to_string())
+}
+
 /// An open deployment directory. Keys and records are read on demand.
 #[derive(Clone, Debug)]
 pub struct Deployment {
@@ -76,6 +82,25 @@ impl Deployment {
         directory.join(CONFIG_FILE).exists()
     }
 
+    /// Returns whether release 0.2 or an earlier one has provisioned `directory` from `spec`.
+    pub fn is_provisioned_by_release_0_2(directory: &Path, spec: &DeploymentSpec) -> Result<bool> {
+        if !Self::exists(directory) {
+            return Ok(false);
+        }
+        let deployment = Self::open(directory)?;
+        let records = read_records(&deployment.directory.join(REGISTRY_FILE))?;
+        let first_ms = records.first().map(Record::get_issued_at_ms);
+        // Later releases sign a migration together with the first records.
+        let is_first_migration = |record: &Record| {
+            matches!(
+                record.get_body(),
+                pastnet_evidence::RecordBody::Migration(_)
+            ) && Some(record.get_issued_at_ms()) == first_ms
+        };
+        Ok(deployment.config.spec_digest == compute_spec_digest(spec)?
+            && !records.iter().any(is_first_migration))
+    }
+
     /// Provisions `spec` in `directory`, with keys from the operating system's generator.
     ///
     /// Calling it again with the same `spec`, also after a crash, changes no issued key. It fails
@@ -98,9 +123,7 @@ impl Deployment {
         spec: &DeploymentSpec,
         now_ms: u64,
     ) -> Result<(Self, Option<PlanReport>)> {
-        let spec_digest = blake3::hash(&postcard::to_stdvec(spec)?)
-            .to_hex()
-            .to_string();
+        let spec_digest = compute_spec_digest(spec)?;
         let directory = OsFileSystem::open(directory)?.path().to_owned();
         let transaction = Transaction::begin(&directory)?;
         if Self::exists(&directory) {
@@ -229,6 +252,13 @@ impl Deployment {
         let path = self.directory.join(COVERAGE_FILE);
         Coverage::decode(&read_file(&path)?)
             .with_context(|| format!("cannot parse {}", path.display()))
+    }
+
+    /// Like [`Self::load_coverage`], after the replacements of stations and sensors in `registry`.
+    pub fn load_current_coverage(&self, registry: &Registry) -> Result<Coverage> {
+        let mut coverage = self.load_coverage()?;
+        coverage.apply_replacements(registry);
+        Ok(coverage)
     }
 
     /// Reads the settings of the radio plan, if the deployment has one.

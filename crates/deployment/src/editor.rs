@@ -39,6 +39,11 @@ impl DeploymentEditor {
         Ok(editor)
     }
 
+    /// Returns a value that is equal only for editors that exclude each other.
+    pub fn get_lock_id(&self) -> [u8; 32] {
+        self.transaction.lock_id
+    }
+
     /// Gives loopback addresses to those of `stations` that have none.
     pub fn assign_local_addresses(&self, stations: &mut [StationSpec]) -> Result<()> {
         assign_local_addresses(self.deployment.get_directory(), stations)

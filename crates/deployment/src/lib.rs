@@ -55,4 +55,4 @@ pub use spec::{
     find_next_sensor_number, find_next_station_number, generate_sensors, generate_stations,
 };
 pub use station_keys::{StationKeys, derive_public_key};
-pub use succession::{Succession, get_settled_time_ms};
+pub use succession::{Succession, find_revocation, find_successor, get_settled_time_ms};

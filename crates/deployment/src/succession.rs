@@ -72,6 +72,36 @@ pub fn get_settled_time_ms(registry: &Registry, cell: CellId) -> u64 {
         + 2 * registry.parameters().testimony_interval_ms
 }
 
+/// Returns a record that revokes the transport key of `station`.
+pub fn find_revocation(registry: &Registry, station: StationId) -> Option<&Record> {
+    let key = registry.get_station(station)?.transport_key;
+    (registry.list_scope_records(Scope::Global))
+        .find(|record| matches!(record.get_body(), RecordBody::Revocation(body) if body.key == key))
+}
+
+/// Returns the station that has replaced the member or relay `retired`.
+pub fn find_successor(registry: &Registry, retired: StationId) -> Option<StationId> {
+    let find_in_cell = |cell| {
+        let tenure = registry.get_tenure(cell, retired)?;
+        let mut tenures = registry.list_tenures(cell).iter();
+        let next = tenures
+            .find(|next| next.slot == tenure.slot && next.generation == tenure.generation + 1)?;
+        Some(next.station)
+    };
+    // One change revokes a station without a slot and defines its successor.
+    let find_in_change = || {
+        let issued_at_ms = find_revocation(registry, retired)?.get_issued_at_ms();
+        let mut records = registry.list_scope_records(Scope::Global);
+        records.find_map(|record| match record.get_body() {
+            RecordBody::Stations(stations) if record.get_issued_at_ms() == issued_at_ms => {
+                Some(stations.first()?.id)
+            }
+            _ => None,
+        })
+    };
+    (registry.list_cells().into_iter().find_map(find_in_cell)).or_else(find_in_change)
+}
+
 /// Iterates over the lists that the recoveries of `cell` made for `survivor`, each with its record id.
 fn list_survivor_root_lists(
     registry: &Registry,

@@ -6,14 +6,17 @@
 //! finishes a committed one and discards an uncommitted one, whose keys nobody has received.
 
 use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use pastnet_storage::OsFileSystem;
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 
 use crate::deployment::CONFIG_FILE;
 use crate::registry_file::{REGISTRY_FILE, append_records, read_records, remove_records};
-use pastnet_storage::config_files::{list_directory, read_file};
+use pastnet_storage::config_files::{generate_seed, list_directory, read_file};
 
 const STAGING_DIRECTORY: &str = ".staging";
 const COMMITTED_DIRECTORY: &str = ".committed";
@@ -24,6 +27,8 @@ pub(crate) const DISCARDED_FILE: &str = "discarded";
 pub(crate) struct Transaction {
     directory: PathBuf,
     _lock: File,
+    /// See [`compute_lock_id`].
+    pub lock_id: [u8; 32],
 }
 
 impl Transaction {
@@ -39,6 +44,7 @@ impl Transaction {
         }
         let transaction = Self {
             directory: directory.to_owned(),
+            lock_id: compute_lock_id(&lock),
             _lock: lock,
         };
         transaction.remove_staging()?;
@@ -81,6 +87,22 @@ impl Transaction {
             merge_directory(&committed_directory, &self.directory)?;
         }
         Ok(())
+    }
+}
+
+/// Returns a digest of the running kernel's id and the inode of `lock`, which no copy of the directory
+/// shares, or a random value on a system without such an id.
+fn compute_lock_id(lock: &File) -> [u8; 32] {
+    match (fs::read("/proc/sys/kernel/random/boot_id"), lock.metadata()) {
+        (Ok(boot_id), Ok(inode)) => {
+            let fields = [
+                &boot_id[..],
+                &inode.dev().to_le_bytes(),
+                &inode.ino().to_le_bytes(),
+            ];
+            blake3::hash(&fields.concat()).into()
+        }
+        _ => *generate_seed(&mut OsRng.unwrap_err()),
     }
 }
 

@@ -281,7 +281,7 @@ fn load_devices(
                 .collect::<Result<Vec<_>>>()?,
         );
     }
-    let coverage = deployment.load_coverage()?;
+    let coverage = deployment.load_current_coverage(registry)?;
     let mut devices = Vec::with_capacity(sensors.len());
     for &id in sensors {
         let entry = registry
@@ -296,7 +296,7 @@ fn load_devices(
         let relays = list_relays(registry, &coverage, id);
         ensure!(
             !relays.is_empty(),
-            "sensor {:?} hears no station",
+            "sensor {:?} hears no station that this machine knows; name its audible stations with `pastnet add --update`",
             entry.name
         );
         // An earlier run may have changed the frame settings and the sample period.

@@ -12,6 +12,7 @@ mod catalog;
 mod config;
 mod error;
 mod evaluation;
+mod fencing;
 mod limits;
 mod local_registry;
 mod metrics;

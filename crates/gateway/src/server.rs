@@ -119,6 +119,7 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
     // The set cancels its tasks when this function returns.
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(follow_local_registry(gateway.clone()));
+    tasks.spawn(crate::fencing::fence_lost_members(gateway.clone()));
     if let Some(archiver) = archiver {
         tasks.spawn(archiver.run_forever());
     }

@@ -436,6 +436,38 @@ fn repeated_init_keeps_the_radio_settings() {
 }
 
 #[test]
+fn repeated_init_restores_the_radio_settings_of_release_0_2() {
+    let cluster = Cluster::create_empty();
+    let fixture = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../tests/upgrade/pastnet-0.2.0.tar.xz"
+    );
+    let mut tar = std::process::Command::new("tar");
+    let tar = tar
+        .args(["-xf", fixture, "radio"])
+        .current_dir(cluster.get_path(""));
+    assert!(tar.status().unwrap().success());
+    let path = cluster.get_path("radio");
+    let load_settings = || {
+        pastnet_deployment::Deployment::open(&path)
+            .unwrap()
+            .load_radio_settings()
+            .unwrap()
+    };
+    let expected = load_settings();
+    std::fs::remove_file(path.join("radio.toml")).unwrap();
+    let options = ["--stations=7", "--sensors=1", "--sample-period=5m"];
+    let radio = ["init", "--radio=lora-sf7", "--radio-region=EU868"];
+    cluster.run_ok(&[&radio[..], &options, &["--deployment=radio"]].concat());
+    assert_eq!(load_settings(), expected);
+
+    // A later release's deployment without a radio has the same digest, but not the radio's windows.
+    cluster.run_ok(&[&["init"], &options[..]].concat());
+    let error = cluster.run_failing(&[&radio[..], &options].concat());
+    assert!(error.contains("other input"), "{error}");
+}
+
+#[test]
 fn addition_follows_the_radio_plan() {
     let cluster = Cluster::initialize(7, 1, &RADIO_OPTIONS);
     let error = cluster.run_failing(&["add", "--sensors=3000", "--sample-period=5m", "--offline"]);

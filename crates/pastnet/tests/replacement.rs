@@ -229,16 +229,6 @@ fn every_station_of_a_cell_is_replaced_in_turn_under_load() {
 }
 
 #[test]
-fn replacement_is_not_signed_beside_that_of_a_lower_station_id() {
-    let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
-    revoke_station(&cluster, 0);
-    let options = ["--reason=test", "--yes", "--no-wait"];
-    let error =
-        cluster.run_failing(&[&["replace-station", "--id=station-1"], &options[..]].concat());
-    assert!(error.contains(r#""station-0" is revoked too"#), "{error}");
-}
-
-#[test]
 fn recovery_without_a_clock_reference_needs_an_earlier_time_from_the_operator() {
     let cluster = Cluster::initialize(7, 1, &[]);
     let names = Vec::from_iter((0..7).map(|number| format!("station-{number}")));

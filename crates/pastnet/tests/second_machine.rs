@@ -392,6 +392,36 @@ fn successor_gets_the_host_that_another_machine_has_published() {
 }
 
 #[test]
+fn replaced_sensors_get_relays_in_service_despite_an_old_coverage_file() {
+    let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let add_sensor = |row: &str| {
+        fs::write(
+            cluster.get_path("new.csv"),
+            format!("id,audible stations\n{row}\n"),
+        )
+        .unwrap();
+        run_line(&cluster, "add --sensors-file new.csv");
+    };
+    run_line(&cluster, "add --stations 1 --relay-only");
+    add_sensor("gauge,station-7");
+    let second = SecondMachine::create(&cluster);
+    add_sensor("weir,station-1");
+    for (old, new) in [("station-7", "mast"), ("mast", "tower")] {
+        run_line(
+            &cluster,
+            &format!("replace-station --id {old} --new-id {new} --reason test --yes"),
+        );
+    }
+    run_line(&cluster, "replace-sensor --id gauge --new-id gauge-2");
+    second.run_ok("replace-sensor --id gauge-2 --new-id gauge-3");
+    second.run_ok("replace-sensor --id weir --new-id weir-2");
+    let table = second.run_ok("list sensors");
+    let row = table.lines().find(|row| row.starts_with("gauge-3,"));
+    assert!(row.unwrap().contains("tower"), "{table}");
+    second.run_ok("sensor --id weir-2 --export weir-2.state");
+}
+
+#[test]
 fn replacement_gets_an_id_that_is_free_after_its_wait() {
     let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
     let second = SecondMachine::create(&cluster);

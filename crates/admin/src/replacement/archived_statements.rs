@@ -34,7 +34,8 @@ impl Session {
             .runtime
             .block_on(async { Archive::open(location, self.deployment.get_root_fingerprint()) })?;
         let archived_registry = self.runtime.block_on(archive.load_registry())?;
-        self.client.merge_archived_records(&archived_registry);
+        self.client
+            .merge_archived_records(&archived_registry, false);
         Ok(archive)
     }
 

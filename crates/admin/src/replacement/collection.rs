@@ -240,6 +240,10 @@ mod tests {
             unreachable!("the members list no record")
         }
 
+        fn get_lease_holder(&self) -> pastnet_evidence::Hash {
+            unreachable!("the collection writes no record")
+        }
+
         fn start_change(&self) -> Result<ChangeBuilder> {
             unreachable!("the collection writes no record")
         }

@@ -7,16 +7,19 @@ mod amendment;
 mod archived_statements;
 mod collection;
 mod last_running;
+mod lease;
 mod procedure;
 mod readiness;
 mod session;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
 use anyhow::Result;
 use pastnet_deployment::{Change, ChangeBuilder};
 use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{Record, Registry};
+use pastnet_evidence::{Hash, Record, Registry};
 use pastnet_protocol::{CellId, StationId};
 
 pub use self::procedure::{NewStation, Procedure, ReplacementOptions};
@@ -36,6 +39,8 @@ pub trait OperatorEnvironment {
     async fn refresh_registry(&self, cells: &[CellId]) -> Result<()>;
     /// Adds the valid ones of `records`, which a station holds, to the registry.
     fn insert_records(&self, records: Vec<Record>);
+    /// Returns [`pastnet_evidence::Lease::holder`].
+    fn get_lease_holder(&self) -> Hash;
     /// Starts a change that the root key signs.
     fn start_change(&self) -> Result<ChangeBuilder>;
     /// Adds `change` to the registry and queues it for [`Self::publish_changes`].

@@ -7,16 +7,17 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use pastnet_deployment::{
     Change, ChangeBuilder, SensorIssuer, SigningHistory, StationAddresses, Succession,
-    list_station_cells,
+    find_revocation, find_successor, list_station_cells,
 };
 use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{Record, RecordBody, Registry, Scope, Station};
+use pastnet_evidence::{Record, Registry, Station};
 use pastnet_protocol::{CellId, StationId};
 use rand::CryptoRng;
 
 use super::OperatorEnvironment;
 use super::collection::{collect_final_lists, fetch_list};
-use super::readiness::{fetch_slot_statuses, wait_for_other_replacements, wait_until_replaceable};
+use super::lease::ReplacementLease;
+use super::readiness::{fetch_slot_statuses, list_unrevoked_members, wait_until_replaceable};
 use crate::addition::require_distinct_addresses;
 use crate::session::find_station;
 
@@ -72,14 +73,29 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         // A trial run reports bad input before the irreversible revocation.
         self.sign_replacement(&succession)?;
         if !cells.is_empty() {
+            let mut lease = ReplacementLease::new(retired.id, &cells);
             // A stale member waits for this replacement once the station is revoked.
             if !options.skips_wait && !is_revoked {
                 self.publish_missing_rekeys(retired.id).await?;
-                for cell in &cells {
-                    wait_until_replaceable(environment, *cell, retired.id, options.timeout).await?;
+                let list_members = || list_unrevoked_members(&environment.get_registry(), &cells);
+                // The wait counts on members that another machine may revoke before this one has the lease.
+                let mut counted_members = None;
+                while counted_members != Some(list_members()) {
+                    counted_members = Some(list_members());
+                    for cell in &cells {
+                        wait_until_replaceable(environment, *cell, retired.id, options.timeout)
+                            .await?;
+                    }
+                    lease.acquire(environment, options.timeout).await?;
                 }
             }
-            (self.fence_station(&cells, &mut succession, options.timeout).await).context(
+            let fence = async {
+                self.fence_station(&cells, &mut succession, options.timeout)
+                    .await?;
+                // During the waits another machine may have used a station id, or added a sensor to rekey.
+                lease.acquire(environment, options.timeout).await
+            };
+            fence.await.context(
                 "the station is revoked, and reads that need its signatures can fail until it is \
                  replaced; run this command again",
             )?;
@@ -88,13 +104,18 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
             let retired = find_station(&registry, &new_station.retired_name)?;
             succession.successor = create_succession(&registry, &retired, new_station, 0).successor;
         }
-        environment.commit_change(self.sign_replacement(&succession)?)?;
+        let change = self.sign_replacement(&succession)?;
+        let successor = find_station(&change.registry, &succession.successor.name)?;
+        environment.commit_change(change)?;
         environment.publish_changes(&cells).await?;
         if let Err(error) = environment.refresh_registry(&cells).await {
             tracing::warn!("cannot check for a concurrent replacement: {error:#}");
         }
+        let registry = environment.get_registry();
         ensure!(
-            list_station_cells(&environment.get_registry(), retired.id).is_empty(),
+            list_station_cells(&registry, successor.id) == cells
+                && (registry.list_signing_roots(successor.id))
+                    .all(|root| *root == successor.signing_root),
             "another machine's change has overridden this replacement; run this command again, then \
              replace that change's successor too, since some sensors may have missed its keys"
         );
@@ -142,12 +163,6 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         let elapsed_ms = environment.get_time_ms().saturating_sub(start_ms);
         succession.delay_ms = 2 * environment.get_registry().parameters().clock_tolerance_ms
             + elapsed_ms.min(MAX_PUBLICATION_ESTIMATE_MS);
-        // During the waits another machine may have used a station id, or added a sensor to rekey.
-        wait_for_other_replacements(environment, cells, retired, timeout).await?;
-        ensure!(
-            list_station_cells(&environment.get_registry(), retired) == cells,
-            "another machine has replaced the station meanwhile"
-        );
         Ok(())
     }
 
@@ -342,31 +357,8 @@ fn find_common_cell(registry: &Registry, stations: &[Station]) -> Result<CellId>
     cells.pop_first().context("no lost station was named")
 }
 
-fn find_revocation(registry: &Registry, station: StationId) -> Option<&Record> {
-    let key = registry.get_station(station)?.transport_key;
-    (registry.list_scope_records(Scope::Global))
-        .find(|record| matches!(record.get_body(), RecordBody::Revocation(body) if body.key == key))
-}
-
 pub(super) fn find_successor_name(registry: &Registry, retired: &Station) -> Result<String> {
-    let find_in_cell = |cell| {
-        let tenure = registry.get_tenure(cell, retired.id)?;
-        let mut tenures = registry.list_tenures(cell).iter();
-        let next = tenures
-            .find(|next| next.slot == tenure.slot && next.generation == tenure.generation + 1)?;
-        Some(registry.get_station(next.station)?.name.clone())
-    };
-    // One change revokes a station without a slot and defines its successor.
-    let find_in_change = || {
-        let issued_at_ms = find_revocation(registry, retired.id)?.get_issued_at_ms();
-        let mut records = registry.list_scope_records(Scope::Global);
-        records.find_map(|record| match record.get_body() {
-            RecordBody::Stations(stations) if record.get_issued_at_ms() == issued_at_ms => {
-                Some(stations.first()?.name.clone())
-            }
-            _ => None,
-        })
-    };
-    let name = (registry.list_cells().into_iter().find_map(find_in_cell)).or_else(find_in_change);
-    name.with_context(|| format!("station {:?} is already retired", retired.name))
+    let successor = find_successor(registry, retired.id).and_then(|id| registry.get_station(id));
+    (successor.map(|station| station.name.clone()))
+        .with_context(|| format!("station {:?} is already retired", retired.name))
 }

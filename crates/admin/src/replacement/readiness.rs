@@ -5,14 +5,14 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures::future::join_all;
 use pastnet_deployment::get_settled_time_ms;
+use pastnet_evidence::Registry;
 use pastnet_evidence::read::{Request, Response, SlotStatus, Status};
 use pastnet_protocol::{CellId, StationId};
 
 use super::OperatorEnvironment;
 
 const POLL_INTERVAL_MS: u64 = 500;
-/// Exceeds the time from a replacement's last look at the registry to its publication.
-const PUBLICATION_WAIT: Duration = Duration::from_secs(15);
+const REFRESH_INTERVAL_MS: u64 = 10_000;
 
 /// Returns the status of each member of `cell` that answers.
 pub(crate) async fn fetch_statuses(
@@ -53,7 +53,7 @@ pub(super) async fn wait_until_replaceable(
     timeout: Duration,
 ) -> Result<()> {
     let start_ms = environment.get_time_ms();
-    let mut logged_obstacle = String::new();
+    let (mut logged_obstacle, mut refreshed_ms) = (String::new(), start_ms);
     while let Some(obstacle) = find_obstacle(environment, cell, leaving).await {
         if Duration::from_millis(environment.get_time_ms().saturating_sub(start_ms)) >= timeout {
             bail!("cell {cell} is not ready after {timeout:?}: {obstacle}");
@@ -63,41 +63,24 @@ pub(super) async fn wait_until_replaceable(
             logged_obstacle = obstacle;
         }
         environment.sleep(POLL_INTERVAL_MS).await;
+        // Another machine may have replaced a member that no longer answers.
+        if environment.get_time_ms() >= refreshed_ms + REFRESH_INTERVAL_MS {
+            if let Err(error) = environment.refresh_registry(&[cell]).await {
+                tracing::debug!("cannot refresh the registry: {error:#}");
+            }
+            refreshed_ms = environment.get_time_ms();
+        }
     }
     Ok(())
 }
 
-/// Refreshes the registry until no other replacement in `cells` can be signed from the same records as
-/// that of `leaving`, whose revocation a quorum holds. Both would use one station id and one key epoch.
-///
-/// Of two such commands at least one sees the other's revocation. The one for the lower station id goes
-/// first, after the other has had time to publish what it signed without seeing this one.
-pub(super) async fn wait_for_other_replacements(
-    environment: &impl OperatorEnvironment,
-    cells: &[CellId],
-    leaving: StationId,
-    timeout: Duration,
-) -> Result<()> {
-    let start_ms = environment.get_time_ms();
-    loop {
-        environment.refresh_registry(cells).await?;
-        let registry = environment.get_registry();
-        let members = cells.iter().flat_map(|cell| registry.get_members(*cell));
-        let others = (members.flatten().map(|member| member.station))
-            .filter(|id| *id != leaving && registry.is_station_revoked(*id));
-        let elapsed = Duration::from_millis(environment.get_time_ms().saturating_sub(start_ms));
-        match others.min().and_then(|id| registry.get_station(id)) {
-            None => return Ok(()),
-            Some(other) if other.id > leaving && elapsed >= PUBLICATION_WAIT => return Ok(()),
-            Some(other) if other.id < leaving && elapsed >= timeout.min(4 * PUBLICATION_WAIT) => {
-                bail!(
-                    "station {:?} is revoked too; complete its replacement first",
-                    other.name
-                )
-            }
-            Some(_) => environment.sleep(POLL_INTERVAL_MS).await,
-        }
-    }
+/// Returns the members of `cells` that are not revoked.
+pub(super) fn list_unrevoked_members(registry: &Registry, cells: &[CellId]) -> Vec<StationId> {
+    let members = cells.iter().flat_map(|cell| registry.get_members(*cell));
+    let stations = members.flatten().map(|member| member.station);
+    stations
+        .filter(|id| !registry.is_station_revoked(*id))
+        .collect()
 }
 
 /// Only the newest member can block by itself, and it can be replaced without its consent.
@@ -110,7 +93,10 @@ async fn find_obstacle(
     let quorum_size = registry.parameters().quorum.size();
     let mut statuses = fetch_slot_statuses(environment, cell).await;
     statuses.retain(|(station, status)| {
-        *station != leaving && status.is_caught_up && status.is_clock_confirmed
+        *station != leaving
+            && !registry.is_station_revoked(*station)
+            && status.is_caught_up
+            && status.is_clock_confirmed
     });
     if statuses.len() < quorum_size {
         return Some(format!(

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use pastnet_deployment::time::{TypedTime, get_wall_time_ms};
 use pastnet_deployment::{Change, ChangeBuilder};
 use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{Record, RecordBody, Registry};
+use pastnet_evidence::{Hash, Record, RecordBody, Registry};
 use pastnet_protocol::{CellId, StationId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -141,6 +141,10 @@ impl OperatorEnvironment for Session {
         let mut registry = Registry::clone(&self.get_registry());
         registry.insert_valid(records);
         self.client.merge_registry(&Arc::new(registry));
+    }
+
+    fn get_lease_holder(&self) -> Hash {
+        self.editor.get_lock_id()
     }
 
     fn start_change(&self) -> Result<ChangeBuilder> {

@@ -47,6 +47,7 @@ pub enum RecordBody {
     RootList(RootList),
     Migration(Migration),
     RecordList(RecordList),
+    Lease(Lease),
     /// Only a cell makes one.
     #[serde(skip_deserializing)]
     Attestation(Attestation),
@@ -327,6 +328,15 @@ pub struct RootList {
     pub survivor: Option<StationId>,
 }
 
+/// Announces that a machine is replacing `station`, so that other machines wait. It affects no row.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    pub station: StationId,
+    /// Is equal only for commands that cannot run at the same time.
+    #[serde(with = "hex")]
+    pub holder: Hash,
+}
+
 /// Replaces one member of a cell that has a quorum.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replacement {
@@ -390,6 +400,7 @@ impl RecordBody {
             Self::RootList(_) => "root_list",
             Self::Migration(_) => "migration",
             Self::RecordList(_) => "record_list",
+            Self::Lease(_) => "lease",
             Self::Attestation(_) => "attestation",
         }
     }
@@ -397,7 +408,7 @@ impl RecordBody {
     /// Returns the least format version that can express this body.
     pub(super) fn get_version(&self) -> u8 {
         match self {
-            Self::RecordList(_) => 6,
+            Self::RecordList(_) | Self::Lease(_) => 6,
             Self::RootList(list) if list.survivor.is_some() => 6,
             Self::Sensors(batch) if batch.key_epoch > 0 => 6,
             Self::Revocation(revocation)

@@ -347,7 +347,8 @@ impl Registry {
                 | RecordBody::EndOfService(EndOfService {
                     device: Device::Station(station),
                     ..
-                }),
+                })
+                | RecordBody::Lease(crate::Lease { station, .. }),
             ) => {
                 let has_station = |cell: &CellId| self.get_tenure(*cell, *station).is_some();
                 self.list_cells().into_iter().filter(has_station).collect()

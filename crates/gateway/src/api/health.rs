@@ -142,10 +142,12 @@ pub async fn list_audible_sensors(
         .list_stations()
         .find(|station| station.name == name))
     .ok_or_else(|| ApiError::not_found(format!("no station has the id {name:?}")))?;
-    let coverage =
-        tokio::task::block_in_place(|| gateway.deployment.load_coverage()).map_err(|_| {
-            ApiError::not_found("the gateway's deployment has no readable `coverage` file")
-        })?;
+    let coverage = tokio::task::block_in_place(|| {
+        gateway
+            .deployment
+            .load_current_coverage(&gateway.client.get_registry())
+    })
+    .map_err(|_| ApiError::not_found("the gateway's deployment has no readable `coverage` file"))?;
     let is_audible = |id: &&SensorId| {
         coverage.get_audible_stations(**id).contains(&station.id)
             && !catalog.registry.is_sensor_retired(**id)

@@ -90,7 +90,7 @@ impl Archiver {
         if !ids.is_empty() {
             // A cell that has lost seals may have lost the declarations that taint their readings.
             let client = &self.gateway.client;
-            client.merge_archived_records(&self.archive.load_registry().await?);
+            client.merge_archived_records(&self.archive.load_registry().await?, true);
             client.restore_records(cell, &[]).await?;
         }
         let (mut stations, mut refused_count) = (stations.to_vec(), 0);

@@ -101,17 +101,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .witness_retention
             .unwrap_or(defaults.witness_retention_ms),
     };
-    let mut inventory = arguments.inventory.load(None)?;
-    if arguments.spreading_factor.is_some() {
-        RadioPlan::assign_window_lengths(&mut inventory.sensors);
-    }
-    let spec = DeploymentSpec {
+    let inventory = arguments.inventory.load(None)?;
+    let mut spec = DeploymentSpec {
         parameters,
         delivery_limit: Default::default(),
         stations: inventory.stations,
         sensors: inventory.sensors,
         cell_count: arguments.inventory.cells.map(usize::from),
     };
+    // Release 0.2 kept the default window lengths for a radio.
+    if arguments.spreading_factor.is_some()
+        && !Deployment::is_provisioned_by_release_0_2(&arguments.deployment.directory, &spec)?
+    {
+        RadioPlan::assign_window_lengths(&mut spec.sensors);
+    }
     spec.check_safety()?;
     let radio_plan = (arguments.spreading_factor.zip(arguments.radio_region))
         .map(|(factor, region)| {
@@ -136,7 +139,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let (deployment, report) =
         Deployment::create_with_report(&arguments.deployment.directory, &spec)?;
+    let mut outcome = "nothing changed";
     if let Some(plan) = radio_plan {
+        if deployment.load_radio_settings()?.is_none() {
+            outcome = "only the missing radio settings were written";
+        }
         anyhow::ensure!(
             (deployment.load_radio_settings()?).is_none_or(|settings| settings == plan.settings),
             "{} already holds a deployment with other radio settings; see its radio.toml",
@@ -150,7 +157,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             println!("{report}\n");
             eprintln!("Provisioned {directory}. In production, move root/ and authority/ offline.");
         }
-        None => eprintln!("{directory} is already provisioned from this input; nothing changed."),
+        None => eprintln!("{directory} is already provisioned from this input; {outcome}."),
     }
     println!("root fingerprint  {}", deployment.get_root_fingerprint());
     Ok(ExitCode::SUCCESS)

@@ -70,7 +70,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         // A machine that only reads has no coverage file.
         Kind::Sensors => list_sensors(
             &registry,
-            &connection.deployment.load_coverage().unwrap_or_default(),
+            &connection
+                .deployment
+                .load_current_coverage(&registry)
+                .unwrap_or_default(),
         ),
         Kind::Sites => list_sites(&registry),
         Kind::Stations => list_stations(&registry),

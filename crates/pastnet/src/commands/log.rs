@@ -359,6 +359,9 @@ pub(super) fn describe_record(registry: &Registry, record: &Record) -> String {
         }
         RecordBody::Recovery(recovery) => describe_changes(recovery.cell, &recovery.changes),
         RecordBody::RecordList(list) => format!("{} retained record(s)", list.records.len()),
+        RecordBody::Lease(lease) => {
+            format!("for the replacement of {}", describe_station(lease.station))
+        }
         RecordBody::RootList(list) => format!("cell {}, {} root(s)", list.cell, list.roots.len()),
         RecordBody::Rekeys(rekeys) => {
             format!(

@@ -185,7 +185,7 @@ fn count_by_relay(
     let mut counts = BTreeMap::new();
     if !health.silent_sensors.is_empty() {
         // A reader's directory has no `coverage` file.
-        let coverage = (deployment.load_coverage())
+        let coverage = (deployment.load_current_coverage(registry))
             .inspect_err(|error| {
                 tracing::warn!("the silent sensors' relays are unknown: {error:#}")
             })

@@ -2,6 +2,12 @@
 
 use std::process::Command;
 
+use pastnet_client::Client;
+use pastnet_deployment::find_revocation;
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_evidence::read::{Request, Response as StationResponse};
+use tokio::runtime::Runtime;
+
 use super::archive_repair::{wait_for_archive_pass, wait_for_success};
 use super::common::wait_for;
 use super::*;
@@ -161,4 +167,52 @@ fn recovery_from_an_outdated_backup_is_amended_from_the_complete_archive() {
     };
     run_line(&machine, &amendment);
     assert_eq!(count_recoveries(), 2);
+}
+
+#[test]
+fn members_that_were_only_cut_off_ack_nothing_once_the_gateway_reaches_them() {
+    let office = Cluster::start(7, 1, &["--sample-period", "500ms"]);
+    run_line(&office, "down");
+    let field = Cluster::create_empty();
+    let path = office.get_path("deployment");
+    run_shell(
+        &field,
+        &format!("cp -a '{}' . && rm -r deployment/run", path.display()),
+    );
+    run_line(&office, RECOVERY);
+    run_line(&office, "down");
+    field.start_stations();
+    let _fleet = field.spawn_fleet("1h");
+    wait_until("an ack", || !field.read_history().acked.is_empty());
+
+    let _gateway = office.spawn_command(&["gateway"]);
+    let registry = office.open_deployment().load_registry().unwrap();
+    let stations = Vec::from_iter((0..7).map(pastnet_protocol::StationId));
+    let revocations = (stations.iter()).map(|id| find_revocation(&registry, *id).unwrap().id());
+    let request = Request::GetRecords {
+        ids: revocations.collect(),
+    };
+    let (runtime, client) = (
+        Runtime::new().unwrap(),
+        Client::open(&field.open_deployment()).unwrap(),
+    );
+    for station in &stations {
+        wait_until("the member has every revocation", || {
+            let response = runtime.block_on(client.request(*station, &request));
+            matches!(response, Ok(StationResponse::Records(records)) if records.len() == 7)
+        });
+    }
+    // The margin covers the sensor's clock error.
+    let fenced_ms = get_wall_time_ms() + 5000;
+    let history = wait_for("10 later readings", || {
+        let mut history = field.read_history();
+        history
+            .taken
+            .retain(|_, reading| reading.timestamp_ms > fenced_ms);
+        let count = history.taken.len();
+        (count >= 10)
+            .then_some(history)
+            .ok_or(format!("there are {count}"))
+    });
+    assert!(history.taken.keys().all(|key| !history.acked.contains(key)));
 }

@@ -180,6 +180,10 @@ impl OperatorEnvironment for Environment {
         Arc::make_mut(&mut self.registry.borrow_mut()).insert_valid(records);
     }
 
+    fn get_lease_holder(&self) -> pastnet_evidence::Hash {
+        Default::default()
+    }
+
     fn start_change(&self) -> Result<ChangeBuilder> {
         let provisioned = &self.deployment.provisioned;
         Ok(ChangeBuilder::new(

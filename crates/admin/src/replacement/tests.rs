@@ -1,0 +1,250 @@
+//! Runs the replacements of two machines against stations in memory, on a virtual clock.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use pastnet_deployment::{DeploymentSpec, Provisioned, list_station_cells, provision};
+use pastnet_evidence::RecordBody;
+use pastnet_evidence::read::{SlotStatus, Status};
+use pastnet_evidence::test_support::START_MS;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tokio::time::Instant;
+
+use super::*;
+
+/// The time that each request, read and write takes.
+const LATENCY_MS: u64 = 100;
+/// From a simultaneous start to one after the first command has ended.
+const START_OFFSETS_MS: [u64; 9] = [0, 50, 150, 250, 350, 450, 550, 750, 3000];
+
+struct Network {
+    provisioned: Provisioned,
+    /// The records that a quorum holds.
+    published: RefCell<Registry>,
+    dead_station: Option<StationId>,
+    start: Instant,
+}
+
+struct Machine<'a> {
+    network: &'a Network,
+    number: u8,
+    registry: RefCell<Registry>,
+}
+
+fn copy_records(source: &RefCell<Registry>, target: &RefCell<Registry>) {
+    let records = source.borrow().list_records().cloned().collect();
+    target.borrow_mut().insert_all(records).unwrap();
+}
+
+impl Network {
+    fn new(station_count: usize, dead_station: Option<StationId>) -> Self {
+        let spec = DeploymentSpec::generate(station_count, 2);
+        let provisioned = provision(&spec, &mut StdRng::seed_from_u64(0), START_MS).unwrap();
+        Self {
+            published: RefCell::new(provisioned.registry.clone()),
+            provisioned,
+            dead_station,
+            start: Instant::now(),
+        }
+    }
+
+    fn is_serving(&self, station: StationId) -> bool {
+        self.dead_station != Some(station) && !self.published.borrow().is_station_revoked(station)
+    }
+
+    fn require_quorums(&self, cells: &[CellId]) -> Result<()> {
+        let registry = self.published.borrow();
+        for cell in cells {
+            let members = registry.get_members(*cell).unwrap().iter();
+            let count = members.filter(|it| self.is_serving(it.station)).count();
+            ensure!(count >= registry.parameters().quorum.size(), "no quorum");
+        }
+        Ok(())
+    }
+
+    fn get_member_name(&self, cell: u16, slot: usize) -> String {
+        let registry = &self.provisioned.registry;
+        let station = registry.get_members(CellId(cell)).unwrap()[slot].station;
+        registry.get_station(station).unwrap().name.clone()
+    }
+
+    /// Runs machine `number`'s replacement of `retired_name` after `delay_ms`.
+    async fn replace_station(
+        &self,
+        number: u8,
+        retired_name: &str,
+        delay_ms: u64,
+    ) -> Result<String> {
+        let machine = Machine {
+            network: self,
+            number,
+            registry: RefCell::new(self.provisioned.registry.clone()),
+        };
+        machine.sleep(delay_ms).await;
+        let mut procedure = Procedure {
+            environment: &machine,
+            issuer: &self.provisioned.issuer,
+            rng: StdRng::seed_from_u64(u64::from(number) + 1),
+            reason: "test",
+        };
+        let new_station = NewStation {
+            retired_name: retired_name.to_owned(),
+            name: Some(format!("successor-{number}")),
+            addresses: None,
+        };
+        let options = ReplacementOptions {
+            timeout: Duration::from_secs(900),
+            skips_wait: false,
+        };
+        procedure.replace_station(&new_station, options).await
+    }
+
+    /// Runs two machines' replacements, and returns the successors' names that they report.
+    async fn replace_concurrently(&self, names: [String; 2], offset_ms: u64) -> Vec<String> {
+        let (first, second) = tokio::join!(
+            self.replace_station(0, &names[0], 0),
+            self.replace_station(1, &names[1], offset_ms)
+        );
+        let results = [first, second].into_iter();
+        (results.filter_map(|result| result.inspect_err(|error| println!("{error:#}")).ok()))
+            .collect()
+    }
+
+    /// Panics unless each of `successors` holds one slot, and no other replacement was published.
+    #[track_caller]
+    fn assert_successors(&self, successors: &[String], expected_count: usize) {
+        let registry = self.published.borrow();
+        for name in successors {
+            let station = registry.find_station(name).expect(name);
+            assert_eq!(list_station_cells(&registry, station).len(), 1, "{name}");
+        }
+        let records = registry.list_records();
+        let replacements = records.filter(|it| matches!(it.get_body(), RecordBody::Replacement(_)));
+        assert_eq!(replacements.count(), expected_count);
+    }
+}
+
+impl OperatorEnvironment for Machine<'_> {
+    fn get_time_ms(&self) -> u64 {
+        START_MS + self.network.start.elapsed().as_millis() as u64
+    }
+
+    async fn sleep(&self, duration_ms: u64) {
+        tokio::time::sleep(Duration::from_millis(duration_ms)).await;
+    }
+
+    async fn send_request(&self, station: StationId, request: &Request) -> Result<Response> {
+        self.sleep(LATENCY_MS).await;
+        ensure!(self.network.is_serving(station), "connection refused");
+        let cells = list_station_cells(&self.network.published.borrow(), station);
+        let create_slot = |cell: &CellId| SlotStatus {
+            cell: cell.0,
+            is_caught_up: true,
+            is_clock_confirmed: true,
+            ..SlotStatus::default()
+        };
+        Ok(match request {
+            Request::Status => Response::Status(serde_json::to_string(&Status {
+                slots: cells.iter().map(create_slot).collect(),
+                ..Status::default()
+            })?),
+            Request::ListStatements(_) => Response::Statements {
+                statements: Vec::new(),
+                has_more: false,
+                is_final: true,
+            },
+            Request::ListRecords { .. } => Response::RecordIds(Vec::new()),
+            _ => bail!("unexpected request"),
+        })
+    }
+
+    fn get_registry(&self) -> Arc<Registry> {
+        Arc::new(self.registry.borrow().clone())
+    }
+
+    async fn refresh_registry(&self, cells: &[CellId]) -> Result<()> {
+        copy_records(&self.network.published, &self.registry);
+        self.sleep(LATENCY_MS).await;
+        self.network.require_quorums(cells)
+    }
+
+    fn insert_records(&self, _: Vec<Record>) {
+        unreachable!("the members list no record")
+    }
+
+    fn get_lease_holder(&self) -> Hash {
+        [self.number; 32]
+    }
+
+    fn start_change(&self) -> Result<ChangeBuilder> {
+        let provisioned = &self.network.provisioned;
+        Ok(ChangeBuilder::new(
+            self.registry.borrow().clone(),
+            provisioned.coverage.clone(),
+            provisioned.root_key.clone(),
+            self.get_time_ms(),
+        ))
+    }
+
+    fn commit_change(&self, change: Change) -> Result<()> {
+        self.registry.replace(change.registry);
+        Ok(())
+    }
+
+    async fn publish_changes(&self, cells: &[CellId]) -> Result<()> {
+        self.sleep(LATENCY_MS).await;
+        copy_records(&self.registry, &self.network.published);
+        self.network.require_quorums(cells)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_replacements_of_one_station_sign_one_successor() {
+    for offset_ms in START_OFFSETS_MS {
+        let network = Network::new(7, None);
+        let names = [0, 0].map(|slot| network.get_member_name(0, slot));
+        let successors = network.replace_concurrently(names, offset_ms).await;
+        network.assert_successors(&successors, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_replacements_of_two_stations_get_distinct_ids() {
+    for (offset_ms, other_cell) in START_OFFSETS_MS
+        .into_iter()
+        .flat_map(|it| [(it, 0), (it, 1)])
+    {
+        let network = Network::new(14, None);
+        let names = [
+            network.get_member_name(0, 0),
+            network.get_member_name(other_cell, 1),
+        ];
+        let successors = network.replace_concurrently(names, offset_ms).await;
+        assert_eq!(successors.len(), 2, "at offset {offset_ms} ms");
+        network.assert_successors(&successors, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_replacements_keep_the_quorum_of_a_cell_with_a_dead_member() {
+    for offset_ms in START_OFFSETS_MS {
+        let network = Network::new(7, Some(StationId(6)));
+        let names = ["station-0", "station-1"].map(str::to_owned);
+        let successors = network.replace_concurrently(names, offset_ms).await;
+        assert_eq!(successors.len(), 2, "at offset {offset_ms} ms");
+        network.assert_successors(&successors, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_machine_completes_a_replacement_that_is_killed_at_any_step() {
+    for kill_ms in (LATENCY_MS / 2..15 * LATENCY_MS).step_by(LATENCY_MS as usize) {
+        let network = Network::new(7, None);
+        let first = network.replace_station(0, "station-0", 0);
+        drop(tokio::time::timeout(Duration::from_millis(kill_ms), first).await);
+        let successor = network.replace_station(1, "station-0", 0).await.unwrap();
+        network.assert_successors(&[successor], 1);
+    }
+}

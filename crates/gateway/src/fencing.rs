@@ -1,0 +1,61 @@
+//! Stops the members that a recovery took for lost, if they were only cut off. No station in service
+//! accepts their connections, so they would never learn of it, and a quorum of them would go on acking.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pastnet_deployment::find_revocation;
+use pastnet_evidence::Registry;
+use pastnet_evidence::read::{Request, Response};
+use pastnet_protocol::StationId;
+use tokio::time::sleep;
+
+use crate::state::Gateway;
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(30);
+
+/// For ever, sends the revocations of all lost members to each one that has not stored them. It then
+/// closes its connections to the others.
+pub async fn fence_lost_members(gateway: Arc<Gateway>) {
+    let mut fenced = BTreeSet::new();
+    loop {
+        let registry = gateway.client.get_registry();
+        let lost = list_lost_members(&registry);
+        let revocations = lost.iter().filter_map(|id| find_revocation(&registry, *id));
+        let request = Request::PutRecords {
+            records: revocations.cloned().collect(),
+        };
+        let unfenced = Vec::from_iter(&lost - &fenced);
+        let requests = unfenced
+            .iter()
+            .map(|id| gateway.client.request(*id, &request));
+        for (id, response) in unfenced.iter().zip(join_all(requests).await) {
+            if matches!(response, Ok(Response::Stored)) {
+                let name = pastnet_client::get_station_name(&registry, *id);
+                tracing::warn!(
+                    "station {name} was still running after the recovery that retired it, and now has its \
+                     revocation; its disk may hold acked readings that the cell lacks"
+                );
+                fenced.insert(*id);
+            }
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Returns the stations that a recovery has retired.
+fn list_lost_members(registry: &Registry) -> BTreeSet<StationId> {
+    let mut lost = BTreeSet::new();
+    for cell in registry.list_cells() {
+        for change in registry.list_recoveries(cell).flat_map(|it| &it.changes) {
+            let previous = registry.list_tenures(cell).iter().find(|tenure| {
+                tenure.slot == change.slot
+                    && tenure.generation.checked_add(1) == Some(change.generation)
+            });
+            lost.extend(previous.map(|tenure| tenure.station));
+        }
+    }
+    lost
+}
