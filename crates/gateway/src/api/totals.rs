@@ -26,8 +26,8 @@ use crate::parameters::{Parameters, RangeParameters};
 use crate::replica::Detail;
 use crate::state::Gateway;
 
-/// With right clocks, the as-of time of a page is never older, even under the longest lease.
-const MAX_REPLICA_LAG_MS: u64 = 60_000;
+/// The age of a proof without a lease. A total whose as-of time is older is read from the stations.
+const MAX_REPLICA_LAG_MS: u64 = 5000;
 
 /// The volume that passed each site
 ///
@@ -106,7 +106,8 @@ async fn compute_site_totals(
             }
             // The follower takes the first quorum, whatever its clocks. A read from the stations waits for right ones.
             let end_ms = page.series.iter().map(|series| series.to_ms).max();
-            let expected_ms = get_wall_time_ms().saturating_sub(MAX_REPLICA_LAG_MS);
+            let expected_ms = get_wall_time_ms()
+                .saturating_sub(MAX_REPLICA_LAG_MS + 2 * registry.parameters().clock_tolerance_ms);
             if detail == Detail::Values
                 && page.has_quorum
                 && Some(page.as_of_ms) < end_ms.min(Some(expected_ms))
