@@ -9,6 +9,6 @@
 |---|---|
 | Look for the totals in the report | The maker can hide the true text and add a false one, so a forgery would pass a check that claims more |
 | Render the template | It is sound, but needs a template engine, and a second, byte-exact implementation of the findings, ledgers, examples and charts of every version |
-| Exit with 3 unless an option waives the report | It is sound, but refuses every genuine exhibit by default |
+| Exit with 3 unless an option waives the report | It is sound, but refuses every genuine exhibit by default, and breaks the command that every released report prints |
 
 - **Test.** The expected failure L35.
