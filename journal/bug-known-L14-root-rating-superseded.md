@@ -11,5 +11,5 @@ A rule in the verifiers would have changed the totals under ratings that are sto
 
 **Test.** `cell_attests_no_rating_of_an_operator_that_supersedes_one_of_the_root_key` in `crates/evidence/tests/series_records.rs`.
 
-**Cost.** After a root-signed rating without an end, each later rating of the site needs the root key. An operator key can still add a shift or an exclusion, which rows and reports show,
-and a device that joins the site gets an operator-signed copy, which the cell does not protect.
+**Cost.** After a root-signed rating without an end, each later rating of the site needs the root key. An operator key can still add a shift or an exclusion, which rows and reports show.
+The copy on a device that joins the site needed [another fix](bug-totals-6-operator-superseded-rating-copy.md).

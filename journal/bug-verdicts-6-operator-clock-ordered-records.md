@@ -11,8 +11,7 @@ sensor.
 **Fix.** `key revoke` and `withdraw` refuse a clock that the stations contradict. For records that exist already, `ChangeBuilder` dates a
 revocation, a time zone, an address change or a station's amendment after the one that it supersedes.
 
-A withdrawal that an earlier release or a thief has dated in the future still clears the sensor until then. Void it with `key revoke
---void`.
+A withdrawal that an earlier release or a thief has dated in the future needed [another fix](bug-verdicts-6c-future-withdrawal-hid-clone.md).
 
 **Test.** `record_supersedes_one_that_is_dated_in_the_future` in `crates/deployment/tests/record_times.rs`, and
 `tests/checks/operator-clock.sh`.

@@ -21,7 +21,7 @@ It was not attempted.
 ## Dates in the future
 
 A signed date cannot change, and ignoring it would need a clock in the offline verifier. A record that supersedes another is dated after it. `key revoke --void-from` voids a thief's future
-records with the others. A withdrawal that an earlier release dated in the future still suspends the detection of a sensor's clones until then, unless its key is revoked with `--void`.
+records with the others. A withdrawal counts [from its attestation at the latest](bug-verdicts-6c-future-withdrawal-hid-clone.md).
 
 ## Two definitions of one cell or relay id
 

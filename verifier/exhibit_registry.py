@@ -338,12 +338,17 @@ class Registry:
         activations = self.list_records("activation")
         return not self.is_migrated and not all(record.is_root for record in activations)
 
-    def list_stored(self, kind: str, cell: int) -> list[tuple[int, Record]]:
-        """Returns the records of kind in force that have a stored time in cell, each with it."""
+    def list_attested_times(self, cell: int) -> dict[str, list[int]]:
+        """Returns the times of the effective attestations by cell, by record id."""
         attested: dict[str, list[int]] = defaultdict(list)
         for item in self.list_values("attestation"):
             for record_id in item["records"] if item["cell"] == cell else []:
                 attested[record_id].append(item["at_ms"])
+        return attested
+
+    def list_stored(self, kind: str, cell: int) -> list[tuple[int, Record]]:
+        """Returns the records of kind in force that have a stored time in cell, each with it."""
+        attested = self.list_attested_times(cell)
         activated: dict[str, int] = defaultdict(lambda: NEVER)
         for item in self.list_values("activation"):
             activated[item["record"]] = min(activated[item["record"]], item["at_ms"])
@@ -445,7 +450,9 @@ class Registry:
         cleared_ms: dict[int, int] = defaultdict(int)
         for withdrawal in self.list_records("withdrawal"):
             if proof := self.records[withdrawal.value["declaration"]].proof:
-                times = cleared_ms[proof["sensor"]], withdrawal.issued_at_ms, proof["at_ms"]
+                attested = self.list_attested_times(proof["cell"])[withdrawal.id]
+                withdrawn_ms = min([withdrawal.issued_at_ms, *attested])
+                times = cleared_ms[proof["sensor"]], withdrawn_ms, proof["at_ms"]
                 cleared_ms[proof["sensor"]] = max(times)
         for record in self.list_records("declaration"):
             if proof := record.proof:

@@ -115,9 +115,8 @@ impl Session {
         let sites = BTreeSet::from_iter(devices.iter().map(|(site, _)| site.clone()));
         let mut builder = self.start_change(self.deployment.load_operator_key()?)?;
         builder.add_site_lists(devices)?;
-        // An end of service that was withdrawn is the operator's decision.
-        let has_no_end = |device: &Device| registry.list_service_end_records(*device).is_empty();
-        let replaced = replaced.map(Device::Sensor).filter(has_no_end);
+        let replaced = replaced.filter(|sensor| registry.lacks_end_of_service(*sensor));
+        let replaced = replaced.map(Device::Sensor);
         builder.end_service(replaced.as_slice(), "Replaced")?;
         let change = builder.finish();
         if !change.records.is_empty() {

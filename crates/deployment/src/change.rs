@@ -326,9 +326,16 @@ impl ChangeBuilder {
     ) -> Result<()> {
         let registry = &self.change.registry;
         let mut seen = HashSet::new();
+        // An end of service applies no earlier than its issue time, which a wrong clock may have chosen.
+        let latest_ms = self.now_ms + 2 * registry.parameters().clock_tolerance_ms;
+        let has_begun = |record: &Record| {
+            matches!(record.get_body(), RecordBody::EndOfService(end)
+                if end.at_ms.max(record.get_issued_at_ms()) <= latest_ms)
+                && registry.is_record_in_force(record)
+        };
         let in_service = devices.iter().filter(|device| {
             let mut ends = registry.list_service_end_records(**device).iter();
-            seen.insert(**device) && !ends.any(|record| registry.is_record_in_force(record))
+            seen.insert(**device) && !ends.any(has_begun)
         });
         let create_body = |device: &Device| {
             RecordBody::EndOfService(EndOfService {

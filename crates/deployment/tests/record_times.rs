@@ -3,8 +3,8 @@
 use pastnet_deployment::{
     Change, ChangeBuilder, DeploymentSpec, Provisioned, SigningHistory, Succession, provision,
 };
-use pastnet_evidence::{AddressChange, RecordBody, Registry};
-use pastnet_protocol::{CellId, StationId, get_time_period};
+use pastnet_evidence::{AddressChange, Device, RecordBody, Registry, Withdrawal};
+use pastnet_protocol::{CellId, SensorId, StationId, get_time_period};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -64,6 +64,46 @@ fn record_supersedes_one_that_is_dated_in_the_future() {
         (&*station.region, &*station.backhaul_addresses[0]),
         ("UTC", "UTC:1")
     );
+}
+
+#[test]
+fn end_of_service_with_a_future_date_does_not_prevent_a_retirement() {
+    let deployment = create_deployment();
+    let sensor = SensorId::new(CellId(0), 0);
+    let mut registry = deployment.registry.clone();
+    for (now_ms, expected_count) in [(NOW_MS + 86_400_000, 1), (NOW_MS, 1), (NOW_MS - 1, 0)] {
+        let change = sign_change(&deployment, &registry, now_ms, |builder| {
+            builder.end_service(&[Device::Sensor(sensor)], "test")
+        })
+        .unwrap();
+        assert_eq!(change.records.len(), expected_count, "{now_ms}");
+        registry = change.registry;
+    }
+    assert_eq!(registry.get_end_of_service_ms(sensor), Some(NOW_MS));
+}
+
+#[test]
+fn only_a_withdrawal_after_the_replacement_keeps_a_replaced_sensor_in_service() {
+    let deployment = create_deployment();
+    let sensor = SensorId::new(CellId(0), 0);
+    let end = sign_change(&deployment, &deployment.registry, NOW_MS, |builder| {
+        builder.end_service(&[Device::Sensor(sensor)], "test")
+    })
+    .unwrap();
+    let replacement = sign_change(&deployment, &end.registry, NOW_MS + 2000, |builder| {
+        builder.replace_sensor(sensor, "new").map(drop)
+    });
+    let registry = replacement.unwrap().registry;
+    for (withdrawn_at_ms, expected) in [(NOW_MS + 1000, true), (NOW_MS + 3000, false)] {
+        let change = sign_change(&deployment, &registry, withdrawn_at_ms, |builder| {
+            builder.add_records(vec![RecordBody::Withdrawal(Withdrawal {
+                declaration: end.records[0].id(),
+                scope: end.records[0].scope(),
+                reason: "test".to_owned(),
+            })])
+        });
+        assert_eq!(change.unwrap().registry.is_sensor_retired(sensor), expected);
+    }
 }
 
 #[test]

@@ -698,6 +698,35 @@ fn overruled_rating_is_not_copied_and_a_copy_ends_no_protection() {
 }
 
 #[test]
+fn rating_of_the_root_key_is_protected_on_a_device_that_joined_later() {
+    let mut fixture = Fixture::new();
+    let ratings = [create_rating("1", "m"), create_rating("2", "m")];
+    let root_key = fixture.cell.root_key.clone();
+    (fixture.apply_change_with_key(&root_key, |it| it.add_series_entries(&ratings))).unwrap();
+    let second = fixture.replace_sensor(DEVICE, "second");
+    let third = fixture.replace_sensor(second, "third");
+    assert_eq!(fixture.list_entries(third), ratings[1..]);
+    let later = SeriesEntry {
+        from_ms: START_MS + 1,
+        ..create_rating("100", "m")
+    };
+    for (entry, is_attested) in [
+        (later, false),
+        (create_rating("100", "m"), false),
+        (ratings[0].clone(), false),
+        (ratings[1].clone(), true),
+    ] {
+        let body = RecordBody::Series(pastnet_evidence::SeriesRecord {
+            sensors: vec![third],
+            entry: Some(entry),
+        });
+        let record = fixture.cell.add_operator_record(body);
+        let mut awaited = fixture.cell.registry.list_unattested_records(CELL);
+        assert_eq!(awaited.any(|it| *it == record), is_attested, "{record:?}");
+    }
+}
+
+#[test]
 fn voiding_thousands_of_entries_takes_no_quadratic_time() {
     let mut fixture = Fixture::new();
     let key = fixture.issue_operator_key();

@@ -303,6 +303,38 @@ fn withdrawal_ends_every_claim_from_before_it() {
 }
 
 #[test]
+fn withdrawal_with_a_future_date_clears_only_until_its_first_attestation() {
+    let mut cell = TEST_CELL.clone();
+    let declaration = cell.add_fork_declaration(0..3, 0, AT_MS);
+    let body = cell
+        .clone()
+        .withdraw_declaration(&declaration)
+        .get_body()
+        .clone();
+    let (fingerprint, stored_ms) = (cell.registry.fingerprint(), AT_MS + 20_000);
+    let withdrawal = (cell
+        .operator_key
+        .sign_record(&fingerprint, AT_MS + 86_400_000, body))
+    .unwrap();
+    cell.registry.insert_all(vec![withdrawal.clone()]).unwrap();
+    let awaited = Vec::from_iter(cell.registry.list_unattested_records(CELL));
+    assert_eq!(awaited, [&withdrawal]);
+
+    let attestation = cell.attest_record(&withdrawal, stored_ms);
+    assert_eq!(cell.registry.list_unattested_records(CELL).count(), 0);
+    assert_eq!(cell.registry.get_cleared_time_ms(SENSOR), stored_ms);
+    cell.add_fork_declaration(0..3, stored_ms, AT_MS + 90_000);
+    cell.attest_record(&withdrawal, stored_ms + 5_000);
+    let registry = &cell.registry;
+    assert_eq!(
+        registry.get_compromise_time_ms(SENSOR),
+        Some(AT_MS + 90_000)
+    );
+    assert!((registry.list_relevant_record_ids(CELL, &[SENSOR])).contains(&attestation.id()));
+    assert!((registry.list_unacknowledged_records(CELL, [SENSOR], &[])).contains(&&attestation));
+}
+
+#[test]
 fn void_withdrawal_puts_no_declaration_of_retired_keys_in_force() {
     let mut cell = TEST_CELL.clone();
     let forged = cell.add_fork_declaration(0..3, 0, AT_MS);

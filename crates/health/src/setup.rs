@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use pastnet_client::rows::format_timestamp;
 use pastnet_deployment::Deployment;
-use pastnet_evidence::{Device, Record, Registry, Scope};
+use pastnet_evidence::{Record, Registry, Scope};
 use pastnet_protocol::CellId;
 
 use crate::{ArchiveProgress, Cause, CellDeclaration, Health};
@@ -71,11 +71,8 @@ impl Health {
             .list_sensors()
             .filter_map(|(_, sensor)| sensor.predecessor)
         {
-            // An end of service that was withdrawn is the operator's decision.
             if self.has_cell(predecessor.cell())
-                && registry
-                    .list_service_end_records(Device::Sensor(predecessor))
-                    .is_empty()
+                && registry.lacks_end_of_service(predecessor)
                 && let Some(sensor) = registry.get_sensor(predecessor)
             {
                 self.add_problem(Cause::ReplacedSensorInService, &sensor.name);

@@ -80,6 +80,12 @@ impl Registry {
             // No client may add an activation.
             let is_needed = |other: &&Record| withdrawal.is_none() && other.get_claim().is_some();
             records.extend(attestation.filter(is_needed));
+            // A later declaration by the cell is in force only with the attestations of future dates.
+            for withdrawal in self.list_withdrawals(&record.id()) {
+                let first = self.find_first_attestation(withdrawal, cell);
+                let first = first.filter(|(_, at_ms)| *at_ms < withdrawal.get_issued_at_ms());
+                records.extend(first.map(|(attestation, _)| attestation));
+            }
         }
     }
 

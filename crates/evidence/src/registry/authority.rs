@@ -213,12 +213,30 @@ impl Registry {
         Some(at_ms.max(record.get_issued_at_ms()))
     }
 
+    /// Returns the earliest effective attestation by `cell` that names `record`, with its time.
+    pub(super) fn find_first_attestation(
+        &self,
+        record: &Record,
+        cell: CellId,
+    ) -> Option<(&Record, u64)> {
+        (self.list_stored_times(&record.id(), cell))
+            .filter(|(other, _)| other.get_claim().is_some() && self.is_record_effective(other))
+            .min_by_key(|(_, at_ms)| *at_ms)
+    }
+
+    /// Returns whether `record` withdraws a declaration that a cell made. See [`Self::get_cleared_time_ms`].
+    fn withdraws_cell_declaration(&self, record: &Record) -> bool {
+        (self.get_parent(record)).is_some_and(|parent| parent.get_compromise_proof().is_some())
+    }
+
     /// Iterates over the records in force that await an attestation by `cell`, by scope and id.
     pub fn list_unattested_records(&self, cell: CellId) -> impl Iterator<Item = &Record> {
         let scopes = [Scope::Global, Scope::Cell(cell)].into_iter();
         let records = scopes.flat_map(|scope| self.list_scope_records(scope));
         records.filter(move |record| {
-            (record.get_body().needs_stored_time() || self.awaits_sensor_attestation(record))
+            (record.get_body().needs_stored_time()
+                || self.awaits_sensor_attestation(record)
+                || self.withdraws_cell_declaration(record))
                 && self.is_record_in_force(record)
                 && self.get_stored_time_ms(record, cell).is_none()
                 && !self.is_rating_overruled(record)

@@ -320,9 +320,11 @@ impl Registry {
             .chain(stations.flat_map(|station| self.list_station_declarations(station)))
             .chain(self.index.list_records(Topic::DeliveryLimit));
         for id in parents.map(Record::id) {
-            let stored_times = self.list_stored_times(&id, cell).map(|(record, _)| record);
-            let children = self.list_withdrawals(&id).iter().chain(stored_times);
-            ids.extend(children.map(Record::id).chain([id]));
+            let withdrawal_ids = self.list_withdrawals(&id).iter().map(Record::id);
+            for id in withdrawal_ids.chain([id]) {
+                let stored_times = self.list_stored_times(&id, cell);
+                ids.extend(stored_times.map(|(record, _)| record.id()).chain([id]));
+            }
         }
         ids.retain(|id| self.get_record(id).is_some());
         ids.sort_unstable();

@@ -293,10 +293,22 @@ impl Registry {
     /// Returns whether `sensor` is expected to send no more readings: it has an end of service in
     /// force, or it was replaced without one.
     pub fn is_sensor_retired(&self, sensor: SensorId) -> bool {
-        match self.list_service_end_records(Device::Sensor(sensor)) {
-            [] => self.get_successor(sensor).is_some(),
-            _ => self.get_end_of_service_ms(sensor).is_some(),
-        }
+        self.get_end_of_service_ms(sensor).is_some() || self.lacks_end_of_service(sensor)
+    }
+
+    /// Returns whether `sensor` was replaced and has no end of service in force, unless an operator has
+    /// withdrawn one since the replacement.
+    pub fn lacks_end_of_service(&self, sensor: SensorId) -> bool {
+        let successor = self
+            .get_successor(sensor)
+            .and_then(|id| self.get_sensor(id));
+        let mut withdrawals = (self.list_service_end_records(Device::Sensor(sensor)).iter())
+            .flat_map(|record| self.list_withdrawals(&record.id()))
+            .filter(|withdrawal| self.is_record_effective(withdrawal));
+        successor.is_some_and(|successor| {
+            self.get_end_of_service_ms(sensor).is_none()
+                && withdrawals.all(|it| it.get_issued_at_ms() < successor.installed_at_ms)
+        })
     }
 
     /// Returns all declarations that name `sensor`, in force or not, earliest first.
@@ -314,18 +326,21 @@ impl Registry {
 
     /// Returns when an operator last withdrew a declaration that the cell made of `sensor`, or 0.
     /// That ends all its claims with an earlier `since_ms`, and only later readings raise a new one.
+    ///
+    /// A withdrawal's time is at most that of its first attestation, because its signer chooses the
+    /// issue time. A further attestation therefore ends no claim.
     pub fn get_cleared_time_ms(&self, sensor: SensorId) -> u64 {
         let records = self.list_sensor_declarations(sensor).iter();
         let times = records.filter_map(|record| {
             let claim = record.get_compromise_proof()?.claim;
             let withdrawals = self.list_withdrawals(&record.id()).iter();
             let effective = withdrawals.filter(|withdrawal| self.is_record_effective(withdrawal));
-            Some(
-                effective
-                    .map(Record::get_issued_at_ms)
-                    .max()?
-                    .max(claim.at_ms),
-            )
+            let get_time_ms = |withdrawal: &Record| {
+                let attestation = self.find_first_attestation(withdrawal, sensor.cell());
+                (withdrawal.get_issued_at_ms())
+                    .min(attestation.map_or(u64::MAX, |(_, at_ms)| at_ms))
+            };
+            Some(effective.map(get_time_ms).max()?.max(claim.at_ms))
         });
         times.max().unwrap_or(0)
     }

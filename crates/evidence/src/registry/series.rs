@@ -34,8 +34,35 @@ impl Registry {
     }
 
     /// Returns whether `entry` is a rating that starts within one that the root key has issued for
-    /// `sensor`. A root-signed copy of an operator's rating, as a correction makes it, does not count.
+    /// `sensor`, or for another device of its site and cell, unless it is a copy of that device's rating.
     pub fn supersedes_root_rating(&self, entry: &SeriesEntry, sensor: SensorId) -> bool {
+        let SeriesEffect::Rating(rating) = &entry.effect else {
+            return false;
+        };
+        let is_tied = |other: &&SeriesEntry| {
+            matches!(&other.effect, SeriesEffect::Rating(other) if other.variable == rating.variable)
+                && (&other.site, &other.variable, other.from_ms)
+                    == (&entry.site, &entry.variable, entry.from_ms)
+        };
+        let has_entry = |device: SensorId| {
+            let records = self.list_series_records(device).into_iter();
+            let in_force = records.filter(|stored| stored.withdrawal.is_none());
+            in_force.map(|stored| stored.entry).rfind(is_tied) == Some(entry)
+        };
+        self.starts_within_root_rating(entry, sensor)
+            || self
+                .list_site_sensors(&entry.site)
+                .into_iter()
+                .any(|device| {
+                    device.cell() == sensor.cell()
+                        && self.starts_within_root_rating(entry, device)
+                        && !has_entry(device)
+                })
+    }
+
+    /// Returns whether `entry` is a rating that starts within one that the root key has issued for
+    /// `sensor`. A root-signed copy of an operator's rating, as a correction makes it, does not count.
+    fn starts_within_root_rating(&self, entry: &SeriesEntry, sensor: SensorId) -> bool {
         let SeriesEffect::Rating(rating) = &entry.effect else {
             return false;
         };

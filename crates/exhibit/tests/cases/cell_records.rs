@@ -89,6 +89,32 @@ fn add_revocation_cases(cases: &mut CaseWriter<'_>) {
             None
         });
     }
+    // A withdrawal is dated in the future, and the cell declares the sensor again.
+    cases.add_case(
+        "declared-after-future-withdrawal",
+        (0, "48 verified, 23 tainted, 1 unverifiable"),
+        |directory, mut history| {
+            let mut earlier = create_earlier_cell();
+            let first = earlier.add_fork_declaration(0..3, 0, AT_MS - 2000);
+            let body = earlier
+                .clone()
+                .withdraw_declaration(&first)
+                .get_body()
+                .clone();
+            let fingerprint = earlier.registry.fingerprint();
+            let withdrawal =
+                (earlier
+                    .operator_key
+                    .sign_record(&fingerprint, AT_MS + 9 * DAY_MS, body))
+                .unwrap();
+            let attestation = earlier.sign_attestation(0..5, &withdrawal, AT_MS);
+            let second = earlier.add_fork_declaration(0..3, AT_MS, AT_MS + 1000);
+            let records = vec![first, withdrawal, attestation, second];
+            history.cell.registry.insert_all(records).unwrap();
+            history.write(directory);
+            None
+        },
+    );
     // A retired key completes the declaration, and a revoked one withdraws it.
     cases.add_case(
         "void-withdrawal-of-forgery",

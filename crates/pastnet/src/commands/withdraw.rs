@@ -89,7 +89,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         scope: record.scope(),
         reason: arguments.reason,
     };
-    // A cell ignores the forks of a sensor until the date of the withdrawal of its declaration.
+    // A cell ignores the forks of a sensor until the date of this withdrawal, or its attestation.
     connection
         .runtime
         .block_on(connection.client.check_clock())?;
