@@ -81,7 +81,13 @@ impl Session {
                         let stations = list_stations(&change.records);
                         let stations = stations.filter(|station| !has_station(&registry, station));
                         displaced_names.extend(stations.map(|station| station.name.clone()));
+                        let has_new_cell = list_new_cells(&change.records).next().is_some();
                         change.remove()?;
+                        // The new cell's own records could not be stored before its definition.
+                        if has_new_cell {
+                            (self.deployment)
+                                .save_records(&Vec::from_iter(registry.list_records().cloned()))?;
+                        }
                     }
                     Err(error) if is_required => failures.push(format!("{error:#}")),
                     Err(error) => {

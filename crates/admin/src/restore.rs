@@ -1,6 +1,6 @@
 //! Restoring cells from the archive.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
@@ -8,7 +8,7 @@ use pastnet_archive::{Archive, CheckpointId};
 use pastnet_client::SegmentDelivery;
 use pastnet_deployment::list_new_cells;
 use pastnet_evidence::read::{Request, Response, SegmentId};
-use pastnet_evidence::{Record, Registry};
+use pastnet_evidence::{KEY_PERIOD_MS, Record, Registry};
 use pastnet_protocol::{CellId, StationId};
 
 use crate::Session;
@@ -24,7 +24,7 @@ pub struct RestoreReport {
     pub restored_count: usize,
     /// One message for each archived seal that is unreadable or that no quorum accepted.
     pub failures: Vec<String>,
-    /// The same for each checkpoint of certificates that no seal can replace.
+    /// The same for each checkpoint with certificates that no archived seal may have replaced.
     pub certificate_failures: Vec<String>,
     /// One message for each cell whose restore could not be completed.
     pub cell_failures: Vec<String>,
@@ -114,16 +114,17 @@ impl Session {
             }
             on_seal();
         }
-        let (ids, registry) = (
-            archive.list_certificate_checkpoints(cell).await?,
-            self.get_registry(),
-        );
-        for id in &ids {
+        let registry = self.get_registry();
+        let ids = archive.list_checkpoints(cell, 0..u64::MAX).await?;
+        let mut selected = BTreeSet::from_iter(archive.list_certificate_checkpoints(cell).await?);
+        selected.extend(list_checkpoints_of_losses(&registry, cell, &ids));
+        for id in &selected {
             if let Err(error) = self.restore_certificates(archive, cell, id).await
                 && !has_complete_replacement(&registry, cell, id, &ids)
             {
                 let range = format!("{} to {} ms", id.first_ms, id.last_ms);
-                (report.certificate_failures).push(format!("cell {cell}, {range}: {error:#}"));
+                (report.certificate_failures)
+                    .push(format!("cell {cell}, {range}: {error:#}{remedy}"));
             }
         }
         Ok(())
@@ -176,6 +177,25 @@ impl Session {
         members.retain(|_| outcomes.next().is_some_and(Result::is_ok));
         results.into_iter().flatten().collect()
     }
+}
+
+/// Returns those of `ids` that were the last before a recovery of `cell`. Their certificates can have
+/// reached no archived seal.
+fn list_checkpoints_of_losses(
+    registry: &Registry,
+    cell: CellId,
+    ids: &[CheckpointId],
+) -> Vec<CheckpointId> {
+    let margin_ms = 2 * registry.parameters().seal_interval_ms + KEY_PERIOD_MS;
+    let mut selected = Vec::new();
+    for recovery in registry.list_recoveries(cell) {
+        let since_ms = recovery.changes.iter().map(|change| change.since_ms).min();
+        let times_ms = ids.iter().map(|id| id.as_of_ms);
+        let last_ms = times_ms.filter(|time_ms| Some(*time_ms) <= since_ms).max();
+        let range_ms = last_ms.unwrap_or(0).saturating_sub(margin_ms)..=recovery.at_ms;
+        selected.extend(ids.iter().filter(|id| range_ms.contains(&id.as_of_ms)));
+    }
+    selected
 }
 
 /// Returns whether `ids` has a replacement for `id` that was read before any recovery of `cell` could

@@ -70,19 +70,34 @@ fn list_compatible_records(
     archived: &Registry,
     is_current: bool,
 ) -> Vec<Record> {
-    let discarded = (archived.list_scope_records(Scope::Global))
-        .filter(|record| is_discarded_succession(registry, archived, record, is_current));
+    let mut records = Vec::from_iter(archived.list_records());
+    retain_compatible_records(&mut records, registry, archived, is_current);
+    records.into_iter().cloned().collect()
+}
+
+/// Removes from `records`, which are of `archived`, the additions and successions that collide with `registry`.
+fn retain_compatible_records(
+    records: &mut Vec<&Record>,
+    registry: &Registry,
+    archived: &Registry,
+    is_current: bool,
+) {
+    let discarded = records.iter().copied().filter(|record| {
+        registry.get_record(&record.id()).is_none()
+            && (is_discarded_succession(registry, archived, record, is_current)
+                || is_colliding_addition(registry, archived, record))
+    });
     let times_ms = HashSet::<_>::from_iter(discarded.map(Record::get_issued_at_ms));
     // The records of one change have one time.
     let is_discarded = |record: &Record| {
         let body = record.get_body();
         times_ms.contains(&record.get_issued_at_ms())
-            && (matches!(body, RecordBody::Stations(_) | RecordBody::Rekeys(_))
-                || !body.get_slot_changes().is_empty())
+            && (matches!(
+                body,
+                RecordBody::Stations(_) | RecordBody::Cells(_) | RecordBody::Rekeys(_)
+            ) || !body.get_slot_changes().is_empty())
     };
-    let records = (archived.list_records())
-        .filter(|it| !is_discarded(it) && !is_colliding_addition(registry, archived, it));
-    records.cloned().collect()
+    records.retain(|record| !is_discarded(record));
 }
 
 impl Client {
@@ -116,9 +131,18 @@ impl Client {
             });
             return Err(ClientError::new_no_quorum(&registry, cell, failures));
         }
+        // A registry file that was copied without its outbox can hold a change that was then discarded.
+        let is_held = |record: &Record| lists.iter().any(|ids| ids.contains(&record.id()));
+        let mut held = Registry::new(registry.fingerprint());
+        let global_records = registry.list_scope_records(Scope::Global);
+        held.insert_valid(global_records.filter(|it| is_held(it)).cloned().collect());
+        let mut unheld = Vec::from_iter(registry.list_records().filter(|it| !is_held(it)));
+        retain_compatible_records(&mut unheld, &held, &registry, true);
+        let compatible_ids = HashSet::<_>::from_iter(unheld.iter().map(|it| it.id()));
         // Stations refuse a void record, and the withdrawal of one has no effect.
         let is_missing = |record: &&Record| {
             lists.iter().any(|ids| !ids.contains(&record.id()))
+                && (is_held(record) || compatible_ids.contains(&record.id()))
                 && !excluded.contains(record)
                 && registry.is_record_effective(record)
                 && (registry.get_parent(record)).is_none_or(|it| registry.is_record_effective(it))

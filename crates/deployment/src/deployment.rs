@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::addresses::{allocate_gateway_address, allocate_station_addresses};
 use crate::coverage::Coverage;
 use crate::issuer::SensorIssuer;
-use crate::outbox::exclude_records;
+use crate::outbox::{UnpublishedChange, exclude_records};
 use crate::planner::{PlanReport, RadioSettings};
 use crate::provision::provision_reproducibly;
 use crate::registry_file::{REGISTRY_FILE, append_records, read_records};
@@ -221,29 +221,42 @@ impl Deployment {
 
     /// Reads and verifies the records that this machine knows. The stations may know more.
     pub fn load_registry(&self) -> Result<Registry> {
-        self.load_registry_without(&[])
+        self.load_registry_without(|_| false)
     }
 
     /// Like [`Self::load_registry`], without the provisional records. They may yet be discarded, so
     /// nothing may be read, archived or proved under them.
     pub fn load_published_registry(&self) -> Result<Registry> {
-        self.load_registry_without(&self.list_provisional_records()?)
+        self.load_registry_without(UnpublishedChange::is_provisional)
     }
 
-    fn load_registry_without(&self, excluded: &[Record]) -> Result<Registry> {
+    fn load_registry_without(
+        &self,
+        is_excluded: fn(&UnpublishedChange) -> bool,
+    ) -> Result<Registry> {
         let path = self.directory.join(REGISTRY_FILE);
-        let mut records = read_records(&path)?;
-        exclude_records(&mut records, excluded);
+        // The outbox is read first, because a publication moves records from there to the file.
+        let changes = self.list_unpublished_changes()?;
+        let (mut records, mut excluded) = (read_records(&path)?, Vec::new());
+        for change in changes {
+            match is_excluded(&change) {
+                true => excluded.extend(change.records),
+                false => records.extend(change.records),
+            }
+        }
+        exclude_records(&mut records, &excluded);
         Registry::from_records(self.get_root_fingerprint(), records)
             .with_context(|| format!("{} holds an invalid record", path.display()))
     }
 
     /// Durably adds `records` to the local registry, which must then hold all that they depend on.
-    /// Concurrent calls are safe.
+    /// It skips the provisional records and what depends on them. Concurrent calls are safe.
     pub fn save_records(&self, records: &[Record]) -> Result<()> {
+        let mut records = records.to_vec();
+        exclude_records(&mut records, &self.list_provisional_records()?);
         append_records(
             &self.directory.join(REGISTRY_FILE),
-            &encode_records(records),
+            &encode_records(&records),
         )
     }
 

@@ -9,8 +9,8 @@ use pastnet_storage::{FileSystem, OsFileSystem, copy_directory};
 
 use crate::change::Change;
 use crate::deployment::{COVERAGE_FILE, Deployment, assign_local_addresses, write_stations};
-use crate::outbox::{OUTBOX_DIRECTORY, UnpublishedChange};
-use crate::registry_file::REGISTRY_FILE;
+use crate::outbox::{OUTBOX_DIRECTORY, UnpublishedChange, is_change_provisional};
+use crate::registry_file::{REGISTRY_FILE, append_records};
 use crate::spec::StationSpec;
 use crate::transaction::{DISCARDED_FILE, Transaction, rename_durably};
 use pastnet_storage::StationDirectory;
@@ -84,7 +84,9 @@ impl DeploymentEditor {
             )?;
         }
         let records = encode_records(&change.records);
-        staging.replace_file(REGISTRY_FILE, &records)?;
+        if !is_change_provisional(&change.records) {
+            staging.replace_file(REGISTRY_FILE, &records)?;
+        }
         let queued = list_directory(&self.deployment.get_directory().join(OUTBOX_DIRECTORY))?;
         let last_number = queued.last().and_then(|name| name.parse::<u64>().ok());
         let number = last_number.map_or(0, |number| number + 1);
@@ -116,10 +118,12 @@ impl DeploymentEditor {
             }));
         }
         staging.replace_file(DISCARDED_FILE, &encode_records(discarded))?;
+        // `replacement` can depend on fetched records, and a published one can be leaving the outbox.
+        append_records(
+            &self.deployment.get_directory().join(REGISTRY_FILE),
+            &encode_records(published.list_records()),
+        )?;
         if let Some(change) = replacement {
-            // The change can depend on records that were fetched for it.
-            self.deployment
-                .save_records(&Vec::from_iter(published.list_records().cloned()))?;
             self.stage_change(&staging, change)?;
         }
         self.transaction.commit()?;

@@ -5,10 +5,11 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use pastnet_evidence::{Record, RecordBody, Registry, Scope, decode_records};
+use pastnet_evidence::{Record, RecordBody, Registry, Scope, decode_records, encode_records};
 use pastnet_protocol::{CellId, SensorId};
 
 use crate::deployment::Deployment;
+use crate::registry_file::{REGISTRY_FILE, append_records};
 use crate::renumbering::list_defined_sensors;
 use pastnet_storage::config_files::{list_directory, read_file};
 
@@ -18,33 +19,48 @@ pub(crate) const OUTBOX_DIRECTORY: &str = "outbox";
 pub struct UnpublishedChange {
     pub records: Vec<Record>,
     pub(crate) path: PathBuf,
+    registry_path: PathBuf,
+}
+
+fn has_new_record(records: &[Record], has_kind: impl Fn(&RecordBody) -> bool) -> bool {
+    (records.iter())
+        .any(|record| record.get_superseded_id().is_none() && has_kind(record.get_body()))
+}
+
+fn has_new_sensors(records: &[Record]) -> bool {
+    has_new_record(
+        records,
+        |body| matches!(body, RecordBody::Sensors(batch) if batch.sensors.iter().any(Option::is_some)),
+    )
+}
+
+/// See [`UnpublishedChange::is_provisional`].
+pub(crate) fn is_change_provisional(records: &[Record]) -> bool {
+    let retires_station = |body: &RecordBody| {
+        matches!(body, RecordBody::Revocation(_)) || !body.get_slot_changes().is_empty()
+    };
+    let defines_stations = |body: &RecordBody| matches!(body, RecordBody::Stations(_));
+    has_new_sensors(records)
+        || has_new_record(records, defines_stations) && !has_new_record(records, retires_station)
 }
 
 impl UnpublishedChange {
-    fn has_new_record(&self, has_kind: impl Fn(&RecordBody) -> bool) -> bool {
-        let mut records = self.records.iter();
-        records.any(|record| record.get_superseded_id().is_none() && has_kind(record.get_body()))
-    }
-
     /// Returns whether the change defines new sensors.
     pub fn adds_sensors(&self) -> bool {
-        self.has_new_record(|body| matches!(body, RecordBody::Sensors(batch) if batch.sensors.iter().any(Option::is_some)))
+        has_new_sensors(&self.records)
     }
 
     /// Returns whether the change only adds or amends stations, cells and sensors. Another machine may
-    /// have published others under their ids. A revocation or a change of members is never provisional,
-    /// because no reader may go on trusting the retired station.
+    /// have published others under their ids, so the registry file, which can be copied without the
+    /// outbox, lacks it. A revocation or a change of members is never provisional, because no reader
+    /// may go on trusting the retired station.
     pub fn is_provisional(&self) -> bool {
-        let retires_station = |body: &RecordBody| {
-            matches!(body, RecordBody::Revocation(_)) || !body.get_slot_changes().is_empty()
-        };
-        let defines_stations = |body: &RecordBody| matches!(body, RecordBody::Stations(_));
-        self.adds_sensors()
-            || self.has_new_record(defines_stations) && !self.has_new_record(retires_station)
+        is_change_provisional(&self.records)
     }
 
-    /// Removes the change from the outbox.
+    /// Moves the change from the outbox to the registry file.
     pub fn remove(self) -> Result<()> {
+        append_records(&self.registry_path, &encode_records(&self.records))?;
         fs::remove_file(&self.path)
             .with_context(|| format!("cannot remove {}", self.path.display()))
     }
@@ -68,7 +84,12 @@ impl Deployment {
                 .with_context(|| format!("cannot parse {}", path.display()))?;
             // An interrupted revision of the outbox can leave an empty file.
             if !records.is_empty() {
-                changes.push(UnpublishedChange { records, path });
+                let registry_path = self.get_directory().join(REGISTRY_FILE);
+                changes.push(UnpublishedChange {
+                    records,
+                    path,
+                    registry_path,
+                });
             }
         }
         Ok(changes)

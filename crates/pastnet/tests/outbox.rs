@@ -141,6 +141,39 @@ fn collision_discards_only_its_own_change() {
 }
 
 #[test]
+fn copy_of_the_registry_does_not_revive_a_discarded_cell() {
+    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let (laptop, restored) = (
+        office.create_second_machine(),
+        office.create_second_machine(),
+    );
+    laptop.run_ok(&["add", "--stations", "7", "--offline"]);
+    let queued = list_queued_records(&laptop);
+    let copy = laptop
+        .create_second_machine()
+        .open_deployment()
+        .load_registry()
+        .unwrap();
+    assert_eq!(copy.list_cells(), [CellId(0)]);
+
+    // The registry file of an earlier release had the queued records.
+    restored.open_deployment().save_records(&queued).unwrap();
+    office.run_ok(&["add", "--stations", "1", "--relay-only"]);
+    assert!(laptop.run_failing(&["publish"]).contains("discarded"));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::open(&restored.open_deployment()).unwrap();
+        client.try_refresh_all_cells().await;
+        client.restore_records(CellId(0), &[]).await.unwrap();
+    });
+    let registry = fetch_registry(&office);
+    assert!(
+        queued
+            .iter()
+            .all(|record| registry.get_record(&record.id()).is_none())
+    );
+}
+
+#[test]
 fn change_stays_queued_until_a_quorum_holds_it() {
     let office = Cluster::initialize(7, 1, &FAST_PARAMETERS);
     let laptop = office.create_second_machine();

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use pastnet_archive::Archive;
+use pastnet_archive::{Archive, Checkpoint};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{Change, Succession, get_exposure_limit};
-use pastnet_evidence::{Hash, Registry, SignatureVerifier, SigningHistory, get_key_period};
+use pastnet_evidence::{
+    Hash, Registry, Signature, SignatureVerifier, SigningHistory, Statement, get_key_period,
+};
 use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::{
     FileSystem, OsFileSystem, SegmentReader, SegmentStore, get_segment_directory,
@@ -24,6 +26,13 @@ fn get_listing_limit(registry: &Registry, cell: CellId, station: StationId) -> u
         (registry.get_tenure(cell, station)).and_then(|it| it.retirement_period);
     get_exposure_limit(registry, station, get_wall_time_ms())
         .min(retirement_period.unwrap_or(u32::MAX))
+}
+
+/// Returns the signed statements of the testimony in `checkpoint`, unverified.
+fn list_testimony(checkpoint: Checkpoint) -> Vec<(Statement, Signature)> {
+    (checkpoint.into_testimony().into_iter())
+        .filter_map(|mut excerpt| Some((excerpt.statement, excerpt.signatures.pop()?)))
+        .collect()
 }
 
 impl Session {
@@ -124,14 +133,12 @@ impl Session {
         for id in (self.runtime).block_on(archive.list_certificate_checkpoints(cell))? {
             let checkpoint = self.runtime.block_on(archive.read_checkpoint(cell, &id));
             let checkpoint = checkpoint.inspect_err(|error| tracing::warn!("skipping: {error:#}"));
-            let statements = (checkpoint.unwrap_or_default().into_testimony().into_iter())
-                .filter_map(|mut excerpt| Some((excerpt.statement, excerpt.signatures.pop()?)));
-            add_statements(successions, &Vec::from_iter(statements));
+            add_statements(successions, &list_testimony(checkpoint.unwrap_or_default()));
         }
         self.collect_archived_summaries(archive, cell, successions)
     }
 
-    /// Adds the archived summaries of each lost station's last key period to its history, so that the
+    /// Adds the archived summaries and testimony of each lost station's last key period to its history, so that the
     /// checkpoints of that period still prove their completeness. Returns those of the survivors.
     fn collect_archived_summaries(
         &self,
@@ -163,8 +170,8 @@ impl Session {
         for id in ids {
             let checkpoint = self.runtime.block_on(archive.read_checkpoint(cell, &id));
             let checkpoint = checkpoint.inspect_err(|error| tracing::warn!("skipping: {error:#}"));
-            let pages = checkpoint.unwrap_or_default().pages;
-            for summary in pages.iter().flat_map(|page| &page.summaries) {
+            let checkpoint = checkpoint.unwrap_or_default();
+            for summary in checkpoint.pages.iter().flat_map(|page| &page.summaries) {
                 let signer = summary.get_station();
                 let history = match successions.iter_mut().find(|it| it.retired == signer) {
                     Some(succession) => &mut succession.history,
@@ -172,6 +179,11 @@ impl Session {
                     None => continue,
                 };
                 history.add_summary(&registry, &mut verifier, summary);
+            }
+            let statements = list_testimony(checkpoint);
+            for succession in successions.iter_mut() {
+                let signer = succession.retired;
+                (succession.history).add_statements(&registry, &mut verifier, signer, &statements);
             }
         }
         let survivors = survivors.into_iter();

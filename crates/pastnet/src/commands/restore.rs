@@ -16,7 +16,7 @@ use crate::arguments::DeploymentArgument;
 /// Run it after `recover-cell`, or when every copy of a segment is damaged or deleted; a running
 /// gateway does the same in its passes. The stations must be
 /// running; they verify each seal. It adds only, so it can be repeated or interrupted. Readings
-/// that were not yet sealed and archived are not restored.
+/// that no archived seal or checkpoint has are not restored.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  pastnet restore\n  pastnet restore --archive s3://basin/archive"

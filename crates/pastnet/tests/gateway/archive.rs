@@ -134,8 +134,8 @@ fn a_seal_archived_with_only_q_signatures_gets_a_spare_one_before_its_checkpoint
     );
 }
 
-/// Has `station-0` to `station-4` sign a reading of sensor `a`, and gives every station the certificate.
-pub(super) fn write_back_reading(cluster: &Cluster, index: u32, timestamp_ms: u64) {
+/// Returns the testimony of `station-0` to `station-4` for a new reading of sensor `a`.
+pub(super) fn sign_reading(cluster: &Cluster, index: u32, timestamp_ms: u64) -> Vec<Excerpt> {
     let deployment = cluster.open_deployment();
     let registry = deployment.load_registry().unwrap();
     let cell = CellId(0);
@@ -167,7 +167,14 @@ pub(super) fn write_back_reading(cluster: &Cluster, index: u32, timestamp_ms: u6
             proof: Vec::new(),
         }
     };
-    let excerpts = (0..5).map(create_excerpt).collect();
+    (0..5).map(create_excerpt).collect()
+}
+
+/// Gives every station the certificate of [`sign_reading`].
+pub(super) fn write_back_reading(cluster: &Cluster, index: u32, timestamp_ms: u64) {
+    let deployment = cluster.open_deployment();
+    let (registry, cell) = (deployment.load_registry().unwrap(), CellId(0));
+    let excerpts = sign_reading(cluster, index, timestamp_ms);
     let request = Request::WriteBack { cell, excerpts };
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::open(&deployment).unwrap();

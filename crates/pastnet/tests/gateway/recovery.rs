@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use pastnet_archive::{Archive, Checkpoint, CheckpointId, CheckpointPage};
 use pastnet_client::Client;
 use pastnet_deployment::find_revocation;
 use pastnet_deployment::time::get_wall_time_ms;
@@ -167,6 +168,47 @@ fn recovery_from_an_outdated_backup_is_amended_from_the_complete_archive() {
     };
     run_line(&machine, &amendment);
     assert_eq!(count_recoveries(), 2);
+}
+
+#[test]
+fn certificate_that_only_a_checkpoint_has_is_verified_after_the_recovery() {
+    let office = create_cluster_with(SENSORS);
+    wait_for_archive_pass(&office);
+    run_line(&office, "down");
+    let now_ms = get_wall_time_ms();
+    let page = CheckpointPage {
+        ranges: Vec::new(),
+        summaries: Vec::new(),
+        testimony: super::archive::sign_reading(&office, 0, now_ms).into(),
+    };
+    let id = CheckpointId {
+        first_ms: now_ms,
+        last_ms: now_ms,
+        seal_root: [0; 32],
+        as_of_ms: now_ms,
+    };
+    let location = office.get_path("deployment/gateway/archive");
+    let archive = Archive::open(
+        location.to_str().unwrap(),
+        office.open_deployment().get_root_fingerprint(),
+    );
+    let (cell, checkpoint) = (
+        pastnet_protocol::CellId(0),
+        Checkpoint { pages: vec![page] },
+    );
+    (Runtime::new()
+        .unwrap()
+        .block_on(archive.unwrap().save_checkpoint(cell, &id, &checkpoint)))
+    .unwrap();
+    run_line(&office, RECOVERY);
+    wait_for_success(&office, "restore");
+    // The reading has a row for each of the two variables.
+    assert_eq!(
+        run_line(&office, "query --sensor a")
+            .matches(",verified,")
+            .count(),
+        2
+    );
 }
 
 #[test]
