@@ -339,7 +339,14 @@ fn publish_informs_a_relay_that_was_off_while_the_only_cell_was_recovered() {
     cluster.run_ok(&["add", "--stations", "1", "--relay-only"]);
     cluster.run_ok(&["down"]);
     let lost = Vec::from_iter((0..7).map(|number| format!("station-{number}")));
-    let mut recovery = vec!["recover-cell", "--reason", "wildfire", "--yes", "--lost"];
+    let mut recovery = vec![
+        "recover-cell",
+        "--trust-local-clock",
+        "--reason",
+        "wildfire",
+        "--yes",
+        "--lost",
+    ];
     recovery.extend(lost.iter().map(String::as_str));
     cluster.run_ok(&recovery);
     cluster.start_stations();
