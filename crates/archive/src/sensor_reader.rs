@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use pastnet_evidence::read::{SegmentId, SensorRange, SummaryExcerpt};
-use pastnet_evidence::{Excerpt, Hash, hash_leaf};
+use pastnet_evidence::{Excerpt, Hash, Registry, hash_leaf};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_storage::SegmentReader;
 use tokio::task::JoinSet;
@@ -43,10 +43,12 @@ pub struct SensorReader {
     to_ms: u64,
     /// The checkpoints that start after the earliest cursor, ascending.
     upcoming_checkpoints: VecDeque<CheckpointId>,
-    /// Those that include the earliest cursor, newest first.
+    /// Those that include the earliest cursor, in order of preference.
     current_checkpoints: Vec<CheckpointId>,
-    /// Those that are used only for a time that no other checkpoint covers.
-    fallback_checkpoints: BTreeSet<CheckpointId>,
+    /// See [`Self::prefer_checkpoints_before_recoveries`].
+    registry: Option<Arc<Registry>>,
+    /// The time at which the new members of each recovery took their slots.
+    recovery_times_ms: Vec<u64>,
     /// Ascending, each with the latest `last_ms` up to it.
     seals: Vec<(SegmentId, u64)>,
     /// The checkpoints and seals that were read and can be needed again.
@@ -86,24 +88,43 @@ impl SensorReader {
             to_ms: range_ms.end,
             upcoming_checkpoints: checkpoints.into(),
             current_checkpoints: Vec::new(),
-            fallback_checkpoints: BTreeSet::new(),
+            registry: None,
+            recovery_times_ms: Vec::new(),
             seals: seals.collect(),
             loaded_checkpoints: BTreeMap::new(),
             loaded_seals: BTreeMap::new(),
         })
     }
 
-    /// Prefers any other checkpoint to one that a cell, recovered at `recovered_at_ms`, gave for the last
-    /// covered millisecond before that time. It only proves records: such a cell cannot prove completeness.
-    pub fn deprioritize_record_checkpoints(&mut self, recovered_at_ms: u64) {
-        let ids = self.upcoming_checkpoints.iter();
-        let last_ms = ids.clone().map(|id| id.last_ms).max();
-        self.fallback_checkpoints.extend(ids.filter(|id| {
-            Some(id.first_ms) == last_ms
-                && id.seal_root == Hash::default()
-                && id.last_ms < recovered_at_ms
-                && recovered_at_ms <= id.as_of_ms
-        }));
+    /// Prefers, for a time before a recovery in `registry`, a valid checkpoint from before that recovery
+    /// to a newer one. The recovered cell cannot prove the completeness of that time.
+    pub fn prefer_checkpoints_before_recoveries(&mut self, registry: Arc<Registry>) {
+        let recoveries = registry.list_recoveries(self.cell);
+        let times_ms =
+            recoveries.filter_map(|it| it.changes.iter().map(|change| change.since_ms).min());
+        self.recovery_times_ms = times_ms.collect();
+        self.registry = Some(registry);
+    }
+
+    /// Returns the number of recoveries between `time_ms` and the checkpoint `id`.
+    fn count_recoveries(&self, time_ms: u64, id: &CheckpointId) -> usize {
+        let times_ms = self.recovery_times_ms.iter();
+        times_ms
+            .filter(|at_ms| time_ms < **at_ms && **at_ms <= id.as_of_ms)
+            .count()
+    }
+
+    /// Returns whether a retirement has voided a summary of `evidence`.
+    fn has_void_summary(&self, evidence: &SensorEvidence) -> bool {
+        let Some(registry) = &self.registry else {
+            return false;
+        };
+        evidence.summaries.iter().any(|summary| {
+            let digest = summary
+                .compute_digest(&registry.fingerprint())
+                .unwrap_or_default();
+            (registry.get_signer_tenure(self.cell, &summary.signature, &digest)).is_none()
+        })
     }
 
     /// Returns the next part, or `None` at the end. Times that no checkpoint covers are skipped:
@@ -134,10 +155,14 @@ impl SensorReader {
             self.current_checkpoints.push(id);
         }
         self.current_checkpoints.retain(|id| id.last_ms >= time_ms);
-        self.current_checkpoints.sort_by_key(|id| {
-            let is_fallback = self.fallback_checkpoints.contains(id);
-            (is_fallback, std::cmp::Reverse(id.as_of_ms))
+        let mut ids = std::mem::take(&mut self.current_checkpoints);
+        ids.sort_by_key(|id| {
+            (
+                self.count_recoveries(time_ms, id),
+                std::cmp::Reverse(id.as_of_ms),
+            )
         });
+        self.current_checkpoints = ids;
         self.loaded_checkpoints
             .retain(|id, _| id.last_ms >= time_ms);
     }
@@ -170,8 +195,13 @@ impl SensorReader {
                     end_ms = end_ms.min(part.range.from_ms);
                 }
             }
+            let recovery_count = self.count_recoveries(time_ms, id);
+            let has_alternative = (self.current_checkpoints.last())
+                .is_some_and(|other| self.count_recoveries(time_ms, other) > recovery_count);
+            found.take_if(|evidence| has_alternative && self.has_void_summary(evidence));
             if found.is_some() {
-                as_of_ms = id.as_of_ms;
+                // An older checkpoint can take over from one that follows a recovery.
+                as_of_ms = if recovery_count == 0 { id.as_of_ms } else { 0 };
                 break;
             }
         }

@@ -94,9 +94,7 @@ pub async fn export_archived_exhibit(
     ) {
         let mut reader =
             SensorReader::open(archive, sensors[0].cell(), sensors, plan.range_ms.clone()).await?;
-        for recovery in registry.list_recoveries(sensors[0].cell()) {
-            reader.deprioritize_record_checkpoints(recovery.at_ms);
-        }
+        reader.prefer_checkpoints_before_recoveries(registry.clone());
         let mut uncovered_sensors: BTreeSet<&SensorId> = sensors.iter().collect();
         while let Some(evidence) = reader.read_next().await? {
             uncovered_sensors.remove(&evidence.range.sensor);

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use pastnet_archive::Archive;
+use pastnet_archive::{Archive, Checkpoint, CheckpointPage};
+use pastnet_client::{Client, Query, Series};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_protocol::CellId;
 use pastnet_storage::SegmentReader;
@@ -276,6 +277,42 @@ fn repaired_archive_proves_its_whole_range_after_a_recovery() {
 fn archive_proves_its_last_millisecond_after_a_recovery() {
     let (cluster, root, row_count) = start_fully_archived_cluster();
     recover_three_members(&cluster);
+    assert_eq!(verify_archived_exhibit(&cluster, &root), Ok(row_count));
+}
+
+#[test]
+fn newer_checkpoint_of_a_recovered_cell_does_not_unprove_an_archived_range() {
+    let (cluster, root, row_count) = start_fully_archived_cluster();
+    recover_three_members(&cluster);
+    let (deployment, cell) = (cluster.open_deployment(), CellId(0));
+    let location = cluster.get_path("deployment/gateway/archive");
+    let archive = Archive::open(
+        location.to_str().unwrap(),
+        deployment.get_root_fingerprint(),
+    )
+    .unwrap();
+    // The gateway stores such a checkpoint when the recovered cell seals a reading of that range.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut id = archive.list_checkpoints(cell, 0..u64::MAX).await.unwrap()[0];
+        let client = Client::open(&deployment).unwrap();
+        let sensor = client.get_registry().find_sensor("a").unwrap();
+        let query = Query::new(vec![sensor], id.first_ms, id.last_ms + 1);
+        let mut pages = client.read(Query {
+            keep_evidence: true,
+            ..query
+        });
+        let page = pages.next().await.unwrap().unwrap();
+        (id.seal_root, id.as_of_ms) = ([0; 32], page.as_of_ms);
+        let pages = vec![CheckpointPage {
+            ranges: page.series.iter().map(Series::get_range).collect(),
+            summaries: page.evidence.unwrap().summaries,
+            testimony: Vec::new().into(),
+        }];
+        archive
+            .save_checkpoint(cell, &id, &Checkpoint { pages })
+            .await
+            .unwrap();
+    });
     assert_eq!(verify_archived_exhibit(&cluster, &root), Ok(row_count));
 }
 
