@@ -12,6 +12,8 @@ DAY_MS = 24 * HOUR_MS
 APPROACH_HOLD_COUNT = 8
 NOISE_DIVISOR = 4096
 SUSTAINING_RISE_COUNT = 15
+REACH_WINDOW_COUNT = 3
+MIN_RECURRENCE_MS = 18 * HOUR_MS
 
 
 def compute_margin_ms(window_ms: int, hold_ms: int) -> int:
@@ -52,6 +54,10 @@ def compute_movement(start: int, end: int, modulus: int | None) -> int:
     return increase - modulus if modulus and increase < modulus <= 2 * increase else increase
 
 
+def is_spike(before: int, peak: int, after: int) -> bool:
+    return before <= after and 2 * after < before + peak
+
+
 class Step(NamedTuple):
     """Two consecutive kept readings."""
 
@@ -77,6 +83,14 @@ class Step(NamedTuple):
         limit = (self.end.modulus or 0) // 128
         return self.volume is not None and self.volume <= limit and self.end.value != 0
 
+    def compute_level_changes(self) -> tuple[int, int]:
+        """Returns the change of the wrapped level and that of the direct level."""
+        modulus, direct = self.end.modulus or 0, 0
+        for start, end in self.legs:
+            movement = compute_movement(start, end, modulus)
+            direct += movement if start and end and abs(movement) <= modulus // 16 else end - start
+        return self.movement, direct
+
     def has_rollover(self) -> bool:
         return any(end < start for start, end in self.legs)
 
@@ -85,27 +99,115 @@ def slice_indices(indices: list[int], start: int, stop: int) -> list[int]:
     return indices[bisect_left(indices, start) : bisect_left(indices, stop)]
 
 
+class Levels:
+    """The unfiltered readings of one part, which contradict or confirm its steps."""
+
+    def __init__(self, counter: "Counter", readings: list[CounterReading]) -> None:
+        self.counter, self.readings = counter, readings
+        self.window_ms = counter.window_ms or 0
+        self.times = [reading.timestamp_ms for reading in readings]
+        self.pairs = [counter.create_step(*pair) for pair in pairwise(readings)]
+        self.changes = [pair.compute_level_changes() for pair in self.pairs]
+        self.levels = [[0, *accumulate(item[kind] for item in self.changes)] for kind in (0, 1)]
+        direct, spike_ms = self.levels[1], APPROACH_HOLD_COUNT * counter.hold_ms
+        self.spikes = {
+            index
+            for index in range(1, len(readings) - 1)
+            if is_spike(*direct[index - 1 : index + 2])
+            and self.times[index + 1] - self.times[index - 1] <= spike_ms
+        }
+
+    def find_readings(self, step: Step, window_count: int) -> range:
+        """Returns the indices of the readings within window_count windows of step."""
+        reach_ms = window_count * self.window_ms
+        return range(
+            bisect_left(self.times, step.start.timestamp_ms - reach_ms),
+            bisect_right(self.times, step.end.timestamp_ms + reach_ms),
+        )
+
+    def list_pairs(self, step: Step, window_count: int) -> list[Step]:
+        indices = self.find_readings(step, window_count)
+        return self.pairs[indices.start : indices.stop - 1]
+
+    def compute_tolerance(self, step: Step) -> int:
+        return max(abs(step.start.value) // NOISE_DIVISOR, step.rate * self.counter.hold_ms // 4)
+
+    def is_contradicted(self, step: Step) -> bool:
+        """Returns whether step is outside the levels of an ascending pair of readings around it."""
+        own, near, far = (self.find_readings(step, count) for count in (0, 1, REACH_WINDOW_COUNT))
+        tolerance = self.compute_tolerance(step)
+        for first, end in (near.start, far.stop), (far.start, near.stop):
+            indices = [i for i in range(first, end) if i not in self.spikes and i != own[-1]]
+            later = [i for i in indices if i > own.start and self.readings[i].value]
+            for levels in self.levels:
+                high = levels[own[-1]]
+                low = high - (step.volume or 0)
+                earlier = [levels[own.start], *(levels[i] for i in indices if i < own.start)]
+                lowest, highest = min(earlier), max([high, *(levels[i] for i in later)])
+                if any(low + tolerance < level <= highest for level in earlier) or any(
+                    lowest <= levels[i] < (low if i in own else high) - tolerance for i in later
+                ):
+                    return True
+        return False
+
+    def has_earlier_day(self, step: Step) -> bool:
+        """Returns whether no silence can hide the readings that precede step."""
+        start_ms = step.start.timestamp_ms
+        times = range(start_ms - REACH_WINDOW_COUNT * self.window_ms, step.end.timestamp_ms + 1)
+        return (
+            self.times[self.find_readings(step, REACH_WINDOW_COUNT)[0]] + DAY_MS <= start_ms
+            or self.counter.installed_at_ms >= times.start
+            or any(change.at_ms in times for change in self.counter.changes)
+        )
+
+    def has_later_day(self, step: Step) -> bool:
+        last_ms = self.times[self.find_readings(step, REACH_WINDOW_COUNT)[-1]]
+        return step.end.timestamp_ms + DAY_MS <= last_ms
+
+    def count_regular_pairs(self, step: Step, indices: range) -> int:
+        """Counts the pairs at indices before the first that is large or completes a fall."""
+        tolerance, descent = self.compute_tolerance(step), 0
+        for count, index in enumerate(indices):
+            (wrapped, direct), modulus = self.changes[index], self.pairs[index].end.modulus
+            descent = max(descent - direct, 0)
+            if descent > tolerance or (modulus and abs(wrapped) > modulus // 16):
+                return count
+        return len(indices)
+
+    def is_recurring(self, step: Step) -> bool:
+        """Returns whether the register has a similar rise in another run, with no fall near."""
+        own, far = self.find_readings(step, 0), self.find_readings(step, REACH_WINDOW_COUNT)
+        earlier, later = range(far[0], own[-1])[::-1], range(own[0], far[-1])
+        for indices, needs_day in (earlier, not self.has_later_day(step)), (later, True):
+            count = self.count_regular_pairs(step, indices)
+            trailing_ms = DAY_MS if needs_day or count < len(indices) else 0
+            pairs = [self.pairs[index] for index in indices[len(own) - 1 : count]]
+            durations = (min(pair.get_duration_ms(), self.counter.hold_ms) for pair in pairs)
+            observed_ms = [0, *accumulate(durations)]
+            if any(
+                before_ms >= MIN_RECURRENCE_MS
+                and observed_ms[-1] - after_ms >= trailing_ms
+                and step.rate <= 2 * pair.rate
+                and (pair.volume or 0) // 16 <= (step.volume or 0)
+                for pair, (before_ms, after_ms) in zip(pairs, pairwise(observed_ms), strict=True)
+            ):
+                return True
+        return False
+
+
 class Part:
     """The steps of one part, which decide whether one of them is plausible."""
 
     def __init__(
         self, counter: "Counter", steps: list[Step], readings: list[CounterReading]
     ) -> None:
-        self.counter, self.steps, self.readings = counter, steps, readings
+        self.counter, self.steps, self.levels = counter, steps, Levels(counter, readings)
         self.resets = [
-            counter.create_step(start, end)
-            for start, end in pairwise(readings)
-            if 0 <= 2 * end.value < start.value
+            pair for pair in self.levels.pairs if 0 <= 2 * pair.end.value < pair.start.value
         ]
         self.window_ms = counter.window_ms or 0
-        self.levels = [0, *accumulate(step.movement for step in steps)]
         self.falls = [index for index, step in enumerate(steps) if step.is_fall]
         self.rises = [index for index, step in enumerate(steps) if step.is_rise()]
-        self.dips = [
-            index
-            for index, step in enumerate(steps)
-            if step.end.depth or (step.is_fall and step.end.value)
-        ]
 
     def find_context(self, step: Step) -> range:
         from_ms = step.start.timestamp_ms - self.window_ms
@@ -115,40 +217,8 @@ class Part:
             bisect_right(self.steps, to_ms, key=lambda item: item.end.timestamp_ms),
         )
 
-    def extend_context(self, step: Step, context: range) -> range:
-        """Adds each adjacent step that is longer than a window and within three windows of step."""
-        from_ms = step.start.timestamp_ms - 3 * self.window_ms
-        to_ms = step.end.timestamp_ms + 3 * self.window_ms
-        has_earlier, has_later = (
-            index in range(len(self.steps))
-            and self.steps[index].get_duration_ms() > self.window_ms
-            and from_ms <= self.steps[index].start.timestamp_ms
-            and self.steps[index].end.timestamp_ms <= to_ms
-            for index in (context.start - 1, context.stop)
-        )
-        return range(context.start - has_earlier, context.stop + has_later)
-
     def is_long(self, step: Step) -> bool:
         return step.get_duration_ms() > 2 * self.counter.hold_ms
-
-    def has_suspect_endpoint(self, index: int, stretch: range, context: range) -> bool:
-        """Returns whether the step at index is a long rise that may start or end at a glitch."""
-        step = self.steps[index]
-        if not (self.is_long(step) and step.is_rise()):
-            return False
-        follows_rise = index > context.start and self.steps[index - 1].is_rise()
-        if step.start.value == 0 and not follows_rise and self.find_first_value(step) != 0:
-            return True
-        tolerance = max(abs(step.start.value) // NOISE_DIVISOR, step.movement // 1024)
-        low, high = self.levels[index : index + 2]
-        earlier, later = (
-            self.levels[context.start : index],
-            self.levels[index + 2 : context.stop + 1],
-        )
-        rise_count = len(slice_indices(self.rises, index + 1, stretch.stop))
-        return any(low < level - tolerance <= high for level in earlier) or (
-            rise_count <= 2 and any(low <= level + tolerance < high for level in later)
-        )
 
     def find_stretch(self, index: int, context: range) -> range:
         """Returns the steps of context that no fall separates from the one at index."""
@@ -177,75 +247,6 @@ class Part:
         rises = slice_indices(self.rises, indices.start, indices.stop)
         return [rise for rise in rises if rate <= 4 * self.steps[rise].rate <= 64 * rate]
 
-    def get_middle(self, index: int) -> int:
-        return self.levels[index] + self.steps[index].movement // 2
-
-    def get_bottom(self, index: int) -> int:
-        step = self.steps[index]
-        return self.levels[index] - (step.end.depth or max(-step.movement, 0))
-
-    def is_undone(self, rise: int, dips: list[int], context: range) -> bool:
-        """Returns whether one of dips takes rise back, and ends at an earlier level."""
-        earlier = slice_indices(self.rises, context.start, rise + 1)
-        shallow_bottoms = (
-            self.get_bottom(dip)
-            for dip in slice_indices(self.dips, context.start, rise + 1)
-            if 0 < self.steps[dip].end.depth < abs(self.steps[dip].start.value) // 2
-        )
-        lowest = min(chain((self.levels[item] for item in earlier), shallow_bottoms))
-        top, position, volume = self.levels[rise + 1], rise + 1, self.steps[rise].movement
-        for dip in dips:
-            top, position = max(top, *self.levels[position : dip + 1]), dip
-            bottom = self.get_bottom(dip)
-            divisor = 16 if self.steps[dip].is_fall and self.is_long(self.steps[dip]) else 2
-            is_mirrored = volume // divisor <= top - bottom and (top - bottom) // 16 <= volume
-            if (is_mirrored or bottom < self.get_middle(rise)) and (
-                lowest <= bottom + (top - bottom) // 8
-            ):
-                return True
-        return False
-
-    def is_undone_after_undershoot(self, rise: int, context: range) -> bool:
-        """Returns whether a fall below all earlier levels returns to under the middle of rise."""
-        earlier = slice_indices(self.rises, context.start, rise + 1)
-        lowest = min(self.levels[item] for item in earlier)
-        for fall in slice_indices(self.falls, rise + 1, context.stop):
-            depth = lowest - self.levels[fall + 1]
-            later = self.levels[fall + 2 : context.stop + 1]
-            level = next((item for item in later if item >= lowest - depth // 8), None)
-            if depth > 0 and level is not None and level < self.get_middle(rise):
-                return True
-        return False
-
-    def is_repeated(self, rise: int, context: range) -> bool:
-        """Returns whether rise is part of a return to a level from before a fall."""
-        later = slice_indices(self.rises, rise, context.stop)
-        highest, bottom = max(self.levels[item + 1] for item in later), self.levels[rise]
-        tops = self.levels[context.start : rise]
-        return any(
-            top > self.get_middle(rise) and highest >= top - (top - bottom) // 8 for top in tops
-        )
-
-    def is_doubtful(self, index: int, context: range) -> bool:
-        step, earlier = self.steps[index], slice_indices(self.rises, context.start, index)
-        if step.is_fall:
-            return True
-        if step.end.depth and earlier and self.is_undone(earlier[-1], [index], context):
-            return True
-        # A dropout counts even if it ends after the context.
-        has_dropout = (
-            context.stop < len(self.steps)
-            and self.steps[context.stop].end.depth > 0
-            and self.steps[context.stop].start.timestamp_ms
-            <= step.end.timestamp_ms + self.window_ms
-        )
-        dips = slice_indices(self.dips, index + 1, context.stop + has_dropout)
-        return bool(step.volume) and (
-            self.is_undone(index, dips, context)
-            or self.is_undone_after_undershoot(index, context)
-            or self.is_repeated(index, context)
-        )
-
     def list_resets(self, step: Step) -> list[Step]:
         from_ms = step.start.timestamp_ms - 3 * self.window_ms
         to_ms = step.end.timestamp_ms + 3 * self.window_ms
@@ -269,22 +270,34 @@ class Part:
         stated = [change.stated for change in self.counter.changes if change.at_ms in times]
         return stated[-1][1] if stated and stated[-1] else None
 
+    def is_daily_reset(self, fall: Step, step: Step) -> bool:
+        """Returns whether three of the resets around step have the time of day of fall."""
+        days = {
+            day
+            for day in range(-2, 3)
+            for item in self.list_resets(step)
+            if item.start.value >= (step.volume or 0) // 4
+            and not self.is_long(item)
+            and item.start.timestamp_ms < fall.end.timestamp_ms + day * DAY_MS
+            and fall.start.timestamp_ms + day * DAY_MS < item.end.timestamp_ms
+        }
+        return len(days) >= 3 and not self.is_long(fall)
+
     def has_daily_reset(self, index: int, stretch: range, context: range) -> bool:
-        step = self.steps[index]
-        least = (step.volume or 0) // 4
-        resets = [item for item in self.list_resets(step) if item.start.value >= least]
-        for fall in (self.steps[i] for i in (stretch.start - 1, stretch.stop) if i in context):
-            from_ms, to_ms = fall.start.timestamp_ms, fall.end.timestamp_ms
-            days = {
-                day
-                for day in range(-2, 3)
-                for item in resets
-                if item.start.timestamp_ms < to_ms + day * DAY_MS
-                and from_ms + day * DAY_MS < item.end.timestamp_ms
-            }
-            if len(days) >= 3:
-                return True
-        return False
+        falls = (self.steps[i] for i in (stretch.start - 1, stretch.stop) if i in context)
+        return any(self.is_daily_reset(fall, self.steps[index]) for fall in falls)
+
+    def omits_daily_run(self, step: Step) -> bool:
+        """Returns whether the dropout that step leaves out may be a daily reset and a run."""
+        pairs = self.levels.list_pairs(step, 0)
+        return (
+            len(pairs) > 1
+            and pairs[0].end.value == 0
+            and self.is_daily_reset(pairs[0], step)
+            and not any(
+                0 < pair.start.value < pair.end.value for pair in self.levels.list_pairs(step, 1)
+            )
+        )
 
     def find_base(self, index: int, context: range) -> int:
         """Returns the value from which the rise at index and those like it start."""
@@ -312,24 +325,6 @@ class Part:
         is_rollover = reset and len(reset.legs) == 1 and reset.is_noise()
         return reset.start.value // 256 if reset and is_rollover else 0
 
-    def has_earlier_run(self, step: Step) -> bool:
-        """Returns whether a register with a modulus rose like step one to three windows earlier."""
-        volume, start_ms = step.volume or 0, step.start.timestamp_ms
-        if not step.is_small():
-            return False
-        first, last = (
-            bisect_left(self.readings, time_ms, key=lambda reading: reading.timestamp_ms)
-            for time_ms in (start_ms - 3 * self.window_ms, start_ms)
-        )
-        for index in reversed(range(first, last)):
-            pair = self.counter.create_step(self.readings[index], self.readings[index + 1])
-            if 0 in (pair.start.value, pair.end.value) or pair.movement < -(volume // 16):
-                return False
-            is_earlier = start_ms - pair.end.timestamp_ms > self.window_ms
-            if is_earlier and abs(step.rate - pair.rate) <= step.rate // 4:
-                return True
-        return False
-
     def count_steady_rises(self, index: int, context: range, ratio: int) -> int:
         """Counts the rises with a comparable rate, if they are three quarters of context."""
         rises = slice_indices(self.rises, context.start, context.stop)
@@ -346,38 +341,45 @@ class Part:
             return False
         context = self.find_context(step)
         stretch = self.find_stretch(index, context)
-        extended_context = self.extend_context(step, context)
-        has_suspect_endpoint = self.has_suspect_endpoint(index, stretch, extended_context)
-        if not has_suspect_endpoint and self.is_sustained(index, stretch):
+        is_sustained, is_long = self.is_sustained(index, stretch), self.is_long(step)
+        if is_sustained and not is_long:
             return True
         peer_count = len(self.list_peers(index, stretch))
-        if peer_count >= 3 and self.has_daily_reset(index, stretch, context):
+        if peer_count >= 3 and not is_long and self.has_daily_reset(index, stretch, context):
             return True
-        if has_suspect_endpoint:
-            return False
-        if self.is_doubtful(index, extended_context):
-            steady_count = 0 if step.end.depth else self.count_steady_rises(index, context, 4)
-            return steady_count > SUSTAINING_RISE_COUNT
-        if step.is_noise():
+        if step.is_fall or self.levels.is_contradicted(step):
+            min_count = min(max(len(context), 2), SUSTAINING_RISE_COUNT + 1)
+            is_single = not is_long and not step.end.depth
+            return is_single and self.count_steady_rises(index, context, 4) >= min_count
+        follows_rise = index > context.start and self.steps[index - 1].is_rise()
+        if is_long and start == 0 and not follows_rise and self.find_first_value(step) != 0:
+            return self.levels.is_recurring(step)
+        if is_sustained or step.is_noise():
             return True
         base = self.find_base(index, context)
         first = self.find_first_value(step, 8 if volume <= base else 3)
         has_last = any(len(item.legs) > 1 for item in self.steps[index + 1 : stretch.stop])
+        is_observed = self.levels.has_earlier_day(step) and (
+            peer_count >= min(len(context), 3) or self.levels.has_later_day(step)
+        )
+        peer_volume = max(base, self.find_rollover_base(step)) // (16 if is_observed else 1024)
         return (
-            volume <= max(base, self.find_rollover_base(step)) // 16 * peer_count
+            volume <= peer_volume * peer_count
             or self.count_steady_rises(index, context, 10) > 1
             or (peer_count > 1 and first is not None and first <= base)
             or (has_last and volume <= base)
-            or self.has_earlier_run(step)
+            or self.levels.is_recurring(step)
         )
 
 
 class Counter:
     """One device's register. Without window_ms, the rules are those of version 4."""
 
-    def __init__(self, changes: list[MeterChange], hold_ms: int, window_ms: int | None) -> None:
+    def __init__(
+        self, changes: list[MeterChange], hold_ms: int, window_ms: int | None, installed_at_ms: int
+    ) -> None:
         self.changes = sorted(changes, key=lambda change: change.at_ms)
-        self.hold_ms, self.window_ms = hold_ms, window_ms
+        self.hold_ms, self.window_ms, self.installed_at_ms = hold_ms, window_ms, installed_at_ms
         self.parts: list[list[CounterReading]] = []
         self.decrease_times: list[int] = []
 
@@ -410,8 +412,7 @@ class Counter:
         spike_times = {
             reading.timestamp_ms
             for before, reading, after in zip(part, part[1:], part[2:], strict=False)
-            if before.height <= after.height
-            and 2 * after.height < before.height + reading.height
+            if is_spike(before.height, reading.height, after.height)
             and (not self.window_ms or after.timestamp_ms - before.timestamp_ms <= self.window_ms)
         }
         self.decrease_times += spike_times
@@ -500,7 +501,7 @@ class Counter:
             part = Part(self, [self.create_step(*pair) for pair in pairwise(kept)], readings)
             for index, step in enumerate(part.steps):
                 is_judged = step.volume or (step.volume == 0 and step.end.depth)
-                if is_judged and not part.is_plausible(index):
+                if part.omits_daily_run(step) or (is_judged and not part.is_plausible(index)):
                     yield step._replace(volume=None)
                 elif step.legs != [(0, 0)] or part.find_first_value(step) == 0:
                     yield step

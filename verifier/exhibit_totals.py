@@ -177,6 +177,7 @@ class Device:
         registry = totals.registry
         definition = registry.find_sensor(sensor)
         self.sensor, self.name = sensor, definition.name
+        self.installed_at_ms = definition.installed_at_ms
         self.hold_ms = definition.sample_period_ms * 3 // 2
         self.margin_ms = self.hold_ms + DAY_MS * totals.is_counter
         self.window_ms = self.margin_ms if totals.is_counter and totals.version > 4 else None
@@ -229,7 +230,7 @@ class Device:
             self.apply_service_records(registry, site_devices)
 
     def create_counter(self) -> Counter:
-        return Counter(self.meter_changes, self.hold_ms, self.window_ms)
+        return Counter(self.meter_changes, self.hold_ms, self.window_ms, self.installed_at_ms)
 
     def is_needed(self, from_ms: int, to_ms: int) -> bool:
         return from_ms < self.needed.stop and self.needed.start < to_ms
@@ -518,11 +519,20 @@ class Recalculation:
 
     def list_changes(self) -> Iterator[str]:
         """Describes each cause whose figures differ from those before it."""
-        previous: object = self.stated.list_figures()
+        previous: list[tuple[int, str, str, int]] | None = self.stated.list_figures()
         for cause in self.causes:
             current = None
             with suppress(KeyError, ValueError):
                 current = self.totals[cause].list_figures()
-            if current != previous:
-                yield f"under {cause}, the total of site {self.stated.site!r} changes"
+            site = self.stated.site
+            if self.stated.is_counter and cause == "a corrected rule":
+                # The totals without annotations are not compared.
+                before, after = (
+                    figures and [(start, total, ms) for start, total, _, ms in figures]
+                    for figures in (previous, current)
+                )
+                if before != after:
+                    yield f"under {cause}, the total of site {site!r} is not confirmed"
+            elif current != previous:
+                yield f"under {cause}, the total of site {site!r} changes"
             previous = current

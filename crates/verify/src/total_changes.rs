@@ -1,14 +1,16 @@
 //! How a corrected rule or newer records change an exhibit's totals and labels.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use anyhow::Result;
+use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{FieldValue, Registry, SensorChange};
 use pastnet_rows::format_timestamp;
 use serde::Serialize;
 
 use crate::page_check::CheckedPage;
-use crate::totals::{SiteIntegrator, SiteTotals, Total, TotalsRequest, is_totals_attribute};
+use crate::totals::{SiteIntegrator, SiteTotals, TotalKind, TotalsRequest, is_totals_attribute};
 use crate::{ChangeCause, SensorFindings};
 
 /// A site whose total or coverage in some period is no longer the exhibit's.
@@ -18,7 +20,8 @@ pub struct TotalChange {
     pub site: String,
     /// The total and coverage of the whole range, or why there is none.
     pub previous: String,
-    pub current: String,
+    /// `None` if the exhibit lacks the margin on which the present rules decide a counter's total.
+    pub current: Option<String>,
 }
 
 impl fmt::Display for TotalChange {
@@ -29,6 +32,13 @@ impl fmt::Display for TotalChange {
             previous,
             current,
         } = self;
+        let Some(current) = current else {
+            return write!(
+                formatter,
+                "under {cause}, the total of site {site:?}, {previous}, cannot be confirmed without \
+                 the readings of four days around the period; use a new exhibit"
+            );
+        };
         write!(
             formatter,
             "under {cause}, the total of site {site:?} changes "
@@ -67,48 +77,60 @@ impl<'a> TotalsRecalculation<'a> {
         }
     }
 
-    /// Compares each result with the one before it, and the first with `stated`.
-    pub fn list_changes(self, stated: &SiteTotals) -> Vec<TotalChange> {
-        // Version 2 prints 0 for a period without coverage, which is no change of substance.
-        let list_figures = |totals: &SiteTotals| {
-            let covered = totals
-                .periods
-                .iter()
-                .filter(|period| period.covered_ms + period.partial_ms > 0);
-            Vec::from_iter(covered.map(
-                |Total {
-                     from_ms,
-                     total,
-                     total_without_annotations,
-                     covered_ms,
-                     ..
-                 }| {
-                    (
-                        *from_ms,
-                        total.clone(),
-                        total_without_annotations.clone(),
-                        *covered_ms,
-                    )
-                },
-            ))
-        };
-        let (mut changes, mut previous) =
-            (Vec::new(), (Some(list_figures(stated)), stated.to_string()));
+    /// Compares each result with the one before it, and the first with `stated`. `has_evidence`
+    /// returns whether the exhibit has all readings of a range.
+    pub fn list_changes(
+        self,
+        stated: &SiteTotals,
+        has_evidence: impl Fn(SensorRange) -> bool,
+    ) -> Vec<TotalChange> {
+        let (mut changes, mut previous) = (Vec::new(), Ok(Cow::Borrowed(stated)));
         for (cause, integrator) in self.0 {
-            let current = match integrator.and_then(SiteIntegrator::finish) {
-                Ok(totals) => (Some(list_figures(&totals)), totals.to_string()),
-                Err(error) => (None, format!("none ({error:#})")),
-            };
-            changes.extend((current.0 != previous.0).then(|| TotalChange {
+            // An earlier version has a shorter margin. Its annotations may correct the very glitch
+            // that changes the total without annotations, and the claimed total then stands.
+            let is_counter_rule =
+                cause == ChangeCause::CorrectedRule && stated.kind == TotalKind::Counter;
+            let lacks_margin = is_counter_rule
+                && (integrator.as_ref())
+                    .is_ok_and(|it| !it.list_ranges().into_iter().all(&has_evidence));
+            let current = (integrator.and_then(SiteIntegrator::finish)).map(Cow::Owned);
+            let [(previous_figures, previous_text), (figures, text)] =
+                [&previous, &current].map(|result| match result {
+                    Ok(totals) => (
+                        Some(list_figures(totals, !is_counter_rule)),
+                        totals.to_string(),
+                    ),
+                    Err(error) => (None, format!("none ({error:#})")),
+                });
+            changes.extend((figures != previous_figures).then(|| TotalChange {
                 cause,
                 site: stated.site.clone(),
-                previous: previous.1,
-                current: current.1.clone(),
+                previous: previous_text,
+                current: (!lacks_margin).then_some(text),
             }));
             previous = current;
         }
         changes
     }
+}
+
+/// Returns the start, the total, the total without annotations if `has_unannotated`, and the covered
+/// time of each period that has a value. Version 2 prints 0 for the others, which is no change of
+/// substance.
+fn list_figures(
+    totals: &SiteTotals,
+    has_unannotated: bool,
+) -> Vec<(u64, Option<&str>, Option<&str>, u64)> {
+    let periods = (totals.periods.iter()).filter(|it| it.covered_ms + it.partial_ms > 0);
+    Vec::from_iter(periods.map(|period| {
+        let unannotated = (period.total_without_annotations.as_deref()).filter(|_| has_unannotated);
+        (
+            period.from_ms,
+            period.total.as_deref(),
+            unannotated,
+            period.covered_ms,
+        )
+    }))
 }
 
 /// An amendment of a field on which the labels of rows, and totals, depend.

@@ -235,7 +235,8 @@ impl Exhibit {
                 &integrator,
             ));
             let totals = integrator.finish()?;
-            (findings.total_changes).extend(recalculation.list_changes(&totals));
+            let has_evidence = |range| check_total_range(registry, &header.ranges, range).is_ok();
+            (findings.total_changes).extend(recalculation.list_changes(&totals, has_evidence));
             findings.totals.push(totals);
         }
         findings.other_rating_totals = (other_integrators

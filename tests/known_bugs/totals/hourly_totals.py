@@ -46,9 +46,9 @@ def check_counter_total(values_by_hour, expected):
 
 
 def check_lasting_jump():
-    """The register of an idle pump is 900 m3 too high for 30 hours. control: for 3 hours."""
-    glitch_hours = range(30, 33 if IS_CONTROL else 60)
-    check_counter_total({hour: 81000 + 900 * (hour in glitch_hours) for hour in range(96)}, 0)
+    """The register of an idle pump is 900 m3 too high for 90 hours. control: for 30 hours."""
+    glitch_hours = range(30, 60 if IS_CONTROL else 120)
+    check_counter_total({hour: 81000 + 900 * (hour in glitch_hours) for hour in range(130)}, 0)
 
 
 def check_daily_reset():

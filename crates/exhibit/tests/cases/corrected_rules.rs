@@ -2,6 +2,7 @@
 
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{Curve, FieldValue, SeriesEffect};
+use pastnet_protocol::Decimal;
 
 use super::CaseWriter;
 use super::builder::*;
@@ -28,9 +29,9 @@ const CORRECTED_COUNTERS: [CounterCase; 26] = [
     ("paused-return", "", &[0, 0, 27000, 27000, 54000, 54000, 81010, 81010], None, " 0.000000 m3"),
     ("wrapped-return", "1000000", &[900_000, 900_000, 0, 0, 300_000, 600_000, 900_000, 900_000], None, " 0.000000 m3"),
     ("low-return", "", &[81011, 0, 0, 40505, 81010, 81010], None, " 0.000000 m3"),
-    ("jump-of-few-intervals", "", &[81000, 81040, 81080, 81420, 81460, 81200, 81240], None, " 40.000000 m3"),
+    ("jump-of-few-intervals", "", &[81000, 81040, 81080, 81420, 81460, 81200, 81240], None, " 120.000000 m3"),
     ("lasting-jump", "", &[81010, 81010, 100_000, 100_000], None, " 0.000000 m3"),
-    ("new-register", "", &[0, 0, 10, 20, 30], Some((0.0, 0, 0)), " 30.000000 m3"),
+    ("jump-before-silence", "", &[81_000, 81_000, 81_500, 81_500, 81_501], None, " 1.000000 m3"),
     ("jump", "", &[1000, 1001, 900_000, 900_001, 1004, 1005], None, " 2.000000 m3"),
     ("small-jump", "", &[500_000, 500_001, 505_000, 505_001, 500_004, 500_005], None, " 2.000000 m3"),
     ("wrapped-jump", "1000000", &[1000, 1001, 900_000, 900_001, 1004, 1005], None, " 2.000000 m3"),
@@ -50,9 +51,17 @@ const CORRECTED_COUNTERS: [CounterCase; 26] = [
     ("dropout-before-change", "", &[81240, 81250, 0, 10, 20], Some((3.0, 81250, 0)), " 30.000000 m3"),
 ];
 
+/// The readings of the following day show that the batch is no glitch.
+const BATCH_VALUES: [i64; 27] = {
+    let mut values = [81_501; _];
+    [values[0], values[1], values[2], values[3]] = [81_000, 81_000, 81_500, 81_500];
+    values
+};
+
 #[rustfmt::skip]
-const UNAFFECTED_COUNTERS: [CounterCase; 6] = [
-    ("batches", "", &[81_000, 81_000, 81_500, 81_500, 81_501], None, " 501.000000 m3"),
+const UNAFFECTED_COUNTERS: [CounterCase; 7] = [
+    ("batches", "", &BATCH_VALUES, None, " 501.000000 m3"),
+    ("new-register", "", &[0, 0, 10, 20, 30], Some((0.0, 0, 0)), " 30.000000 m3"),
     ("isolated-rollover", "1000000", &[999_990, 5], None, " 15.000000 m3"),
     ("short-registers", "", &[100, 130, 5, 12], Some((2.0, 131, 2)), " 41.000000 m3"),
     ("rollover-through-zero", "1000", &[970, 980, 990, 0, 10, 10, 10, 10], None, " 40.000000 m3"),
@@ -133,6 +142,8 @@ fn add_counter_cases(cases: &mut CaseWriter<'_>) {
     add_pump_cases(cases);
     add_alternate_day_cases(cases);
     add_glitch_cases(cases);
+    add_five_day_cases(cases);
+    add_short_margin_cases(cases);
     cases.add_case(
         "counter-other-unit-in-margin",
         (0, " 240.000000 m3"),
@@ -213,6 +224,88 @@ fn add_pump_cases(cases: &mut CaseWriter<'_>) {
                 None
             },
         );
+    }
+}
+
+/// A name, the modulus, the value at each hour if it has a reading, and the expected text.
+type HistoryCase = (
+    &'static str,
+    &'static str,
+    fn(i64) -> Option<i64>,
+    &'static str,
+);
+
+/// Returns the volume until `hour` of a pump that adds 100 m3 from 06:00 to 07:00 of every
+/// `period_hours` hours.
+fn compute_pumped_volume(hour: i64, period_hours: i64) -> i64 {
+    100 * (hour / period_hours + i64::from(hour % period_hours > 6))
+}
+
+#[rustfmt::skip]
+const FIVE_DAY_CASES: [HistoryCase; 7] = [
+    // Of 120 hours, the silence and the fall are gaps.
+    ("four-high-readings-after-silence", "",
+     |hour| (!(41..100).contains(&hour)).then(|| 50_000 + 100 * hour + 8000 * i64::from((100..104).contains(&hour))),
+     " 5900.000000 m3"),
+    ("jump-of-thirty-hours", "", |hour| Some(81_000 + 900 * i64::from((30..60).contains(&hour))), " 0.000000 m3"),
+    ("jump-before-four-silent-days", "",
+     |hour| (!(14..110).contains(&hour)).then(|| 81_000 + 4000 * i64::from((10..14).contains(&hour))),
+     " 0.000000 m3"),
+    ("return-after-four-silent-days", "",
+     |hour| (!(4..100).contains(&hour)).then(|| 81_000 - 4000 * i64::from((100..104).contains(&hour))),
+     " 0.000000 m3"),
+    ("runs-from-unstated-zero", "", |hour| Some(compute_pumped_volume(hour, 24)), " 500.000000 m3"),
+    ("large-runs-across-rollover", "2000", |hour| Some((1850 + compute_pumped_volume(hour, 24)) % 2000), " 500.000000 m3 (coverage 1.000000)"),
+    // Only the 16 hours of each day in which the register stands at 300 are covered.
+    ("daily-reset-with-one-rise", "", |hour| Some(300 * i64::from(hour % 24 > 6)), " 0.000000 m3 (coverage 0.666667)"),
+];
+
+fn create_five_day_gauge(
+    history: History,
+    modulus: &str,
+    get_value: impl Fn(i64) -> Option<i64>,
+) -> Gauge {
+    let mut gauge = Gauge::with_register(history, modulus, &[]);
+    gauge.values = Vec::from_iter((0..=120).map(|hour| Some(Decimal::new(get_value(hour)?, 0))));
+    gauge.totals.boundaries_ms = vec![START_MS, START_MS + 120 * HOUR_MS];
+    gauge.as_of_ms = START_MS + 121 * HOUR_MS;
+    gauge
+}
+
+fn add_five_day_cases(cases: &mut CaseWriter<'_>) {
+    for (name, modulus, get_value, expected) in FIVE_DAY_CASES {
+        cases.add_case(
+            &format!("counter-{name}"),
+            (0, expected),
+            |directory, history| {
+                create_five_day_gauge(history, modulus, get_value).write(directory);
+                None
+            },
+        );
+    }
+}
+
+/// An exhibit of version 4 has the third day of a register that starts at 0, and a margin of one window.
+fn add_short_margin_cases(cases: &mut CaseWriter<'_>) {
+    for (period_hours, expected) in [
+        (24, (0, " 100.000000 m3")),
+        (
+            48,
+            (3, "cannot be confirmed without the readings of four days"),
+        ),
+    ] {
+        let name = format!("counter-run-every-{period_hours}-hours-version-4");
+        cases.add_case(&name, expected, |directory, history| {
+            let mut gauge = create_five_day_gauge(history, "", |hour| {
+                (23..98)
+                    .contains(&hour)
+                    .then(|| compute_pumped_volume(hour, period_hours))
+            });
+            gauge.totals.boundaries_ms = vec![START_MS + 48 * HOUR_MS, END_MS];
+            gauge.to_ms = START_MS + 98 * HOUR_MS;
+            convert_to_version_4(directory, gauge.write(directory).root_fingerprint);
+            None
+        });
     }
 }
 

@@ -14,6 +14,7 @@ mod malformed_series;
 mod mutated;
 mod mutated_json;
 mod random;
+pub mod random_outages;
 pub mod random_register;
 pub mod random_series;
 mod random_totals;
@@ -160,6 +161,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     malformed_series::add_cases(&mut writer);
     random_series::add_cases(&mut writer);
     random_register::add_cases(&mut writer);
+    random_outages::add_cases(&mut writer);
     writer.add_released_cases();
     writer.cases
 }

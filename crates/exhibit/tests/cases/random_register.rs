@@ -18,7 +18,7 @@ const CASE_COUNT: u64 = 24;
 pub const HOUR_COUNT: usize = 600;
 /// Values are in hundredths of a cubic metre.
 pub const UNIT: i64 = 100;
-const MODULUS: i64 = 1_000_000 * UNIT;
+pub(super) const MODULUS: i64 = 1_000_000 * UNIT;
 
 pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
     for seed in 0..CASE_COUNT {
@@ -43,7 +43,7 @@ pub struct RegisterHistory {
 
 /// Returns each hour's flow: steady, none, or of a pump that rests for up to two days, with a leak,
 /// with backflow or with neither.
-fn draw_flows(random: &mut ChaCha8Rng) -> Vec<i64> {
+pub(super) fn draw_flows(random: &mut ChaCha8Rng) -> Vec<i64> {
     let (mut flows, kind) = (Vec::new(), random.random_range(0..5));
     while flows.len() < HOUR_COUNT {
         if kind > 0 {

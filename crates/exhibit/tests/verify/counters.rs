@@ -11,6 +11,7 @@ use pastnet_verify::totals::{SiteIntegrator, SiteTotals, Total, TotalsRequest};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::cases::random_outages::OutageHistory;
 use super::cases::random_register::{self, RegisterHistory, UNIT};
 use super::*;
 
@@ -317,6 +318,61 @@ fn register_has_no_excess_volume_no_needless_gap_and_one_total_in_every_range() 
             assert_eq!(totals.periods, all[hours], "seed {seed}");
         }
     }
+}
+
+/// Returns the share of the true volume that counts. Checks that no cluster of glitches adds volume,
+/// and that no range changes the total of an hour outside a silence of over a day.
+fn check_outage_histories(has_glitches: bool) -> f64 {
+    /// A bridge divides a day's true flow in proportion to time. Every glitch is larger.
+    const TOLERANCE: f64 = 1500.0;
+    let (history, hour_count) = (History::new(1), random_register::HOUR_COUNT - 1);
+    let (mut counted_volume, mut true_volume, mut excesses) = (0.0, 0.0, Vec::new());
+    let mut range_dependent_hours = Vec::new();
+    for seed in 0..SEED_COUNT {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let outages = OutageHistory::draw(random, has_glitches);
+        let (gauge, register) = (outages.create_gauge(history.clone()), &outages.register);
+        let readings = list_readings(&gauge, gauge.create_page());
+        let all = compute_hourly_totals(&gauge, &readings, 0..hour_count).periods;
+        let compute_volumes = |hours: Range<usize>| {
+            let flow = register.true_volumes[hours.end] - register.true_volumes[hours.start];
+            let volume: f64 = all[hours].iter().map(get_volume).sum();
+            (volume, flow as f64 / UNIT as f64)
+        };
+        let clusters = (register.glitches.iter()).map(|glitch| glitch.start - 1..glitch.end);
+        for hours in clusters.chain(std::iter::once(0..hour_count)) {
+            let (volume, flow) = compute_volumes(hours.clone());
+            let limit = flow + if has_glitches { TOLERANCE } else { 0.001 };
+            excesses.extend((volume > limit).then_some((seed, hours, volume - flow)));
+        }
+        let (volume, flow) = compute_volumes(0..hour_count);
+        (counted_volume, true_volume) = (counted_volume + volume.min(flow), true_volume + flow);
+        for _ in 0..RANGE_COUNT {
+            let hour = random.random_range(0..hour_count);
+            let is_in_silence = (outages.silences.iter())
+                .any(|hours| hours.len() > 24 && (hours.start - 1..hours.end).contains(&hour));
+            let totals = compute_hourly_totals(&gauge, &readings, hour..hour + 1);
+            // A long silence reports its decrease in the following hour, so counts are not compared.
+            let [short, long] = [&totals.whole, &all[hour]].map(|it| (&it.total, it.covered_ms));
+            let is_dependent = !is_in_silence && short != long;
+            range_dependent_hours.extend(is_dependent.then_some((seed, hour)));
+        }
+    }
+    let share = counted_volume / true_volume;
+    println!("{} excesses; counted share {share:.4}", excesses.len());
+    assert_eq!(excesses, [], "seed, hours and excess in m3");
+    assert_eq!(range_dependent_hours, [], "seed and hour");
+    share
+}
+
+#[test]
+fn glitches_next_to_a_silence_of_any_length_add_no_volume() {
+    assert!(check_outage_histories(true) > 0.65);
+}
+
+#[test]
+fn register_without_glitches_keeps_its_volume_from_zero_and_across_silences_and_rollovers() {
+    assert!(check_outage_histories(false) > 0.99);
 }
 
 /// The earlier margin started at the spike, which was then taken for the top of a dropout.

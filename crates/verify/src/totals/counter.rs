@@ -11,6 +11,10 @@ pub(super) const FIXED_SCALE: u8 = 18;
 pub(super) const DAY_MS: u64 = 86_400_000;
 /// A change of at most the register's value over this is noise, whatever the flow.
 const NOISE_DIVISOR: i128 = 4096;
+/// A step is long if its duration exceeds this many holds.
+const LONG_HOLD_COUNT: u64 = 2;
+/// A change of more than the modulus over this may be part of a glitch that makes a full turn.
+pub(super) const TURN_DIVISOR: i128 = 16;
 
 /// A reading of a register.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -78,6 +82,10 @@ impl Step {
             increase: None,
         }
     }
+
+    pub fn get_duration_ms(&self) -> u64 {
+        self.to.timestamp_ms - self.from.timestamp_ms
+    }
 }
 
 const POWERS_OF_TEN: [i64; FIXED_SCALE as usize + 1] = {
@@ -119,6 +127,25 @@ impl Window {
     pub fn get_approach_ms(self) -> u64 {
         self.hold_ms.saturating_mul(8)
     }
+
+    /// Returns the times within `window_count` windows of `step`. Both ends are included.
+    pub fn get_reach_ms(self, step: &Step, window_count: u64) -> (u64, u64) {
+        let reach_ms = self.length_ms.saturating_mul(window_count);
+        (
+            step.from.timestamp_ms.saturating_sub(reach_ms),
+            step.to.timestamp_ms.saturating_add(reach_ms),
+        )
+    }
+
+    /// Returns whether the duration of `step` dilutes a glitch, so that its rate is no evidence.
+    pub fn is_long(self, step: &Step) -> bool {
+        step.get_duration_ms() > self.hold_ms.saturating_mul(LONG_HOLD_COUNT)
+    }
+
+    /// Returns the volume of `step` per millisecond.
+    pub fn compute_rate(self, step: &Step) -> i128 {
+        step.increase.unwrap_or(0) / i128::from(step.get_duration_ms().max(self.hold_ms))
+    }
 }
 
 /// What explains the decreases of one device's register.
@@ -130,6 +157,7 @@ pub(super) struct RegisterRules {
     pub meter_changes: Vec<MeterChange>,
     /// `None` selects the rules of version 4 exhibits, under which every rise counts.
     pub window: Option<Window>,
+    pub installed_at_ms: u64,
 }
 
 impl RegisterRules {
@@ -194,6 +222,26 @@ impl RegisterRules {
         let modulus = convert_to_fixed(self.get_modulus(time_ms)?);
         let wrapped = difference + modulus;
         ((0..modulus).contains(&(2 * wrapped))).then_some((StepKind::Rollover, wrapped))
+    }
+
+    /// Returns the signed changes of the wrapped and the direct level between the samples. The
+    /// wrapped level takes the shorter way around the modulus. The direct level does so only for a
+    /// short way between nonzero values, so that a dropout and its return are no full turn.
+    #[inline]
+    pub fn compute_level_changes(&self, from: &Sample, to: &Sample) -> [i128; 2] {
+        let time_ms = to.timestamp_ms;
+        let modulus = self.get_modulus(time_ms).map_or(0, convert_to_fixed);
+        (self.list_legs(from, to)).fold([0, 0], |[wrapped_sum, direct_sum], (from, to)| {
+            let [start, end] = [from, to].map(convert_to_fixed);
+            let wrapped = match self.compute_increase(from, to, time_ms) {
+                Some((_, sum)) if sum < modulus && modulus <= 2 * sum => sum - modulus,
+                Some((_, sum)) => sum,
+                None => end - start,
+            };
+            let is_short = start != 0 && end != 0 && wrapped.abs() <= modulus / TURN_DIVISOR;
+            let direct = if is_short { wrapped } else { end - start };
+            [wrapped_sum + wrapped, direct_sum + direct]
+        })
     }
 
     /// Returns `None` if the readings are of different spans.

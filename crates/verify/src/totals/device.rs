@@ -268,6 +268,7 @@ impl Device {
                 unrated_devices: Vec::new(),
             };
             device.limits.register.window = window;
+            device.limits.register.installed_at_ms = sensor.installed_at_ms;
             if rules != TotalsRules::Version2 {
                 device.apply_service_records(registry, sensor, &site_devices);
                 device.apply_series_records(site, &series, &evaluators);
@@ -358,6 +359,7 @@ impl Device {
                 moduli,
                 meter_changes,
                 window,
+                installed_at_ms: self.limits.register.installed_at_ms,
             },
         };
     }

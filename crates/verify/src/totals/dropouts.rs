@@ -10,7 +10,7 @@ use super::counter::{
 /// Before an abrupt return, the register has recovered at most the dropout's depth over this.
 const RECOVERY_DIVISOR: i128 = 16;
 /// A dropout is backflow if it is at most the gain across it over this.
-pub(super) const BACKFLOW_DIVISOR: i128 = 1024;
+const BACKFLOW_DIVISOR: i128 = 1024;
 
 #[derive(Clone, Copy)]
 pub(super) struct KeptSample {

@@ -7,6 +7,7 @@ mod device;
 mod dropouts;
 mod explanation;
 mod ledger;
+mod levels;
 mod plausibility;
 mod site;
 mod sums;

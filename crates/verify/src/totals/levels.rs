@@ -1,0 +1,175 @@
+//! What the unfiltered readings of a register prove about one of its steps.
+//!
+//! The invariant: of two readings around a step, of which the later one is not lower, both may be
+//! true. So the step counts only if it lies between their levels. Such steps pass no level twice,
+//! and their volumes add up to at most the difference of the two readings, plus the tolerances.
+//! That holds whichever readings are false, and whatever the silences between them. Only a spike,
+//! and a 0 after the step, are never taken to be true.
+
+use std::ops::Range;
+
+use super::counter::{
+    DAY_MS, RegisterRules, Sample, Step, TURN_DIVISOR, Window, add_clamped, compute_noise,
+    convert_to_fixed, is_spike,
+};
+
+/// Within how many windows of a step the unfiltered readings are that decide it.
+pub(super) const REACH_WINDOW_COUNT: u64 = 3;
+/// Backflow of up to a step's volume in one hold over this does not contradict it.
+const TOLERANCE_DIVISOR: i128 = 4;
+/// Two rises belong to different runs if readings were observed for this long between them.
+const MIN_RECURRENCE_MS: u64 = DAY_MS / 4 * 3;
+/// A recurring rise has at most this multiple of the other one's rate.
+const MAX_RECURRENCE_RATE_RATIO: i128 = 2;
+/// The other rise has at most this multiple of its volume.
+const MAX_RECURRENCE_VOLUME_RATIO: i128 = 16;
+
+/// The indices of the results of [`RegisterRules::compute_level_changes`].
+const WRAPPED: usize = 0;
+const DIRECT: usize = 1;
+
+/// The unfiltered samples of one part.
+pub(super) struct Levels<'a> {
+    rules: &'a RegisterRules,
+    window: Window,
+    samples: &'a [Sample],
+    /// For each sample, the running sums of [`RegisterRules::compute_level_changes`].
+    levels: Vec<[i128; 2]>,
+}
+
+impl<'a> Levels<'a> {
+    pub fn new(rules: &'a RegisterRules, window: Window, samples: &'a [Sample]) -> Self {
+        let mut level = [0; 2];
+        let later_levels = samples.windows(2).map(|pair| {
+            let changes = rules.compute_level_changes(&pair[0], &pair[1]);
+            level = [WRAPPED, DIRECT].map(|kind| add_clamped(level[kind], changes[kind]));
+            level
+        });
+        Self {
+            rules,
+            window,
+            samples,
+            levels: [[0; 2]].into_iter().chain(later_levels).collect(),
+        }
+    }
+
+    /// Returns the indices of the samples within `window_count` windows of `step`. They include its ends.
+    fn find_samples(&self, step: &Step, window_count: u64) -> Range<usize> {
+        let (from_ms, to_ms) = self.window.get_reach_ms(step, window_count);
+        (self.samples).partition_point(|sample| sample.timestamp_ms < from_ms)
+            ..(self.samples).partition_point(|sample| sample.timestamp_ms <= to_ms)
+    }
+
+    pub fn list_samples(&self, step: &Step, window_count: u64) -> &[Sample] {
+        &self.samples[self.find_samples(step, window_count)]
+    }
+
+    fn compute_tolerance(&self, step: &Step) -> i128 {
+        let hold_volume = self.window.compute_rate(step) * i128::from(self.window.hold_ms);
+        compute_noise(step.from.value).max(hold_volume / TOLERANCE_DIVISOR)
+    }
+
+    fn is_spike(&self, index: usize) -> bool {
+        let indices = index.wrapping_sub(1)..index + 2;
+        let (Some([before, _, after]), Some(levels)) =
+            (self.samples.get(indices.clone()), self.levels.get(indices))
+        else {
+            return false;
+        };
+        is_spike([0, 1, 2].map(|position| levels[position][DIRECT]))
+            && after.timestamp_ms - before.timestamp_ms <= self.window.get_approach_ms()
+    }
+
+    /// Returns whether `step` is outside the levels of an ascending pair of readings around it. One
+    /// of them is within a window of it, and the other within [`REACH_WINDOW_COUNT`] windows.
+    pub fn is_contradicted(&self, step: &Step) -> bool {
+        let [own, near, far] = [0, 1, REACH_WINDOW_COUNT].map(|it| self.find_samples(step, it));
+        let (last, tolerance) = (own.end - 1, self.compute_tolerance(step));
+        [near.start..far.end, far.start..near.end]
+            .into_iter()
+            .any(|indices| {
+                let earlier = (indices.start..own.start).filter(|index| !self.is_spike(*index));
+                let earlier = Vec::from_iter(earlier.chain([own.start]));
+                // A later 0 is a dropout or a reset, and says nothing about the rises before it.
+                let later = Vec::from_iter((own.start + 1..indices.end).filter(|&index| {
+                    index != last
+                        && convert_to_fixed(self.samples[index].value) != 0
+                        && !self.is_spike(index)
+                }));
+                [WRAPPED, DIRECT].into_iter().any(|kind| {
+                    let get_level = |index: &usize| self.levels[*index][kind];
+                    let high = get_level(&last);
+                    let low = high - step.increase.unwrap_or(0);
+                    let lowest = earlier.iter().map(get_level).fold(i128::MAX, i128::min);
+                    let highest = later.iter().map(get_level).fold(high, i128::max);
+                    (earlier.iter().map(get_level)).any(|it| low + tolerance < it && it <= highest)
+                        || later.iter().any(|index| {
+                            // A reading that the step leaves out contradicts only its start.
+                            let bound = if *index < last { low } else { high };
+                            (lowest..bound - tolerance).contains(&get_level(index))
+                        })
+                })
+            })
+    }
+
+    /// Returns whether the reach of `step` has a reading a day before it, or the register's start.
+    pub fn has_earlier_day(&self, step: &Step) -> bool {
+        let (from_ms, _) = self.window.get_reach_ms(step, REACH_WINDOW_COUNT);
+        let first = self.list_samples(step, REACH_WINDOW_COUNT)[0];
+        step.from.timestamp_ms - first.timestamp_ms >= DAY_MS
+            || self.rules.installed_at_ms >= from_ms
+            || (self.rules.meter_changes.iter())
+                .any(|change| (from_ms..=step.to.timestamp_ms).contains(&change.at_ms))
+    }
+
+    /// Returns whether the reach of `step` has a reading a day after it.
+    pub fn has_later_day(&self, step: &Step) -> bool {
+        let last = self.samples[self.find_samples(step, REACH_WINDOW_COUNT).end - 1];
+        last.timestamp_ms - step.to.timestamp_ms >= DAY_MS
+    }
+
+    /// Returns whether the register has a similar rise in another run. A glitch that repeats has a
+    /// fall between its rises.
+    pub fn is_recurring(&self, step: &Step) -> bool {
+        let [own, far] = [0, REACH_WINDOW_COUNT].map(|count| self.find_samples(step, count));
+        // Without a day of readings beyond either rise, the earlier one may be a return and the
+        // later one a jump.
+        let trailing_ms = if self.has_later_day(step) { 0 } else { DAY_MS };
+        self.has_similar_rise(step, (far.start..own.end - 1).rev(), trailing_ms)
+            || self.has_similar_rise(step, own.start..far.end - 1, DAY_MS)
+    }
+
+    /// Follows the pairs of samples that start at `indices`, from those of `step` outwards, until a
+    /// fall. Pairs beyond the similar one must be observed for `trailing_ms`, or for a day before a
+    /// fall. Each pair is observed for at most one hold.
+    fn has_similar_rise(
+        &self,
+        step: &Step,
+        indices: impl Iterator<Item = usize>,
+        mut trailing_ms: u64,
+    ) -> bool {
+        let (own, tolerance) = (self.find_samples(step, 0), self.compute_tolerance(step));
+        let (rate, volume) = (self.window.compute_rate(step), step.increase.unwrap_or(0));
+        let (mut descent, mut observed_ms, mut similar_ms) = (0, 0, None);
+        for index in indices {
+            let (from, to) = (self.samples[index], self.samples[index + 1]);
+            let [wrapped, direct] = self.rules.compute_level_changes(&from, &to);
+            let modulus = (self.rules.get_modulus(to.timestamp_ms)).map_or(0, convert_to_fixed);
+            descent = (descent - direct).max(0);
+            if descent > tolerance || (modulus > 0 && wrapped.abs() > modulus / TURN_DIVISOR) {
+                trailing_ms = DAY_MS;
+                break;
+            }
+            let is_own = (own.start..own.end - 1).contains(&index);
+            let Some(pair) = self.rules.create_step(from, to).filter(|_| !is_own) else {
+                continue;
+            };
+            let is_similar = observed_ms >= MIN_RECURRENCE_MS
+                && rate <= MAX_RECURRENCE_RATE_RATIO * self.window.compute_rate(&pair)
+                && pair.increase.unwrap_or(0) / MAX_RECURRENCE_VOLUME_RATIO <= volume;
+            observed_ms += pair.get_duration_ms().min(self.window.hold_ms);
+            similar_ms = similar_ms.or(is_similar.then_some(observed_ms));
+        }
+        similar_ms.is_some_and(|similar_ms| observed_ms - similar_ms >= trailing_ms)
+    }
+}
