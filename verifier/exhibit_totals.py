@@ -528,7 +528,7 @@ class Recalculation:
             if self.stated.is_counter and cause == "a corrected rule":
                 # The totals without annotations are not compared.
                 before, after = (
-                    figures and [(start, total, ms) for start, total, _, ms in figures]
+                    None if figures is None else [(*item[:2], item[3]) for item in figures]
                     for figures in (previous, current)
                 )
                 if before != after:
