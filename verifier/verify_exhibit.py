@@ -438,6 +438,9 @@ def list_warnings(
             is_verified = is_verified or (registry is newer and reading in (renewed or ()))
             if parse_values(reading.payload) and not is_verified:
                 yield f"under {cause}, a row of sensor {name!r} is no longer verified"
+    if not newer.list_versions(page.sensor):
+        yield f"the newer records void the definition of sensor {name!r}"
+        return
     registries = exhibit.registry, newer
     for from_ms, _ in (item for source in registries for item in source.list_versions(page.sensor)):
         time_ms = max(from_ms, page.range.start)

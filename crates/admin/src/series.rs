@@ -70,16 +70,16 @@ impl Session {
         Ok(records)
     }
 
-    /// Like [`Self::add_series_entries`], for the withdrawal of `entry`. Needs the root key if that has
-    /// signed one of its records.
-    pub fn withdraw_series_entry(&self, entry: &SeriesEntry, reason: &str) -> Result<Vec<Record>> {
+    /// Like [`Self::add_series_entries`], for the withdrawal of `record` and its copies. Needs the
+    /// root key if that has signed one of them.
+    pub fn withdraw_series_record(&self, record: &Record, reason: &str) -> Result<Vec<Record>> {
         let mut records = self.publish_operator_change(|builder| {
-            if has_root_record(builder.get_registry(), entry) {
+            if has_root_record(builder.get_registry(), record) {
                 let key = (self.deployment.load_root_key())
                     .context("only the root key may withdraw a record of the root key")?;
                 builder.set_key(key);
             }
-            builder.withdraw_series_entry(entry, reason)
+            builder.withdraw_series_record(record, reason)
         })?;
         records.retain(|record| {
             (record.get_series_entry())

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{Record, RecordBody, Registry, SeriesEffect, SeriesEntry, SeriesRecord};
 use pastnet_protocol::SensorId;
 
 use crate::change::ChangeBuilder;
 use crate::site_series::{
     AmendedSensors, DeviceRecord, SeriesConflict, SiteSeries, are_equivalent, list_active_records,
-    require_no_conflicts,
+    list_device_records, require_no_conflicts,
 };
 use crate::void_series::{list_series_sensors, list_void_copies};
 
@@ -58,15 +58,67 @@ fn group_device_records<'a>(
     records.into_values().collect()
 }
 
-fn list_entry_records(registry: &Registry, entry: &SeriesEntry) -> Vec<(Record, Vec<SensorId>)> {
-    list_selected_records(registry, list_entry_sensors(registry, entry), |other| {
-        other == entry
-    })
+/// Returns the records of `entry` that are in force for `sensor`, in stored order, in one group for each
+/// time that it was added. An operator adds an entry again after a competing one has replaced it.
+fn list_additions<'a>(
+    registry: &'a Registry,
+    sensor: SensorId,
+    entry: &SeriesEntry,
+) -> Vec<Vec<DeviceRecord<'a>>> {
+    let mut records = list_device_records(registry, sensor);
+    records.retain(|item| item.entry == entry || are_competing(item.entry, entry));
+    let is_active =
+        |item: &&DeviceRecord<'_>| !item.is_withdrawn && registry.is_record_effective(item.record);
+    (records.split(|item| item.entry != entry))
+        .map(|group| Vec::from_iter(group.iter().filter(is_active).copied()))
+        .filter(|group| !group.is_empty())
+        .collect()
 }
 
-/// Returns whether the root key has signed a record of `entry` that is in force.
-pub fn has_root_record(registry: &Registry, entry: &SeriesEntry) -> bool {
-    (list_entry_records(registry, entry).iter())
+/// Returns `record` and its copies, each with the sensors for which it is in force. The result is empty
+/// unless `record` is in force.
+fn list_record_copies(registry: &Registry, record: &Record) -> Vec<(Record, Vec<SensorId>)> {
+    let find_addition = |sensor: &SensorId| {
+        let entry = record.get_series_entry()?;
+        let additions = list_additions(registry, *sensor, entry);
+        let has_record = |group: &Vec<DeviceRecord<'_>>| group.iter().any(|it| it.record == record);
+        let later_count = additions.iter().rev().position(has_record)?;
+        Some((*sensor, entry, additions, later_count))
+    };
+    let Some((own_sensor, entry, own_additions, later_count)) =
+        list_series_sensors(record).iter().find_map(find_addition)
+    else {
+        return Vec::new();
+    };
+    let own_group = &own_additions[own_additions.len() - 1 - later_count];
+    let still_applies = (list_active_records(registry, own_sensor).iter())
+        .filter(|item| own_group.iter().all(|other| other.record != item.record))
+        .rfind(|item| item.entry == entry || are_competing(item.entry, entry))
+        .is_some_and(|item| item.entry == entry);
+    // A meter change has no copies, but one command signs it for each cell.
+    let is_copy = |item: &DeviceRecord<'_>| {
+        !matches!(entry.effect, SeriesEffect::MeterChange { .. })
+            || (item.record.get_signer(), item.record.get_issued_at_ms())
+                == (record.get_signer(), record.get_issued_at_ms())
+    };
+    let copies = list_entry_sensors(registry, entry)
+        .into_iter()
+        .flat_map(|sensor| {
+            // A device that joined later has only the last additions.
+            let mut additions = list_additions(registry, sensor, entry);
+            if own_additions.len() > 1 {
+                let is_needed = still_applies && additions.len() == 1;
+                let addition = additions.into_iter().nth_back(later_count);
+                additions = Vec::from_iter(addition.filter(|_| !is_needed));
+            }
+            (additions.into_iter().flatten().filter(is_copy)).map(move |item| (item, sensor))
+        });
+    group_device_records(copies)
+}
+
+/// Returns whether the root key has signed `record` or one of its copies, and that is in force.
+pub fn has_root_record(registry: &Registry, record: &Record) -> bool {
+    (list_record_copies(registry, record).iter())
         .any(|(record, _)| registry.is_root_key(record.get_signer()))
 }
 
@@ -101,13 +153,12 @@ impl ChangeBuilder {
         })
     }
 
-    /// Withdraws `entry` from every device. Fails if an entry that then applies again is ambiguous.
-    pub fn withdraw_series_entry(&mut self, entry: &SeriesEntry, reason: &str) -> Result<()> {
-        let records = list_entry_records(&self.change.registry, entry);
-        ensure!(
-            !records.is_empty(),
-            "the record is not in force: it is withdrawn, is a withdrawal, or its signer's key is revoked"
-        );
+    /// Withdraws `record` and its copies. Fails if an entry that then applies again is ambiguous.
+    pub fn withdraw_series_record(&mut self, record: &Record, reason: &str) -> Result<()> {
+        let records = list_record_copies(&self.change.registry, record);
+        let entry = (record.get_series_entry().filter(|_| !records.is_empty())).context(
+            "the record is not in force: it is withdrawn, is a withdrawal, or its signer's key is revoked",
+        )?;
         self.change_series(&[entry.site.clone()].into(), |builder| {
             builder.withdraw_records(records, reason)
         })

@@ -85,8 +85,21 @@ impl Fixture {
         (self.apply_change(|builder| builder.add_series_entries(entries))).unwrap();
     }
 
+    /// Returns the last record of `entry` that is in force for the first sensor that has one.
+    fn find_record(&self, entry: &SeriesEntry) -> Record {
+        let registry = &self.cell.registry;
+        let mut records = (registry.list_sensors())
+            .flat_map(|(sensor, _)| registry.list_series_records(sensor).into_iter().rev());
+        let stored = records.find(|stored| stored.entry == entry && stored.withdrawal.is_none());
+        stored.unwrap().record.clone()
+    }
+
+    fn withdraw_record(&mut self, record: &Record) -> Result<()> {
+        self.apply_change(|builder| builder.withdraw_series_record(record, "wrong"))
+    }
+
     fn withdraw_entry(&mut self, entry: &SeriesEntry) -> Result<()> {
-        self.apply_change(|builder| builder.withdraw_series_entry(entry, "wrong"))
+        self.withdraw_record(&self.find_record(entry))
     }
 
     fn replace_sensor(&mut self, sensor: SensorId, name: &str) -> SensorId {
@@ -475,6 +488,60 @@ fn replacement_gets_the_ended_shift_that_supersedes_a_lasting_one() {
 }
 
 #[test]
+fn withdrawal_keeps_an_equal_meter_change_of_another_device() {
+    let mut fixture = Fixture::new();
+    let entries = [create_entry(SeriesEffect::MeterChange {
+        last: None,
+        first: None,
+    })];
+    let other = fixture.replace_sensor(DEVICE, "other");
+    for device in [DEVICE, other] {
+        (fixture.apply_change(|it| it.add_device_entries(&entries, Some(device)))).unwrap();
+    }
+    fixture.withdraw_entry(&entries[0]).unwrap();
+    assert_eq!(fixture.list_entries(DEVICE), []);
+    assert_eq!(fixture.list_entries(other), entries);
+}
+
+#[test]
+fn withdrawal_keeps_an_equal_shift_that_was_added_after_a_tied_one() {
+    let shifts = ["1", "2", "1"].map(|text| create_shift(text, START_MS));
+    for (indices, expected) in [(&[0][..], 2), (&[2], 1), (&[1, 0], 2), (&[1, 2], 0)] {
+        let mut fixture = Fixture::new();
+        let (mut devices, mut records) = (vec![DEVICE], Vec::new());
+        for (shift, name) in shifts.iter().zip(["b", "c", "d"]) {
+            fixture.add_entries(std::slice::from_ref(shift));
+            records.push(fixture.find_record(shift));
+            devices.push(fixture.replace_sensor(devices[devices.len() - 1], name));
+        }
+        for &index in indices {
+            fixture.withdraw_record(&records[index]).unwrap();
+        }
+        assert_eq!(fixture.list_entries(DEVICE).len(), 3 - indices.len());
+        for device in devices {
+            let applied = fixture.list_entries(device).pop();
+            assert_eq!(applied.as_ref(), Some(&shifts[expected]), "{indices:?}");
+        }
+        if indices == [2] {
+            // The first shift would apply again, and a later device has only its withdrawn equal.
+            assert_refused(fixture.withdraw_record(&records[1]), "add it again");
+        }
+    }
+}
+
+#[test]
+fn repeated_withdrawal_keeps_a_record_that_was_added_again() {
+    let mut fixture = Fixture::new();
+    let entries = [create_offset("1")];
+    fixture.add_entries(&entries);
+    let record = fixture.find_record(&entries[0]);
+    fixture.withdraw_record(&record).unwrap();
+    fixture.add_entries(&entries);
+    assert_refused(fixture.withdraw_record(&record), "not in force");
+    assert_eq!(fixture.list_entries(DEVICE), entries);
+}
+
+#[test]
 fn void_copy_leaves_its_original_in_force() {
     let mut fixture = Fixture::new();
     let (entries, key) = ([create_offset("1")], fixture.issue_operator_key());
@@ -492,8 +559,9 @@ fn void_withdrawal_restores_the_entry_for_a_device_that_joined_meanwhile() {
     let mut fixture = Fixture::new();
     let (entries, key) = ([create_offset("1")], fixture.issue_operator_key());
     fixture.add_entries(&entries);
+    let record = fixture.find_record(&entries[0]);
     let result = fixture.apply_change_with_key(&key, |builder| {
-        builder.withdraw_series_entry(&entries[0], "stolen")
+        builder.withdraw_series_record(&record, "stolen")
     });
     result.unwrap();
     let successor = fixture.replace_sensor(DEVICE, "new");

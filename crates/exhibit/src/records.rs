@@ -136,7 +136,9 @@ async fn export_records_with(
     let devices = BTreeSet::from_iter(
         sites
             .iter()
-            .flat_map(|site| registry.list_site_devices(site)),
+            .flat_map(|site| registry.list_site_devices(site))
+            // A void sensor has no site.
+            .chain(sensors.iter().copied()),
     );
     let other_devices = (devices.iter().copied())
         .filter(|id| !sensors.contains(id) && registry.get_sensor(*id).is_some());

@@ -90,7 +90,7 @@ impl TotalsOptions {
         )?;
         request.kind = self.kind;
         for site in sites {
-            SiteIntegrator::new(registry, site, &request)?;
+            SiteIntegrator::new_checked(registry, site, &request)?;
         }
         Ok(request)
     }

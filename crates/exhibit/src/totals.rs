@@ -53,7 +53,7 @@ async fn integrate_site(
     request: &TotalsRequest,
 ) -> Result<Option<SiteTotals>> {
     let registry = client.get_registry();
-    let mut integrator = SiteIntegrator::new(&registry, site, request)?;
+    let mut integrator = SiteIntegrator::new_checked(&registry, site, request)?;
     for range in integrator.list_ranges() {
         let mut pages = client.read(Query::new(vec![range.sensor], range.from_ms, range.to_ms));
         while let Some(page) = read_quorum_page(client, &mut pages).await? {
@@ -122,7 +122,10 @@ async fn integrate_archived_sites(
 ) -> Result<Vec<(usize, SiteTotals)>> {
     let (mut remaining, mut totals) = (Vec::new(), Vec::new());
     for (site_index, site) in sites {
-        remaining.push((site_index, SiteIntegrator::new(registry, &site, request)?));
+        remaining.push((
+            site_index,
+            SiteIntegrator::new_checked(registry, &site, request)?,
+        ));
     }
     // Each pass reads the next older device of every site that has one.
     let mut device_index = 0;

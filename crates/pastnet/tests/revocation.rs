@@ -233,3 +233,31 @@ fn interrupted_revocation_voids_no_later_declaration() {
     let sensor = registry.find_sensor("sensor-0").unwrap();
     assert!(registry.get_compromise_time_ms(sensor).is_some());
 }
+
+#[test]
+fn records_tell_the_recipient_that_a_device_of_its_exhibit_is_void() {
+    let cluster = Cluster::start(7, 1, &[]);
+    issue_key(&cluster, "operator", "stolen");
+    let table = "id,site,variables,units\nbogus,weir,stage,m\n";
+    std::fs::write(cluster.get_path("bogus.csv"), table).unwrap();
+    let mut addition = cluster.build_command(&["add", "--sensors-file", "bogus.csv"]);
+    let output = addition.env("PASTNET_OPERATOR_KEY", "stolen").output();
+    assert!(output.unwrap().status.success());
+    cluster.run_ok(&["exhibit", "--site", "weir", "--output", "exhibit"]);
+    cluster.run_ok(&list_arguments(
+        "stolen",
+        &["--void-from", "2020-01-01T00:00:00Z"],
+    ));
+    cluster.run_ok(&["records", "exhibit", "--output", "records.json"]);
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let root = registry.fingerprint().to_string();
+    let output = cluster.run_command(&[
+        "verify",
+        "exhibit",
+        "--root",
+        &root,
+        "--records",
+        "records.json",
+    ]);
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+}

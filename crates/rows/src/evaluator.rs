@@ -74,6 +74,25 @@ pub struct Adjustments<'a> {
 }
 
 impl Adjustments<'_> {
+    /// Returns whether `other` gives each reading the same corrected value, whichever records it is from.
+    pub fn has_same_effect(&self, other: &Self) -> bool {
+        let are_equal = |left: &[Decimal], right: &[Decimal]| {
+            let [left, right] = [left, right].map(|numbers| {
+                let mut numbers = Vec::from_iter(numbers.iter().filter(|it| it.mantissa != 0));
+                numbers.sort_by(|left, right| left.compare(**right));
+                numbers
+            });
+            left.len() == right.len()
+                && (left.iter().zip(right)).all(|(left, right)| left.compare(*right).is_eq())
+        };
+        self.is_excluded == other.is_excluded
+            && (self.is_excluded
+                || self.rating.map(|(_, rating)| rating) == other.rating.map(|(_, rating)| rating)
+                    && are_equal(self.shift.as_slice(), other.shift.as_slice())
+                    && are_equal(&self.stage_offsets, &other.stage_offsets)
+                    && are_equal(&self.offsets, &other.offsets))
+    }
+
     /// Appends the `qualifier` of a row with `evaluation` to the empty `text`.
     pub fn write_qualifier(&self, evaluation: Evaluation, text: &mut String) {
         let has_outcome = |outcome| evaluation.value == outcome || evaluation.corrected == outcome;

@@ -49,10 +49,14 @@ def main():
     period = ("--from", format_time(end_s - 2), "--to", format_time(end_s))
     if not cluster.query_rows("--sensor", "south", *period)[1]:
         raise RuntimeError("sensor south has no row in the period")
-    row = get_total(cluster, "--site", "flume", "--variable", "discharge", *period)
+    options = ("--site", "flume", "--variable", "discharge", *period)
+    if "different ratings" in cluster.run_command("total", *options, check=False).stderr:
+        check_condition(not IS_CONTROL, "the total is refused until `publish`")
+        cluster.run_command("publish")
+    row = get_total(cluster, *options)
     log_message(row)
     check_condition(
-        float(row["total"]) == 20 or float(row["coverage"]) < 1,
+        float(row["total"]) == 20,
         f"expected 20 m3, got {row['total']} at coverage {row['coverage']}",
     )
 

@@ -111,6 +111,12 @@ impl Registry {
         (self.sensor_tables.get(&sensor.cell())?).get_cancellation(sensor.number() as usize)
     }
 
+    /// Returns whether some record has defined `sensor`, effective or not.
+    pub fn was_sensor_defined(&self, sensor: SensorId) -> bool {
+        (self.sensor_tables.get(&sensor.cell()))
+            .is_some_and(|table| table.list_covering_records(&[sensor]).next().is_some())
+    }
+
     /// Returns the ids that an effective device list names, and whose definitions are all void.
     pub fn list_void_devices(&self) -> BTreeSet<SensorId> {
         let sites = self

@@ -121,6 +121,21 @@ fn edit_header(directory: &Path, edit: impl FnOnce(&mut Header)) {
 }
 
 pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
+    cases.add_case(
+        "device-voided-since",
+        (3, "\"new\""),
+        |directory, history| {
+            let season = Season::new(history);
+            let mut cell = season.cell.clone();
+            season.write(directory).unwrap();
+            cell.add_root_record(RecordBody::Sensors(SensorBatch {
+                first_sensor: NEW_SENSOR,
+                key_epoch: 0,
+                sensors: vec![None],
+            }));
+            Some(create_records_file(&cell, &[OLD_SENSOR, NEW_SENSOR]).encode())
+        },
+    );
     let mut add_case = |name, expected, change: &dyn Fn(&mut Season), tamper: &dyn Fn(&Path)| {
         let case = cases.add_case(name, expected, |directory, history| {
             let mut season = Season::new(history);

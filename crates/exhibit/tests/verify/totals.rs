@@ -502,3 +502,47 @@ fn other_rating_gives_no_total_if_it_would_change_what_a_record_means() {
     let text = verify_with_unit(&gauge, "m3/s");
     assert!(text.contains("from both \"head\" and \"stage\""), "{text}");
 }
+
+#[test]
+fn total_is_refused_while_a_device_in_service_lacks_a_record_of_its_site() {
+    let mut cell = Season::new(History::new(1)).cell;
+    let add_offset = |cell: &mut TestCell, sensor, from_hour: u64| {
+        let entry = pastnet_evidence::SeriesEntry {
+            site: "weir".to_owned(),
+            variable: "discharge".to_owned(),
+            from_ms: START_MS + from_hour * HOUR_MS,
+            to_ms: Some(START_MS + (from_hour + 10) * HOUR_MS),
+            effect: SeriesEffect::Offset("1".parse().unwrap()),
+            reason: "survey".to_owned(),
+        };
+        let record = cell.add_operator_record(RecordBody::Series(pastnet_evidence::SeriesRecord {
+            sensors: vec![sensor],
+            entry: Some(entry),
+        }));
+        cell.attest_record(&record, END_MS);
+    };
+    let request_total = |cell: &TestCell, to_hour: u64| {
+        let options = pastnet_exhibit::TotalsOptions {
+            variable: "discharge".to_owned(),
+            kind: pastnet_verify::totals::TotalKind::Rate,
+            unit: Default::default(),
+            interval: None,
+        };
+        let (range_ms, zone) = (
+            START_MS..START_MS + to_hour * HOUR_MS,
+            jiff::tz::TimeZone::UTC,
+        );
+        options.resolve(&cell.registry, &["weir".to_owned()], range_ms, &zone)
+    };
+    // The new device is installed at hour 28, after this offset's end.
+    add_offset(&mut cell, OLD_SENSOR, 0);
+    request_total(&cell, 71).unwrap();
+
+    add_offset(&mut cell, OLD_SENSOR, 20);
+    request_total(&cell, 28).unwrap();
+    let error = request_total(&cell, 29).unwrap_err().to_string();
+    assert!(error.contains("`pastnet publish`"), "{error}");
+
+    add_offset(&mut cell, NEW_SENSOR, 20);
+    request_total(&cell, 71).unwrap();
+}

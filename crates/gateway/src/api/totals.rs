@@ -96,7 +96,7 @@ async fn compute_site_totals(
     'attempts: for _ in 0..MAX_TOTAL_ATTEMPTS {
         let registry = gateway.client.get_registry();
         let mut integrator =
-            SiteIntegrator::new(&registry, site, request).map_err(ApiError::internal)?;
+            SiteIntegrator::new_checked(&registry, site, request).map_err(reject_request)?;
         let mut pages = gateway
             .replica
             .read_ranges(integrator.list_ranges(), detail);

@@ -67,7 +67,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     ensure!(
         sensors
             .iter()
-            .all(|sensor| registry.get_sensor(*sensor).is_some()),
+            .all(|sensor| registry.was_sensor_defined(*sensor)),
         "the exhibit has a sensor that is not in this deployment's registry"
     );
     let sites = arguments.sites.list_sites(&registry)?;

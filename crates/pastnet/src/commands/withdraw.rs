@@ -56,7 +56,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         let session = open_session(&connection.deployment, &sites)?;
         eprintln!("Withdrawing {}: {:?}", describe_entry(entry), entry.reason);
         confirm_entries(&session, &sites, arguments.yes)?;
-        let records = session.withdraw_series_entry(entry, &arguments.reason)?;
+        let records = session.withdraw_series_record(record, &arguments.reason)?;
         print_records(&connection.deployment, &records);
         return Ok(ExitCode::SUCCESS);
     }

@@ -90,6 +90,59 @@ impl<'a> SiteIntegrator<'a> {
         Self::with_rules(registry, site, request, TotalsRules::Current)
     }
 
+    /// Like [`Self::new`], for a total that is to be issued. Also fails while a device in service has
+    /// other ratings, shifts, offsets or exclusions than another device of `site`, as it does between the
+    /// publication of a record and that of its copy.
+    pub fn new_checked(
+        registry: &'a Registry,
+        site: &str,
+        request: &TotalsRequest,
+    ) -> Result<Self> {
+        let mut integrator = Self::new(registry, site, request)?;
+        if integrator.devices.len() > 1 {
+            let mut times_ms = integrator.segment_boundaries_ms.clone();
+            for device in &integrator.devices {
+                times_ms.extend(device.spans.iter().map(|span| span.range_ms.start));
+                times_ms.extend(device.service_ms.iter().map(|range_ms| range_ms.start));
+            }
+            times_ms.retain(|time_ms| request.get_range_ms().contains(time_ms));
+            for time_ms in sort_times(times_ms) {
+                integrator.require_equal_adjustments(registry, time_ms)?;
+            }
+        }
+        Ok(integrator)
+    }
+
+    /// Compares each device that is in service at `time_ms` with those that are installed by then.
+    fn require_equal_adjustments(&mut self, registry: &Registry, time_ms: u64) -> Result<()> {
+        let mut installed = Vec::new();
+        for (device, evaluators) in self.devices.iter().zip(&mut self.evaluators) {
+            if (registry.get_sensor(device.id)).is_some_and(|it| it.installed_at_ms <= time_ms)
+                && let Some(index) = device.find_span(time_ms)
+            {
+                let adjustments = (evaluators[index].as_mut())
+                    .map(|evaluator| evaluator.get_adjustments(time_ms).clone());
+                let stage = device.spans[index].stage.as_ref().map(|stage| &stage.name);
+                installed.push((device, stage, adjustments.unwrap_or_default()));
+            }
+        }
+        let in_service = (installed.iter()).filter(|(it, ..)| it.service_ms.contains(&time_ms));
+        for (device, stage, adjustments) in in_service {
+            for (other, other_stage, other_adjustments) in &installed {
+                ensure!(
+                    stage != other_stage || adjustments.has_same_effect(other_adjustments),
+                    "the sensors {:?} and {:?} of site {:?} have different ratings, shifts or annotations \
+                     at {}, because a change is incomplete; wait for it, or run `pastnet publish`",
+                    device.name,
+                    other.name,
+                    self.site,
+                    pastnet_rows::format_timestamp(time_ms)
+                );
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn with_rules(
         registry: &'a Registry,
         site: &str,

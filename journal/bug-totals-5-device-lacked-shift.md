@@ -1,0 +1,18 @@
+# totals-5: a total counted a device without its site's shift
+
+**Found by** an independent tester (a model instance).
+
+**How it showed.** One machine added a parallel meter while another had a queued shift, and that machine's `publish` was killed before it sent the copy. The total was too low, at full coverage.
+
+**Cause.** A record and its copies are separate writes, possibly to several cells, and a total used whatever each device had.
+
+**Fix.** `total`, `exhibit` and the gateway refuse a range in which a device in service has another rating, shift, offset or exclusion than another device of the site that was installed by then.
+The message names `pastnet publish`.
+
+**Test.** `total_is_refused_while_a_device_in_service_lacks_a_record_of_its_site` in `crates/exhibit/tests/verify/totals.rs`, which failed without the fix, and `run_cases.py --fixed totals-5`.
+That case accepted only a lower coverage. It now accepts a refusal, and requires the exact total after `publish`.
+
+**Rejected on paper.** A lower coverage: with a negative shift the total would not even be a lower bound. Applying one device's records to another: rows and totals would disagree.
+
+**Cost.** A total of a site with several devices can be refused for the seconds between two attestations. The check was not timed. The verifiers do not repeat it, so they accept such
+an exhibit from an earlier release or an altered program. `query` shows each row under its own device's records.
