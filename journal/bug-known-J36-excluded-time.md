@@ -4,6 +4,6 @@
 - **Symptom.** "4 s excluded" for a counter that lost 20 s (also dashboard-14).
 - **Cause.** `excluded_ms` had only the exclusion's range. The rest was known only to the report and to `total`'s stderr.
 - **Fix.** `excluded_ms` includes each step of a counter whose volume an exclusion removes.
-- **Remains.** For a rate it lacks the rest of the holds that an exclusion cuts. Adding that changed the totals files of upgraded deployments.
+- **Later.** `bug-totals-4-excluded-rest-of-hold.md` does the same for a rate.
 - **Test.** `counter_bridges_gaps_rollovers_dropouts_and_meter_changes` in `crates/exhibit/tests/verify/totals.rs`.
 - **Cost.** A counter's column changes in exhibit version 5.

@@ -187,7 +187,7 @@ class Device:
         self.complete_until_ms = self.needed.stop
         self.counted: Intervals = []
         self.outside_rating: Intervals = []
-        self.removed: Intervals = []  # The steps whose volume an exclusion removes.
+        self.removed: Intervals = []  # The steps and the rest of the holds that exclusions remove.
         self.present: dict[str, Intervals] = {}  # When it has each variable at the site.
         self.spans: list[ChannelSpan] = []
         self.parallel: Intervals = []
@@ -261,7 +261,7 @@ class Device:
         ]
         self.limits = [*ends, registry.compromise_times[self.sensor], *(end for _, end in present)]
         stored_ends = [max(times) for times in registry.list_deadlines(self.sensor)[0]]
-        self.limits += stored_ends + [start for start, _ in self.excluded]
+        self.limits += stored_ends
         successors = (item for item in definitions.values() if item.predecessor == self.sensor)
         end_ms = select_least(stored_ends or (item.installed_at_ms for item in successors))
         self.installed = [(definitions[self.sensor].installed_at_ms, end_ms)]
@@ -306,6 +306,7 @@ class SiteTotals:
         self.rank = 0
         # The start, the end and the rate, which is None outside the rating.
         self.held: tuple[int, int, Fraction | None] | None = None
+        self.excluded_hold: tuple[int, int] | None = None
         self.counter = self.devices[0].create_counter()
         # The disjoint (start, end, rank) in which the current meter's newer devices count.
         self.newer: list[tuple[int, int, int]] = []
@@ -352,12 +353,23 @@ class SiteTotals:
             if row.corrected and is_used:
                 value = row.corrected.rescale(REGISTER_SCALE)
                 self.counter.add_reading(CounterReading(time_ms, value, span.modulus, span.run))
-        elif row.corrected or row.is_corrected_stage_outside:
+        elif measured:
             limit_ms = select_least(item for item in device.limits if item > time_ms)
-            rate = row.corrected.to_fraction() * span.factor if row.corrected else None
-            self.held = time_ms, min(time_ms + device.hold_ms, limit_ms), rate
+            end_ms = min(time_ms + device.hold_ms, limit_ms)
+            excluded_ms = select_least(
+                max(start, time_ms) for start, end in device.excluded if end > time_ms
+            )
+            self.excluded_hold = excluded_ms, end_ms
+            if row.corrected or row.is_corrected_stage_outside:
+                rate = row.corrected.to_fraction() * span.factor if row.corrected else None
+                self.held = time_ms, min(end_ms, excluded_ms), rate
 
     def end_hold(self, next_ms: int) -> None:
+        if self.excluded_hold:
+            (start_ms, end_ms), self.excluded_hold = self.excluded_hold, None
+            device = self.devices[self.rank]
+            if start_ms < (end_ms := min(end_ms, next_ms, device.complete_until_ms)):
+                device.removed.append((start_ms, end_ms))
         if self.held:
             (start_ms, end_ms, rate), self.held = self.held, None
             self.add_rate(start_ms, min(end_ms, next_ms), rate)

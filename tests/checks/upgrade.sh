@@ -30,7 +30,10 @@ require_totals() {
     for arguments in total-*.arguments; do
         [ -f "$arguments" ] || continue
         read -ra words < "$arguments"
-        run_pastnet "${words[@]}" | diff "${arguments%.*}.csv" - || { echo "totals changed $1" >&2; exit 1; }
+        # Since 0.5.0, `excluded_ms` (column 14) also has the rest of a cut hold, so it may grow up to `gap_ms` (column 9).
+        run_pastnet "${words[@]}" | awk -F, -v OFS=, 'NR == FNR { earlier[FNR] = $14; next }
+            FNR > 1 && earlier[FNR] > 0 && earlier[FNR] <= $14 && $14 <= $9 { $14 = earlier[FNR] } 1' "${arguments%.*}.csv" - |
+            diff "${arguments%.*}.csv" - || { echo "totals changed $1" >&2; exit 1; }
     done
 }
 # A client continues its copy of the feed from the earlier release's cursor.

@@ -23,12 +23,12 @@ def format_range(from_hour, to_hour):
     return "--from", format_hour(from_hour), "--to", format_hour(to_hour)
 
 
-def deliver_values(values_by_hour, variable="volume", unit="m3"):
+def deliver_values(values_by_hour):
     """Returns a cluster in which the site `pump` has the verified values_by_hour."""
     with tempfile.TemporaryDirectory() as directory:
         paths = directory + "/sensors.csv", directory + "/readings.csv"
         with open(paths[0], "w") as table:
-            table.write(f"id,site,variables,units,sample period\npump,pump,{variable},{unit},1h\n")
+            table.write("id,site,variables,units,sample period\npump,pump,volume,m3,1h\n")
         with open(paths[1], "w") as table:
             table.write("sensor,time,value\n")
             for hour, value in values_by_hour.items():
@@ -78,23 +78,6 @@ def check_long_silence():
         row = parse_csv(cluster.run_command("total", *options).stdout)[11]
         totals.append((row["from"], row["total"], row["coverage"]))
     check_condition(totals[0] == totals[1], f"expected one total in both ranges, got {totals}")
-
-
-def check_excluded_time():
-    """An exclusion of 15 minutes is the only cause of a rate's gap. control: it ends at the next reading."""
-    cluster = deliver_values(dict.fromkeys(range(8), 1), "discharge", "m3/s")
-    series = ("--site", "pump", "--variable", "discharge")
-    if get_total(cluster, *series, *format_range(1, 6))["gap_ms"] != "0":
-        raise RuntimeError("gap_ms is not 0 before the exclusion")
-    exclusion = format_range(3, 4 if IS_CONTROL else 3.25)
-    cluster.run_command("annotate", *series, *exclusion, "--exclude", "--reason", "test", "--yes")
-    row = get_total(cluster, *series, *format_range(1, 6))
-    if row["gap_ms"] == "0":
-        raise RuntimeError("gap_ms is 0 after the exclusion")
-    check_condition(
-        row["excluded_ms"] == row["gap_ms"],
-        f"the exclusion adds {row['gap_ms']} to gap_ms, and excluded_ms is {row['excluded_ms']}",
-    )
 
 
 run_main(globals()["check_" + sys.argv[1]])

@@ -58,6 +58,21 @@ fn totals_apply_ratings_shifts_and_annotations() {
 
 /// The same for [`Gauge::with_counter`]. Without the meter change, its step is an implausible rise of 405.
 #[test]
+fn excluded_time_of_a_rate_includes_the_rest_of_each_hold() {
+    let values = vec![Some(pastnet_protocol::Decimal::new(1, 0)); 72];
+    let mut gauge = Gauge::new(History::new(1).cell, "discharge", "m3/s", values);
+    // The first exclusion has a reading, and the second lies within a hold.
+    for hours in [3.0..3.25, 30.5..30.75] {
+        gauge.add_record(hours, pastnet_evidence::SeriesEffect::Exclude);
+    }
+    let expected = [
+        "82800.000000,m3,0.958333,82800000,3600000,0,,0,86400.000000,3600000,0,0",
+        "84600.000000,m3,0.979167,84600000,1800000,0,,0,86400.000000,1800000,0,0",
+    ];
+    assert_eq!(write_gauge_totals(&gauge)[..2], expected);
+}
+
+#[test]
 fn counter_bridges_gaps_rollovers_dropouts_and_meter_changes() {
     let mut gauge = Gauge::with_counter(History::new(1));
     let expected = [

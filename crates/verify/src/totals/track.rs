@@ -35,11 +35,13 @@ pub(super) struct Track {
     is_annotated: bool,
     range_ms: Range<u64>,
     held: Option<HeldRate>,
+    /// When the last reading would hold without exclusions, if the device has any.
+    unexcluded_hold_ms: Option<Range<u64>>,
     register: Register,
     pub sums: FlowSums,
     /// When a reading would hold if its stage were inside the rating.
     pub outside_rating_ms: BTreeMap<Option<RatingSide>, Vec<Range<u64>>>,
-    /// A counter's steps whose volume an exclusion removes.
+    /// A counter's steps whose volume an exclusion removes, and the rest of each hold that one cuts.
     pub excluded_ms: Vec<Range<u64>>,
     /// With their devices' indices: a counter's first positive increase, and its steps of other kinds.
     pub steps: Vec<(usize, Step)>,
@@ -58,6 +60,7 @@ impl Track {
             is_annotated,
             range_ms: boundaries_ms[0]..boundaries_ms[boundaries_ms.len() - 1],
             held: None,
+            unexcluded_hold_ms: None,
             register: Register::default(),
             sums: FlowSums::new(boundaries_ms, device_count),
             outside_rating_ms: BTreeMap::new(),
@@ -78,6 +81,15 @@ impl Track {
     /// Counts the held rate until `next_ms`. Returns the milliseconds that count.
     #[inline]
     pub fn end_hold(&mut self, current: CurrentDevice<'_>, next_ms: u64) -> u64 {
+        if let Some(hold_ms) = self.unexcluded_hold_ms.take()
+            && let end_ms = hold_ms.end.min(next_ms).min(current.complete_until_ms)
+            && hold_ms.start < end_ms
+            && let exclusions_ms = &self.get_limits(current.device).excluded_ms
+            && let Some(exclusion_ms) = exclusions_ms.overlapping(hold_ms.start..end_ms).next()
+        {
+            let from_ms = hold_ms.start.max(exclusion_ms.start);
+            append_range(&mut self.excluded_ms, from_ms..end_ms);
+        }
         let Some(HeldRate { mut range_ms, flow }) = self.held.take() else {
             return 0;
         };
@@ -103,6 +115,16 @@ impl Track {
         value: Outcome,
         side: Option<RatingSide>,
     ) {
+        let find_hold_ms = |limits: &Limits| {
+            let limits_ms = &limits.hold_limits_ms;
+            let limit_ms =
+                limits_ms.get(limits_ms.partition_point(|limit_ms| *limit_ms <= from_ms));
+            let end_ms = from_ms.saturating_add(device.max_hold_ms);
+            from_ms..limit_ms.map_or(end_ms, |limit_ms| end_ms.min(*limit_ms))
+        };
+        let limits = self.get_limits(device);
+        self.unexcluded_hold_ms =
+            (!limits.excluded_ms.is_empty()).then(|| find_hold_ms(&device.limits));
         let flow = match value {
             Outcome::Number(value) => Ok(Flow::Rate {
                 value,
@@ -111,10 +133,7 @@ impl Track {
             Outcome::OutsideRating => Err(side),
             _ => return,
         };
-        let limits_ms = &self.get_limits(device).hold_limits_ms;
-        let limit_ms = limits_ms.get(limits_ms.partition_point(|limit_ms| *limit_ms <= from_ms));
-        let end_ms = from_ms.saturating_add(device.max_hold_ms);
-        let range_ms = from_ms..limit_ms.map_or(end_ms, |limit_ms| end_ms.min(*limit_ms));
+        let range_ms = find_hold_ms(limits);
         self.held = Some(HeldRate { range_ms, flow });
     }
 
