@@ -3,7 +3,7 @@
 //! The `k` hostile slots take part in every quorum, so a quorum is `f` of the `2f - 1` honest slots
 //! and `k` does not appear. One of those slots is the retiring station's: it lists and signs whatever
 //! helps a verdict, and the adversary delivers its signatures to whom it likes. The other members
-//! are interchangeable, so states keep them sorted. One of them may lose its disk.
+//! are interchangeable, so states keep them sorted. They may lose their disks.
 
 use stateright::{Model, Property};
 
@@ -30,6 +30,8 @@ pub struct ReplacementModel {
     pub f: u32,
     pub fence: Fence,
     pub allows_disk_loss: bool,
+    /// Whether another disk may be lost once the first has refilled.
+    pub allows_second_disk_loss: bool,
     pub allows_seal: bool,
     /// Whether the reading can first verify after the record is signed.
     pub allows_late_verdict: bool,
@@ -37,8 +39,12 @@ pub struct ReplacementModel {
     pub starts_revoked: bool,
     /// Whether a member that holds something which the record voids catches up as a stale disk.
     pub marks_voided_disk_stale: bool,
-    /// Whether a stale disk completes no catch-up between the revocation and the record.
-    pub delays_stale_catch_up: bool,
+    /// Whether such a member is intact again once it holds a valid proof.
+    pub restores_voided_disk: bool,
+    /// Whether a stale disk stores the retiring station's signatures.
+    pub lifts_fence_of_stale_disk: bool,
+    /// Whether a refill between the revocation and the record needs every other member, none of which has made one.
+    pub allows_only_one_refill: bool,
     /// Whether a stale disk copies only from peers that hold the record if it does.
     pub requires_current_sources: bool,
     /// Whether the record has every root that the lists have, however many there are.
@@ -59,7 +65,10 @@ impl ReplacementModel {
             allows_late_verdict: true,
             starts_revoked: false,
             marks_voided_disk_stale: true,
-            delays_stale_catch_up: true,
+            allows_second_disk_loss: false,
+            restores_voided_disk: true,
+            lifts_fence_of_stale_disk: true,
+            allows_only_one_refill: true,
             requires_current_sources: true,
             is_list_complete: true,
             counts_by_tenure: false,
@@ -75,7 +84,8 @@ impl ReplacementModel {
             allows_seal: false,
             allows_late_verdict: false,
             marks_voided_disk_stale: false,
-            delays_stale_catch_up: false,
+            lifts_fence_of_stale_disk: false,
+            allows_only_one_refill: false,
             ..Self::new(f)
         }
     }
@@ -96,6 +106,11 @@ struct Member {
     /// Bitmap of `INDEPENDENT`, `CERTIFICATE` and `SEAL`.
     proofs: u8,
     is_stale: bool,
+    /// The cause of `is_stale`, unless the member is the successor.
+    is_erased: bool,
+    is_only_voided: bool,
+    /// Whether it has refilled since the revocation, and lacks the record.
+    has_lifted_fence: bool,
     /// The stage, up to `Revoked`, at which it first listed the reading or signed the seal.
     attested_stage: Option<Stage>,
     has_given_list: bool,
@@ -113,7 +128,10 @@ pub struct State {
     /// The proofs whose signature by the retiring station exists, and is listed.
     signed_proofs: u8,
     listed_proofs: u8,
-    has_lost_disk: bool,
+    /// The proofs that members held when they attested. Recorded only with a second disk loss.
+    /// The loss of an attester's disk counts as `INDEPENDENT`, since the other properties cover it.
+    attested_proofs: u8,
+    lost_disk_count: u32,
     is_verified: bool,
     has_counted_new_signature: bool,
 }
@@ -146,6 +164,10 @@ impl ReplacementModel {
             .count() as u32
     }
 
+    fn has_erased_member(state: &State) -> bool {
+        state.members.iter().any(|member| member.is_erased)
+    }
+
     /// Returns the proofs that count under the records of `stage`.
     fn get_valid_proofs(&self, state: &State, stage: Stage) -> u8 {
         match stage == Stage::Replaced && !self.counts_by_tenure {
@@ -158,6 +180,7 @@ impl ReplacementModel {
     fn get_accepted_proofs(&self, state: &State, member: &Member) -> u8 {
         let refused_proofs = match self.fence {
             _ if member.stage != Stage::Revoked => 0,
+            _ if member.is_stale && self.lifts_fence_of_stale_disk => 0,
             Fence::AtRevocation => CERTIFICATE | SEAL,
             Fence::AtList if member.is_fenced => CERTIFICATE,
             _ => 0,
@@ -175,7 +198,9 @@ impl ReplacementModel {
     fn learn_stage(&self, state: &State, member: &mut Member, stage: Stage) {
         member.stage = member.stage.max(stage);
         let voided_proofs = member.proofs & !self.get_valid_proofs(state, member.stage);
+        member.has_lifted_fence &= member.stage == Stage::Revoked;
         if self.marks_voided_disk_stale {
+            member.is_only_voided |= !member.is_stale && voided_proofs != 0;
             member.is_stale |= voided_proofs != 0;
             member.proofs &= !voided_proofs;
         } else {
@@ -196,11 +221,15 @@ impl ReplacementModel {
         require(sources.iter().all(|source| !source.is_stale))?;
         if member.is_stale {
             self.learn_stage(state, member, latest_stage);
-            require(!self.delays_stale_catch_up || member.stage != Stage::Revoked)?;
-            let is_source_behind = earliest_stage < member.stage;
+            member.has_lifted_fence = member.stage == Stage::Revoked;
+            if member.has_lifted_fence && self.allows_only_one_refill {
+                require(sources.len() as u32 == 2 * self.f - 3)?;
+                require(sources.iter().all(|source| !source.has_lifted_fence))?;
+            }
+            let is_source_behind = member.stage == Stage::Replaced && earliest_stage < member.stage;
             require(!(self.requires_current_sources && is_source_behind))?;
             Self::add_proofs(member, proofs & self.get_accepted_proofs(state, member));
-            member.is_stale = false;
+            (member.is_stale, member.is_erased, member.is_only_voided) = (false, false, false);
             // A slot counts as one of the `k` for a proof that no peer could restore to it.
             let is_restored = proofs != 0 || member.proofs != 0;
             member.attested_stage = member.attested_stage.filter(|_| is_restored);
@@ -229,6 +258,7 @@ impl ReplacementModel {
                 require(self.allows_late_verdict || state.stage != Stage::Replaced)?;
                 let proofs = member.proofs & self.get_valid_proofs(state, member.stage);
                 require(!member.is_stale && proofs != 0)?;
+                state.attested_proofs |= proofs * u8::from(self.allows_second_disk_loss);
                 member
                     .attested_stage
                     .get_or_insert(member.stage.min(Stage::Revoked));
@@ -245,9 +275,20 @@ impl ReplacementModel {
                 state.listed_proofs |= member.proofs & !INDEPENDENT;
             }
             Action::LoseDisk(_) => {
-                require(self.allows_disk_loss && !state.has_lost_disk)?;
-                state.has_lost_disk = true;
+                let max_count =
+                    u32::from(self.allows_disk_loss) + u32::from(self.allows_second_disk_loss);
+                require(state.lost_disk_count < max_count && !Self::has_erased_member(state))?;
+                state.lost_disk_count += 1;
+                if self.allows_second_disk_loss && member.attested_stage.is_some() {
+                    state.attested_proofs |= INDEPENDENT;
+                }
                 member = Member {
+                    // The keys directory holds the record, which the successor cannot run without.
+                    stage: match member.stage {
+                        Stage::Replaced => Stage::Replaced,
+                        _ => Stage::Initial,
+                    },
+                    is_erased: true,
                     is_stale: true,
                     attested_stage: member.attested_stage,
                     has_given_list: member.has_given_list,
@@ -255,6 +296,9 @@ impl ReplacementModel {
                 };
             }
             Action::Sign(_) | Action::Revoke | Action::Replace(_) => return None,
+        }
+        if self.restores_voided_disk && member.is_only_voided && member.proofs != 0 {
+            (member.is_stale, member.is_only_voided) = (false, false);
         }
         state.members[index] = member;
         Some(())
@@ -313,10 +357,14 @@ impl ReplacementModel {
     }
 
     /// Returns true if a lost and a voided disk, with the retired one, stop the cell until a recovery.
+    /// Once the lost disk has refilled, that takes the loss of every valid proof on an intact disk.
     fn is_stopped(&self, state: &State) -> bool {
         let valid_proofs = self.get_valid_proofs(state, state.stage);
         let is_intact = |member: &Member| !member.is_stale && member.proofs & !valid_proofs == 0;
-        state.has_lost_disk && Self::count_members(state, is_intact) < self.f
+        let lacks_proof = |member: &Member| member.is_stale || member.proofs & valid_proofs == 0;
+        state.lost_disk_count > 0
+            && Self::count_members(state, is_intact) < self.f
+            && (Self::has_erased_member(state) || state.members.iter().all(lacks_proof))
     }
 
     /// Returns true if the operator, catch-up and write-back lead from `state` to one in which every
@@ -409,8 +457,13 @@ impl Model for ReplacementModel {
                 false if self.fence == Fence::AtList => self.f - 1,
                 false => continue,
             };
+            let refill_source_count = self.f.max(2 * self.f - 3);
             let peer_sets = (0_u32..1 << state.members.len())
-                .filter(|peers| peers.count_ones() == source_count && peers >> index & 1 == 0);
+                .filter(|peers| peers >> index & 1 == 0)
+                .filter(|peers| {
+                    peers.count_ones() == source_count
+                        || member.is_stale && peers.count_ones() == refill_source_count
+                });
             actions.extend(peer_sets.map(|peers| Action::Copy(index, peers)));
         }
     }
@@ -469,7 +522,7 @@ impl Model for ReplacementModel {
             ),
             Property::always("a quorum stays intact", |model: &Self, state: &State| {
                 let intact_count = Self::count_members(state, |member| !member.is_stale);
-                intact_count + u32::from(state.has_lost_disk) >= model.f
+                intact_count + state.lost_disk_count >= model.f
             }),
             Property::sometimes(
                 "the replacement completes",
@@ -486,6 +539,15 @@ impl Model for ReplacementModel {
                 .into_iter()
                 .filter(|_| self.checks_completion),
         );
+        properties.extend(self.allows_second_disk_loss.then(|| {
+            Property::always(
+                "no verdict rests on voided proofs alone",
+                |model: &Self, state: &State| {
+                    !state.is_verified
+                        || state.attested_proofs & model.get_valid_proofs(state, state.stage) != 0
+                },
+            )
+        }));
         properties
     }
 }

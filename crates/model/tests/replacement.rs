@@ -116,10 +116,10 @@ fn serving_from_a_voided_disk_hides_a_verified_reading() {
 }
 
 #[test]
-fn catching_up_before_the_record_hides_a_verified_reading() {
+fn catching_up_behind_the_fence_hides_a_verified_reading() {
     assert_violates(
         ReplacementModel {
-            delays_stale_catch_up: false,
+            lifts_fence_of_stale_disk: false,
             ..ReplacementModel::new(3)
         },
         VISIBILITY,
@@ -146,4 +146,37 @@ fn scoping_signatures_by_tenure_counts_a_stolen_key() {
         },
         "no signature after the record counts",
     );
+}
+
+fn create_model_with_two_disk_losses() -> ReplacementModel {
+    ReplacementModel {
+        allows_second_disk_loss: true,
+        allows_seal: false,
+        ..ReplacementModel::new(3)
+    }
+}
+
+#[test]
+fn replacement_keeps_every_property_with_two_disk_losses() {
+    assert_keeps_properties(create_model_with_two_disk_losses());
+}
+
+#[test]
+fn second_refill_before_the_record_loses_a_verdict() {
+    let model = ReplacementModel {
+        allows_only_one_refill: false,
+        ..create_model_with_two_disk_losses()
+    };
+    assert_violates(model, "no verdict rests on voided proofs alone");
+}
+
+#[test]
+fn voided_disk_that_needs_q_peers_stops_a_cell() {
+    let model = ReplacementModel {
+        restores_voided_disk: false,
+        allows_seal: false,
+        checks_completion: true,
+        ..ReplacementModel::new(3)
+    };
+    assert_violates(model, "honest steps restore a verified reading");
 }

@@ -107,6 +107,9 @@ impl Node {
                 if was_caught_up {
                     notary.skip_straggler_wait();
                 }
+                if notary.is_fence_lifted() {
+                    self.record_sync.forget_copies(cell);
+                }
                 self.notaries.insert(cell, notary);
                 self.run_notary(cell, |_, _| Ok(()))?;
             }
@@ -132,6 +135,9 @@ impl Node {
         let context = &notary.create_context(station, now);
         let result = handler(notary, context)?;
         notary.finish_input(context);
+        let unfenced_cells = &mut station.registry_store.unfenced_cells;
+        unfenced_cells.retain(|other| *other != cell);
+        unfenced_cells.extend(notary.is_fence_lifted().then_some(cell));
         for station in notary.actions.stalled_stations.drain(..) {
             (self.outbox.outputs).push_back(Output::Disconnect { station });
         }

@@ -25,6 +25,8 @@ pub(crate) struct RegistryStore {
     marks: MarkStore,
     membership_file: MembershipFile,
     digests: BTreeMap<Scope, u64>,
+    /// The cells whose slots have lifted their [fence](crate::replacement::Fence).
+    pub unfenced_cells: Vec<CellId>,
 }
 
 impl RegistryStore {
@@ -61,6 +63,7 @@ impl RegistryStore {
         membership_file.save_records(&registry)?;
         Ok(Self {
             membership_file,
+            unfenced_cells: Vec::new(),
             digests: compute_digests(&registry),
             registry,
             log,
@@ -72,9 +75,15 @@ impl RegistryStore {
         &self.registry
     }
 
+    /// Returns whether `record` is refused, because a final list of this station would omit it.
+    pub fn is_fenced(&self, record: &Record) -> bool {
+        self.registry.needs_retiring_endorser(record)
+            && (record.get_claim()).is_none_or(|it| !self.unfenced_cells.contains(&it.get_cell()))
+    }
+
     /// Makes the valid ones of `records` durable, and returns the reason if any was rejected.
     pub fn store_records(&mut self, mut records: Vec<Record>) -> Result<Option<String>> {
-        records.retain(|record| !self.registry.needs_retiring_endorser(record));
+        records.retain(|record| !self.is_fenced(record));
         let (new_records, error) = self.registry.insert_valid(records);
         if !new_records.is_empty() {
             self.log.append(&encode_records(&new_records));

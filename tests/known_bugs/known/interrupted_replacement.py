@@ -2,12 +2,14 @@
 
 All seven members sign every reading, so no certificate needs station-0.
 The replacement of the dead station-0 is interrupted after its revocation. station-1 loses `data/`, restarts, and has 60 s. Then station-2 goes down.
+second: station-3 loses `data/` too, after station-1 has refilled.
 control: station-0 is dead, but `replace-station` is not started.
 """
 
 import os
 import shutil
 import signal
+import sys
 import time
 
 from harness import (
@@ -56,12 +58,13 @@ def main():
                 f"the last record is not the revocation: {open(command.log_path).read()}"
             )
     time.sleep(5)
-    cluster.stop_stations("station-1")
-    shutil.rmtree(cluster.get_station_path("station-1", "data"))
-    up = cluster.run_command("up", "--station", "station-1", "--timeout", "60s", check=False)
-    check_condition(
-        "catching up" not in up.stdout + up.stderr, f"station-1 refills: {get_last_line(up)}"
-    )
+    for name in ["station-1", "station-3"] if "second" in sys.argv else ["station-1"]:
+        cluster.stop_stations(name)
+        shutil.rmtree(cluster.get_station_path(name, "data"))
+        up = cluster.run_command("up", "--station", name, "--timeout", "60s", check=False)
+        check_condition(
+            "catching up" not in up.stdout + up.stderr, f"{name} refills: {get_last_line(up)}"
+        )
     cluster.kill_stations("station-2")
     is_complete = wait_until(
         lambda: (lambda code, rows: code == 0 and verified <= get_verified_keys(rows))(

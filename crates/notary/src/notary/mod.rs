@@ -142,6 +142,11 @@ impl Notary {
         self.store.is_stale()
     }
 
+    /// Returns whether this slot copies the signatures of retiring members to its stale disk.
+    pub fn is_fence_lifted(&self) -> bool {
+        self.store.is_stale() && self.store.fence.was_lifted()
+    }
+
     /// Ends the catch-up at the first quorum. For a notary that was caught up a moment ago in this
     /// process, unless it has data to restore.
     pub fn skip_straggler_wait(&mut self) {
@@ -168,6 +173,7 @@ impl Notary {
             (self.membership, registry_store.registry());
         self.registry_digest = registry_store.get_cell_digest(cell);
         self.store.ledger_mut().update_sensors(registry);
+        (self.store.fence).update_stations(registry, &self.membership);
         self.saver.rekeys.load(registry, cell, slot);
         for sensor in self.saver.rekeys.list_rekeyed_sensors() {
             self.store.ledger_mut().require_key_proof(sensor);
@@ -470,7 +476,8 @@ impl Notary {
     fn send_heartbeat(&mut self, context: &Context<'_>, slot: SlotId, needs_reply: bool) {
         let heartbeat = Heartbeat {
             clock: (self.clock).create_sample(slot, context.now, context.is_clock_plausible),
-            is_intact: !self.store.is_stale(),
+            // At most one member may refill while another is retiring.
+            is_intact: !self.store.is_stale() && !self.store.fence.was_lifted(),
             tenure_count: self.view.tenures.len(),
             needs_reply,
             registry_digest: self.registry_digest,

@@ -43,7 +43,10 @@ pub fn store_certificates(io: &mut SlotIo<'_>, excerpts: Vec<Excerpt>) -> Result
         return Ok(false);
     }
     for (sensor, mut evidence_list) in by_sensor {
-        evidence_list.retain(|evidence| !evidence.has_retiring_signer(io.context));
+        evidence_list.retain(|evidence| {
+            !io.store
+                .is_fenced(io.context.registry, evidence.get_id().signer)
+        });
         let Some(certified) = find_new_certificates(io, sensor, &evidence_list) else {
             continue;
         };

@@ -2,26 +2,45 @@
 
 use pastnet_evidence::Tenure;
 use pastnet_evidence::read::SegmentId;
+use pastnet_protocol::CellId;
 use pastnet_storage::{FileSystem, SegmentReader};
 
+use super::fence;
 use crate::Result;
 use crate::context::{Context, SlotIo};
 
-/// Returns the ended tenures against which the seals in `data` have not been checked, and the paths
-/// of the empty files that record the check.
+/// Returns the path and the contents of the file that records the check against the end of `tenure`. A
+/// record that overrides the replacement gives other contents.
+fn create_marker(cell: CellId, tenure: &Tenure) -> (String, [u8; 8]) {
+    let path = format!("cell-{}/retired-{}", cell.0, tenure.station.0);
+    (path, tenure.until_ms.unwrap_or(0).to_le_bytes())
+}
+
+/// Returns the ended tenures against which the proofs in `data` have not been checked.
 pub fn list_unchecked_retirements<'a>(
     context: &Context<'a>,
     data: &dyn FileSystem,
-) -> Result<(Vec<&'a Tenure>, Vec<String>)> {
-    let (membership, mut unchecked) = (context.membership, Vec::new());
-    for tenure in context.registry.list_tenures(membership.cell) {
-        let path = format!("cell-{}/retired-{}", membership.cell.0, tenure.station.0);
-        if tenure.may_void_data_of(membership.get_own_station()) && data.open_file(&path)?.is_none()
+) -> Result<Vec<&'a Tenure>> {
+    let (cell, mut unchecked) = (context.membership.cell, Vec::new());
+    let tenures = context.registry.list_tenures(cell).iter();
+    for tenure in tenures.filter(|tenure| tenure.until_ms.is_some()) {
+        let (path, expected) = create_marker(cell, tenure);
+        let refill_path = fence::get_marker_path(cell, tenure.station);
+        // The marker of releases up to 0.4.0 is empty.
+        let is_current = |bytes: Vec<u8>| bytes.is_empty() || bytes == expected;
+        if (tenure.may_void_data_of(context.membership.get_own_station())
+            || data.open_file(&refill_path)?.is_some())
+            && !data.read_file(&path).ok().flatten().is_some_and(is_current)
         {
-            unchecked.push((tenure, path));
+            unchecked.push(tenure);
         }
     }
-    Ok(unchecked.into_iter().unzip())
+    Ok(unchecked)
+}
+
+pub fn mark_retirement_checked(data: &dyn FileSystem, cell: CellId, tenure: &Tenure) -> Result<()> {
+    let (path, bytes) = create_marker(cell, tenure);
+    Ok(data.replace_file(&path, &bytes)?)
 }
 
 /// Returns the seals that the end of `tenures` has voided. A damaged one is left out; its copy from a

@@ -28,11 +28,6 @@ impl Evidence<'_> {
         }
     }
 
-    /// Returns true if the signer is revoked and not yet replaced. Its testimony is not stored then.
-    pub(crate) fn has_retiring_signer(&self, context: &Context<'_>) -> bool {
-        (context.registry).is_station_retiring(context.membership.cell, self.get_id().signer)
-    }
-
     fn list_leaves(&self) -> impl Iterator<Item = &[u8]> {
         let (packed, single) = match self {
             Self::Whole(.., leaves) => (*leaves, None),
@@ -162,7 +157,7 @@ impl SlotIo<'_> {
     }
 
     /// Records verified testimony, and logs it if it changed a row. Returns false if its signer's
-    /// quota is exhausted or its signer is retiring. `resolved` holds its leaves if they were built
+    /// quota is exhausted or its signer is fenced. `resolved` holds its leaves if they were built
     /// from the present rows.
     pub fn store_evidence(
         &mut self,
@@ -181,7 +176,9 @@ impl SlotIo<'_> {
             *known = evidence.find_false_testimony(context.registry);
         }
         let has_capacity = store.ledger.has_testimony_capacity(&scope);
-        if (id.leaf_index.is_none() && !has_capacity) || evidence.has_retiring_signer(context) {
+        if (id.leaf_index.is_none() && !has_capacity)
+            || store.is_fenced(context.registry, id.signer)
+        {
             return Ok(false);
         }
         let open_own_entries = store.ledger.counters().open_own_entries;
@@ -196,8 +193,12 @@ impl SlotIo<'_> {
         }
         if has_changed {
             // Own testimony is durable before anyone sees it, so a new one proves that the log lost it.
-            // That does not hold at a closed index, whose testimony was pruned on purpose.
-            if store.ledger.counters().open_own_entries > open_own_entries && !store.has_caught_up {
+            // That does not hold at a closed index, whose testimony was pruned on purpose, nor for the
+            // keys of a declared captor, whose slot counts as one of the `k` anyway.
+            if store.ledger.counters().open_own_entries > open_own_entries
+                && !store.has_caught_up
+                && scope.is_trusted
+            {
                 store.mark_stale()?;
             }
             store.append_evidence(evidence);
@@ -207,21 +208,16 @@ impl SlotIo<'_> {
         Ok(true)
     }
 
-    /// Replays a [`LogRecord::Evidence`]. Returns false if a replacement has voided it.
-    pub fn restore_evidence(&mut self, evidence: &Evidence<'_>, location: Location) -> bool {
+    /// Replays a [`LogRecord::Evidence`], unless a replacement has voided it.
+    pub fn restore_evidence(&mut self, evidence: &Evidence<'_>, location: Location) {
         if let Some((statement, signature)) = evidence.get_parts() {
             self.store.statements.insert(statement, signature, true);
         }
-        let (context, id) = (self.context, evidence.get_id());
-        let Some(scope) = self.store.get_signer_scope(context, evidence) else {
-            let tenure = context.registry.get_tenure(self.store.cell(), id.signer);
-            let station = context.membership.get_own_station();
-            return tenure.is_none_or(|tenure| !tenure.may_void_data_of(station));
-        };
-        if self.apply_evidence(evidence, &scope) {
-            (self.store.evidence).insert(id, location, evidence.get_time_bucket());
+        if let Some(scope) = self.store.get_signer_scope(self.context, evidence)
+            && self.apply_evidence(evidence, &scope)
+        {
+            (self.store.evidence).insert(evidence.get_id(), location, evidence.get_time_bucket());
         }
-        true
     }
 
     fn apply_evidence(&mut self, evidence: &Evidence<'_>, scope: &SignerScope) -> bool {

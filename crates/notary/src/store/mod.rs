@@ -12,11 +12,12 @@ pub mod seals;
 
 use std::cell::Cell;
 
-use pastnet_evidence::{Excerpt, SignatureVerifier, SlotId, Tenure};
-use pastnet_protocol::{CellId, SlotSecret};
+use pastnet_evidence::{Excerpt, Registry, SignatureVerifier, SlotId, Tenure};
+use pastnet_protocol::{CellId, SlotSecret, StationId};
 use pastnet_storage::{Location, Log, SegmentStore, get_segment_directory};
 
 use self::compression::RecordCompressor;
+pub use self::compression::read_record;
 pub use self::evidence::create_statement;
 pub use self::evidence_table::EvidenceTable;
 use self::incomplete_seals::IncompleteSeals;
@@ -26,7 +27,7 @@ use crate::Result;
 use crate::context::Membership;
 use crate::ledger::{Ledger, Rules};
 use crate::marks::{MarkStore, skip_lost_sequences};
-use crate::replacement::{KeyProofFile, RecentStatements};
+use crate::replacement::{Fence, KeyProofFile, RecentStatements, VoidedProofFile, VoidedProofs};
 use crate::station::Station;
 
 pub struct Store {
@@ -52,6 +53,8 @@ pub struct Store {
     /// The monotonic time of the last checkpoint, or else of the replay.
     checkpoint_ms: u64,
     is_stale: bool,
+    voided_file: VoidedProofFile,
+    pub fence: Fence,
     /// Set when a log record proves unreadable, so that the notary must recover and catch up again.
     needs_reopen: Cell<bool>,
     /// True once a catch-up has completed in this process, after which the disk cannot be an old copy.
@@ -84,7 +87,9 @@ impl Store {
             locations.push(location)
         })?;
         let mark = station.keys.marks.get_slot_mark(cell);
+        let (voided_file, is_file_damaged) = VoidedProofFile::open(station.data.clone(), cell);
         let is_stale = recovery.is_damaged
+            || is_file_damaged
             || mark.map_or(tenure.generation > 0, |mark| {
                 mark.is_stale || log.sequence() < mark.sequence
             });
@@ -105,7 +110,9 @@ impl Store {
             false_testimony: Default::default(),
             marks: station.keys.marks.clone(),
             key_proof_file: (tenure.generation > 0).then(|| station.keys.open_key_proof_file(cell)),
-            is_stale: false,
+            is_stale: !voided_file.proofs.is_empty(),
+            voided_file,
+            fence: Fence::default(),
             needs_reopen: Cell::new(false),
             has_caught_up: false,
             commit_count: 0,
@@ -163,8 +170,15 @@ impl Store {
         &self.statements
     }
 
+    /// A stale disk lifts the [`Fence`] when it is opened, so that its copies start again without it.
     pub fn needs_reopen(&self) -> bool {
-        self.needs_reopen.get()
+        self.needs_reopen.get() || (self.is_stale && !self.fence.is_fully_lifted())
+    }
+
+    /// Returns true if no further signature of `station` may be stored.
+    pub fn is_fenced(&self, registry: &Registry, station: StationId) -> bool {
+        registry.is_station_retiring(self.cell(), station)
+            && !(self.is_stale && self.fence.is_lifted_for(station))
     }
 
     /// Checks the next segment, and compares the next directory with the catalog.
@@ -235,15 +249,37 @@ impl Store {
         if !std::mem::replace(&mut self.is_stale, true) {
             tracing::warn!(
                 cell = self.cell().0,
-                "the data directory is empty, old, damaged or partly voided by a replacement; copying from a quorum of intact peers"
+                "the data directory is empty, old or damaged; copying from a quorum of intact peers"
             );
         }
         (self.marks).update_slot_mark(self.cell(), |mark| mark.is_stale = true)
     }
 
+    /// Records durably that a replacement has voided `proofs`, if there are any.
+    fn record_voided_proofs(&mut self, proofs: VoidedProofs) -> Result<()> {
+        if proofs.is_empty() {
+            return Ok(());
+        }
+        tracing::warn!(
+            cell = self.cell().0,
+            "a replacement has voided stored proofs; copying others, or else from a quorum of intact peers"
+        );
+        self.is_stale = true;
+        self.voided_file.add_proofs(proofs)
+    }
+
+    /// Returns the proofs that replacements have voided, if the stale disk has lost nothing else.
+    pub fn get_only_loss(&self) -> Option<&VoidedProofs> {
+        let mark = self.marks.get_slot_mark(self.cell())?;
+        Some(&self.voided_file.proofs).filter(|proofs| !mark.is_stale && !proofs.is_empty())
+    }
+
     /// Commits, and records durably that the disk lacks nothing.
     pub fn mark_caught_up(&mut self) -> Result<()> {
         self.commit()?;
+        if self.is_stale {
+            self.voided_file.remove_file()?;
+        }
         (self.is_stale, self.has_caught_up) = (false, true);
         self.marks.update_slot_mark(self.cell(), |mark| {
             (mark.is_stale, mark.has_served) = (false, true)

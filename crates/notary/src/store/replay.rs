@@ -12,7 +12,10 @@ use crate::context::SlotIo;
 use crate::ledger::{Arrival, Row, Source};
 use crate::message::decode_value;
 use crate::packed::iterate_items;
-use crate::replacement::{derive_key_proofs, list_unchecked_retirements, list_voided_seals};
+use crate::replacement::{
+    VoidedProofs, derive_key_proofs, holds_certificates, list_affected_certificates,
+    list_unchecked_retirements, list_voided_seals, mark_retirement_checked,
+};
 use crate::save::Saver;
 use crate::{FatalError, Result};
 
@@ -23,11 +26,14 @@ pub fn restore_state(
     locations: &[Location],
 ) -> Result<()> {
     io.store.checkpoint_ms = io.context.now.monotonic_ms;
-    let (tenures, marker_paths) = list_unchecked_retirements(io.context, data)?;
-    for id in list_voided_seals(io, &tenures)? {
-        io.store.mark_stale()?;
-        io.store.segments.discard(&id)?;
-    }
+    let cell = io.store.cell();
+    let tenures = list_unchecked_retirements(io.context, data)?;
+    let seal_ids = list_voided_seals(io, &tenures)?;
+    io.store.record_voided_proofs(VoidedProofs {
+        seal_ids: seal_ids.clone(),
+        leaves: Vec::new(),
+    })?;
+    (seal_ids.iter()).try_for_each(|id| io.store.segments.discard(id))?;
     // A discarded seal must not keep its indices closed. `Rebuild` closes those of the other seals again.
     let resets_closed_ranges = !tenures.is_empty() && io.store.is_stale;
     let mut is_complete = true;
@@ -43,12 +49,17 @@ pub fn restore_state(
     if !is_complete {
         io.store.mark_stale()?;
     }
+    let mut leaves = list_affected_certificates(io, &tenures, locations)?;
+    leaves.retain(|leaf| !holds_certificates(io.store, leaf));
+    let seal_ids = Vec::new();
+    (io.store).record_voided_proofs(VoidedProofs { seal_ids, leaves })?;
     restore_key_proofs(io)?;
     if resets_closed_ranges {
         checkpoint::write_checkpoint(io)?;
     }
-    (marker_paths.iter()).try_for_each(|path| data.replace_file(path, &[]))?;
-    adopt_segments(io.store)
+    (tenures.iter()).try_for_each(|tenure| mark_retirement_checked(data, cell, tenure))?;
+    adopt_segments(io.store)?;
+    io.store.fence.open_markers(data, cell, io.store.is_stale)
 }
 
 /// Reads a successor's key proofs, or derives them once if it has no file of them.
@@ -99,7 +110,7 @@ fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location)
                 ledger.admit_blocks(sensor, &mut vec![row], None, monotonic_ms);
             }
         }
-        LogRecord::Evidence(evidence) => is_complete = io.restore_evidence(&evidence, location),
+        LogRecord::Evidence(evidence) => io.restore_evidence(&evidence, location),
         LogRecord::Certified(leaf) => (LeafRef::parse(leaf).iter())
             .for_each(|leaf| ledger.open_certified_readings(leaf, get_arrival(0))),
         LogRecord::InUncertifiedSeal(leaf) => {

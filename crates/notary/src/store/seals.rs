@@ -57,7 +57,7 @@ pub fn is_needed(store: &Store, id: &SegmentId) -> bool {
 }
 
 /// Returns the valid `signatures` of distinct slots that count for every reading of the seal `id`.
-/// The readings of an uncertified seal can have any age. The signature of a retiring member is left
+/// The readings of an uncertified seal can have any age. The signature of a fenced member is left
 /// out, because its replacement may not list the root.
 pub fn filter_signatures(
     io: &mut SlotIo<'_>,
@@ -70,7 +70,7 @@ pub fn filter_signatures(
     for signature in signatures.iter().take(2 * MAX_SLOTS) {
         if let Some(tenure) = registry.get_signer_tenure(statement.cell, signature, &id.root)
             && !signed_slots.contains(tenure.slot)
-            && !registry.is_station_retiring(statement.cell, signature.station)
+            && !io.store.is_fenced(registry, signature.station)
             && (!id.is_signed
                 || id.first_ms >= registry.get_earliest_timestamp_ms(signature.period))
             && io.verify_statement(statement, signature)

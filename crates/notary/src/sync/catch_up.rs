@@ -6,6 +6,7 @@ use pastnet_protocol::MAX_SLOTS;
 
 use crate::Result;
 use crate::context::SlotIo;
+use crate::replacement::Restoration;
 use crate::store::seals::Rebuild;
 use crate::store::{Store, checkpoint};
 
@@ -39,6 +40,7 @@ pub struct CatchUp {
     pub copies: [PeerCopy; MAX_SLOTS],
     pub complete_slots: SlotSet,
     pub rebuild: Rebuild,
+    restoration: Restoration,
     pub started_ms: u64,
     /// True if the catch-up ends at the first quorum.
     pub skips_stragglers: bool,
@@ -98,19 +100,25 @@ impl CatchUp {
         Ok(())
     }
 
-    /// An intact disk and `q - 1` peers form a quorum. A stale disk needs `q` intact peers, except
-    /// in a cell that a recovery record rebuilds from the survivors that it names.
-    fn has_enough_copies(&self, io: &SlotIo<'_>, lossy_slots: SlotSet) -> bool {
+    /// An intact disk and `q - 1` peers form a quorum. A stale disk needs `q` intact peers, unless it has
+    /// restored all that it lost, or a recovery record rebuilds the cell from the survivors that it names.
+    fn has_enough_copies(&mut self, io: &SlotIo<'_>, lossy_slots: SlotSet) -> bool {
         let (membership, registry) = (&io.context.membership, io.context.registry);
-        let (quorum_size, is_stale) = (io.context.quorum().size(), io.store.is_stale());
-        // The testimony of a member that `is_retiring` cannot be restored before its replacement.
-        let is_retiring = |member: &_| registry.is_station_retiring(membership.cell, *member);
-        if self.complete_slots.len() < quorum_size - 1
-            || (is_stale && membership.stations().iter().any(is_retiring))
-        {
+        let (quorum_size, fence) = (io.context.quorum().size(), &io.store.fence);
+        if self.complete_slots.len() < quorum_size - 1 || io.store.needs_reopen() {
             return false;
+        } else if !io.store.is_stale() {
+            return true;
         }
         let is_intact = |slot: &SlotId| self.copies[*slot].is_intact;
+        let intact_slots = (self.complete_slots - lossy_slots).iter().filter(is_intact);
+        if fence.was_lifted() {
+            // A member that has lifted its fence does not count as intact, so no second one does.
+            let is_staying =
+                |slot: &SlotId| !registry.is_station_revoked(membership.get_station(*slot));
+            let peer_count = membership.list_peer_slots().filter(is_staying).count();
+            return intact_slots.filter(is_staying).count() >= peer_count.max(quorum_size);
+        }
         let is_joining = |recovery: &&Recovery| {
             !io.store.has_served()
                 && (recovery.changes.iter())
@@ -120,10 +128,9 @@ impl CatchUp {
         let is_copied = |station| {
             (membership.find_slot(station)).is_none_or(|slot| copied_slots.contains(slot))
         };
-        let intact_slots = (self.complete_slots - lossy_slots).iter().filter(is_intact);
-        !is_stale
-            || intact_slots.count() >= quorum_size
+        intact_slots.count() >= quorum_size
             || (registry.list_recoveries(membership.cell).filter(is_joining))
                 .any(|recovery| recovery.survivors.iter().copied().all(is_copied))
+            || self.restoration.is_complete(io.store)
     }
 }

@@ -73,6 +73,15 @@ impl RecordSync {
         }
     }
 
+    /// Requires new passes over the records of `cell`, since the earlier ones may have skipped some.
+    pub fn forget_copies(&mut self, cell: CellId) {
+        let scope = Scope::Cell(cell);
+        (self.set.synchronized).retain(|(_, other)| *other != scope);
+        for pull in self.set.pulls.values_mut() {
+            pull.running_scopes.retain(|other| *other != scope);
+        }
+    }
+
     /// Ends the pass with `peer`. Its next digest starts another.
     pub fn handle_unreachable(&mut self, peer: StationId) {
         self.remove_peer(peer.0);
@@ -148,8 +157,8 @@ impl ItemSet for RecordSet {
 
     fn store_item(&mut self, io: &mut RecordIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
         let record = decode_records(reply.item).unwrap_or_default().pop();
-        // A replacement waits for this member's list, so a record that `needs_retiring_endorser` is skipped.
-        let is_storable = |record: &Record| !io.store.registry().needs_retiring_endorser(record);
+        // A replacement waits for this member's list, so a record that `is_fenced` is skipped.
+        let is_storable = |record: &Record| !io.store.is_fenced(record);
         self.received.extend(record.filter(is_storable));
         Ok(Outcome::Finished)
     }

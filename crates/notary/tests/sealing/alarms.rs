@@ -39,7 +39,7 @@ fn fork_sensors(cell: &mut TestCell) {
     cell.is_sampling = false;
 }
 
-fn open_sensors(cell: &mut TestCell) {
+pub fn open_sensors(cell: &mut TestCell) {
     cell.run_for(2000);
     cell.is_sampling = false;
     for sensor in &mut cell.sensors {

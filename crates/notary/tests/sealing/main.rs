@@ -15,6 +15,7 @@ mod negative_acks;
 mod overload;
 mod paging;
 mod redundancy;
+mod refill;
 mod rekey;
 mod replacement;
 mod sessions;

@@ -17,9 +17,9 @@ use crate::captured::{MISSING_VALUE, SENSOR, sign_forged_readings};
 use crate::cell::{CELL, STATION_COUNT, TestCell};
 use crate::{INTERVAL_MS, STATEMENTS_FILE, assert_all_sealed, create_replacement, start_cell};
 
-const RETIRING: usize = 6;
+pub const RETIRING: usize = 6;
 /// An index that the sensors do not reach.
-const INDEX: u32 = 9000;
+pub const INDEX: u32 = 9000;
 
 /// Stops the retiring station and gives its revocation to the others.
 pub fn revoke_retiring_station(cell: &mut TestCell) {
@@ -71,7 +71,7 @@ pub fn list_statements(
 
 /// Signs the replacement with the final lists of the stations 0 to 4, and gives it to `receivers`.
 /// The successor does not run.
-fn replace_retiring_station(cell: &mut TestCell, receivers: Range<usize>) {
+pub fn replace_retiring_station(cell: &mut TestCell, receivers: Range<usize>) {
     assert!((0..5).all(|station_index| list_final_roots(cell, station_index).is_some()));
     let records = create_replacement(cell, StationId(RETIRING as u16), 0..5).records;
     put_records(cell, receivers, &records);
@@ -288,7 +288,7 @@ fn seal_that_a_replacement_voids_is_discarded_and_its_readings_are_restored() {
 }
 
 #[test]
-fn empty_disk_serves_only_after_the_replacement_and_has_its_certificates_back() {
+fn empty_disk_has_its_certificates_back_before_and_after_the_replacement() {
     let mut cell = start_cell();
     cell.is_sampling = false;
     cell.filter = Box::new(|_, _, message| {
@@ -304,8 +304,8 @@ fn empty_disk_serves_only_after_the_replacement_and_has_its_certificates_back() 
     cell.stations[5].data = MemoryFileSystem::new(0);
     cell.restart(5);
     cell.run_for(20_000);
-    assert!(!cell.get_status(5).is_caught_up);
-    assert_eq!(list_final_roots(&mut cell, 5), None);
+    assert!(is_listed_as_certified(&mut cell, 5, INDEX));
+    assert_eq!(list_final_roots(&mut cell, 5), Some(roots));
     replace_retiring_station(&mut cell, 0..5);
     cell.run_for(20_000);
     assert!(is_listed_as_certified(&mut cell, 5, INDEX));
