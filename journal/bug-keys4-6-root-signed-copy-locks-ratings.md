@@ -12,3 +12,4 @@
 
 **Cost.** If the original is only in another cell, the refusal remains. The copy's stations do not hold the original, and a rule that only the command applied would leave the new
 rating attested for some devices only. Withdrawing the rating with the root key and adding it again with an operator key ends the refusal.
+No rule for the stations can replace that step (keys4-6b): they hold the same records as for a rating that the root key has issued itself, and a thief can sign any claim that it is a copy.

@@ -12,6 +12,11 @@
 fills many stations with different records faster than they gossip exceeds the quota by a factor. To end that, stations must drop void records. Then an effective withdrawal
 loses its void parent, a voided sensor's number can be reused, and the verifiers' rule for confirmed series records changes.
 
+**Second attempt, not kept.** A prototype stored a revoked key's void record from a peer only if the cell had attested it, and left the others out of the gossip digest. That is independent of the
+order of arrival, and the case J8 then stored 0 bytes. But a sensor definition that was voided before 0.5.0 has no attestation. Refilled stations would lose it, a new operator machine could
+reuse its number, and the voided device holds that number's keys: a possible wrong `verified` in exchange for a full disk. That is an argument from reading. Exempting definitions leaves the attack as it is.
+A fix must first cancel every void number under the root key, and stations may drop records only once they hold that statement.
+
 **Test.** `records_beyond_the_quota_of_an_operator_key_are_refused_and_its_revocation_is_not` in `crates/notary/tests/sealing/captured.rs`.
 
 **Cost.** A key that reaches the quota must be revoked, which keeps its records, and replaced.

@@ -12,6 +12,20 @@ suspend a sensor's history. Applying the latest attestation without the limit of
 A fix needs each summary to state the first time that its slot endorsed for each such record, so that only later readings are `pending`. That changes summaries, the verdict function and both verifiers.
 It was not attempted.
 
+Three other designs were worked through on paper:
+
+| Design | Outcome |
+|---|---|
+| `k + 1` endorsements suffice, so that the honest slots finish alone | One honest slot with another list of records, or one that misses a round, completes a secret attestation. Definitions and root-signed ratings also need `q` |
+| A slot that receives an old attestation goes on endorsing later times | The later one needs `q` too, and a reader can get the old one first |
+| A second round: `k + 1` slots endorse a time ahead while they hold and pass on the attestation, and that time applies | It should close the hole, as it does for declarations: one endorser is honest and has published the attestation. It needs a new record and attestation version, in both verifiers, in replacements' lists and in readers' write-back, and doubles each command's wait. It was not built |
+
+## A delivery limit that a release before 0.4.0 raised
+
+Under such a record, a reading with a proof from just before the raise is `late`, and one with a proof from just after it is `verified`. Exhibits hold both verdicts, so neither may change.
+A reading that has the second proof and gains the first can then stay `verified` only if the later proof is kept and preferred. Seals and listings keep the earliest, so stored data cannot support that.
+It affects only readings that were overdue and in flight at that raise, and it upgrades none.
+
 ## What a captured station or a reader can delay (L30)
 
 - A replacement must list every statement of the retired station that a quorum holds, or verified readings lose a signature. A genuine statement cannot be told from a superfluous one.
@@ -26,4 +40,5 @@ records with the others. A withdrawal counts [from its attestation at the latest
 ## Two definitions of one cell or relay id
 
 Two machines that both hold the root key can each publish one to a different part of a partition. Both cells may then have acked readings under the same sensor ids, so either choice loses one cell's.
+Preferring the earlier definition loses the other cell instead, and refusing both loses two. The ids are in the sensors' keys and in every signature, so neither cell can be renumbered.
 `publish` reports a displaced relay, which has no evidence to lose.
