@@ -9,6 +9,7 @@ mod isolated_stations;
 mod keys;
 mod outbox;
 mod publication;
+mod rekeys;
 mod replacement;
 mod restore;
 mod series;

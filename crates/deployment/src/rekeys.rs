@@ -3,18 +3,46 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use pastnet_evidence::{RecordBody, RekeyMessage, Rekeys, Tenure};
+use pastnet_evidence::{RecordBody, Registry, RekeyMessage, Rekeys, Scope, Tenure};
 use pastnet_protocol::{CellId, SensorId, seal_rekey};
 use rayon::prelude::*;
 
 use crate::change::ChangeBuilder;
 use crate::issuer::{SensorIssuer, get_key_epoch};
+use crate::list_defined_sensors;
 
 /// Keeps a record of rekey messages at about 300 KB.
 const MAX_RECORD_REKEYS: usize = 1024;
 
 /// Exceeds the round trip, by which a clock that passed the check can be ahead of the stations'.
 const REKEY_TIME_MARGIN_MS: u64 = 10_000;
+
+/// Returns the sensors of `cell` that were defined before a recovery which made no message for them,
+/// because it did not know them. They may lack the keys of a quorum, and then get no ack.
+pub fn list_sensors_without_rekeys(registry: &Registry, cell: CellId) -> BTreeSet<SensorId> {
+    let mut sensors = BTreeSet::new();
+    for change in (registry.list_recoveries(cell)).flat_map(|recovery| &recovery.changes) {
+        let mut tenures = Vec::from_iter(registry.list_tenures(cell));
+        tenures.retain(|tenure| tenure.generation > 0 && tenure.since_ms <= change.since_ms);
+        let is_changed = |it: &&&Tenure| (it.slot, it.since_ms) == (change.slot, change.since_ms);
+        let Some(tenure) = tenures.iter().find(is_changed) else {
+            continue;
+        };
+        let rekeys = (registry.list_rekeys(cell).into_iter())
+            .filter(|(_, it)| (it.slot, it.generation) == (tenure.slot, tenure.generation));
+        let messages = rekeys.flat_map(|(_, rekeys)| &rekeys.messages);
+        let rekeyed = BTreeSet::from_iter(messages.map(|entry| entry.sensor));
+        let defined = (registry.list_scope_records(Scope::Cell(cell)))
+            .filter(|record| record.get_issued_at_ms() <= change.since_ms)
+            .flat_map(list_defined_sensors);
+        sensors.extend(defined.map(|(sensor, _)| sensor).filter(|sensor| {
+            !rekeyed.contains(sensor)
+                && registry.get_sensor(*sensor).is_some()
+                && usize::from(registry.get_first_key_epoch(*sensor)) < tenures.len()
+        }));
+    }
+    sensors
+}
 
 impl ChangeBuilder {
     /// Adds the messages that the earlier slot changes of `cell` made for too few sensors. A sensor that

@@ -1,7 +1,8 @@
 //! Every sensor can follow its cell's replacements, from whichever registry it was issued.
 
 use pastnet_deployment::{
-    ChangeBuilder, DeploymentSpec, SensorClass, SensorSpec, SigningHistory, Succession, provision,
+    ChangeBuilder, DeploymentSpec, SensorClass, SensorSpec, SigningHistory, Succession,
+    list_sensors_without_rekeys, provision,
 };
 use pastnet_evidence::{RecordBody, Registry, Scope};
 use pastnet_protocol::{CellId, StationId};
@@ -148,4 +149,50 @@ fn sensor_gets_neither_messages_nor_a_state_for_the_epochs_before_its_definition
     let issue_state = |registry| provisioned.issuer.issue_state(registry, id, START_MS);
     assert!(issue_state(&addition.registry).is_ok());
     assert!(issue_state(&outdated).is_err_and(|error| error.to_string().contains("lacks")));
+}
+
+#[test]
+fn sensor_that_a_recovery_did_not_know_is_listed_until_it_has_its_messages() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let class = SensorClass {
+        count: 1,
+        ..SensorClass::default()
+    };
+    let spec = DeploymentSpec::generate_with_classes(7, &[class]);
+    let provisioned = provision(&spec, &mut random, START_MS).unwrap();
+    let start_change = |registry: &Registry, now_ms| {
+        let (coverage, key) = (provisioned.coverage.clone(), provisioned.root_key.clone());
+        ChangeBuilder::new(registry.clone(), coverage, key, now_ms)
+    };
+    let add_sensor = |registry: &Registry, name: &str, now_ms| {
+        let mut builder = start_change(registry, now_ms);
+        let spec = SensorSpec {
+            name: name.to_owned(),
+            site: name.to_owned(),
+            ..SensorSpec::from(registry.list_sensors().next().unwrap().1)
+        };
+        builder.add_sensors(&[spec]).unwrap();
+        builder.finish()
+    };
+    let addition = add_sensor(&provisioned.registry, "unknown", START_MS + 1000);
+    let successions = [0, 1, 2].map(|id| {
+        let retired = provisioned.registry.get_station(StationId(id)).unwrap();
+        Succession::new(
+            retired,
+            &format!("successor-{id}"),
+            SigningHistory::default(),
+        )
+    });
+    let mut builder = start_change(&provisioned.registry, START_MS + 60_000);
+    (builder.recover_cell(&provisioned.issuer, CELL, &successions, "test", &mut random)).unwrap();
+    let mut registry = builder.finish().registry;
+    assert!(list_sensors_without_rekeys(&registry, CELL).is_empty());
+
+    registry.insert_all(addition.records).unwrap();
+    let registry = add_sensor(&registry, "later", START_MS + 60_000).registry;
+    let expected = [registry.find_sensor("unknown").unwrap()].into();
+    assert_eq!(list_sensors_without_rekeys(&registry, CELL), expected);
+    let mut builder = start_change(&registry, START_MS + 120_000);
+    (builder.add_missing_rekeys(&provisioned.issuer, CELL)).unwrap();
+    assert!(list_sensors_without_rekeys(&builder.finish().registry, CELL).is_empty());
 }

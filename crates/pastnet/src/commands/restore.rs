@@ -39,7 +39,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let progress = ProgressBar::no_length().with_style(ProgressStyle::with_template(
         "{human_pos} seals checked in {elapsed}",
     )?);
-    let report = Session::open(&deployment)?.restore_from_archive(&location, || progress.inc(1));
+    let session = Session::open(&deployment)?;
+    let report = session.restore_from_archive(&location, || progress.inc(1));
     progress.finish_and_clear();
     let report = report?;
     println!(
@@ -57,6 +58,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             messages.push(format!("{count} {subject} were not restored:\n{lines}"));
         }
     }
+    let rekey_error = session.complete_recovery_rekeys().err();
+    messages.extend(rekey_error.map(|error| format!("{error:#}")));
     ensure!(messages.is_empty(), "{}", messages.join("\n"));
     Ok(ExitCode::SUCCESS)
 }
