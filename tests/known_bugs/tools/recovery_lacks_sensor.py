@@ -32,7 +32,10 @@ def main():
     options = "--reason", "test", "--yes", "--trust-local-clock"
     cluster.run_command("recover-cell", "--lost", *STATIONS, *options)
     # The second machine learns of the successors from the records of the first one's registry.
-    with open(cluster.deployment + "/registry") as source, open(second + "/registry", "a") as target:
+    with (
+        open(cluster.deployment + "/registry") as source,
+        open(second + "/registry", "a") as target,
+    ):
         target.write(source.read())
     run_logged(cluster, "restore", "--archive", archive, deployment=second)
     run_logged(cluster, "publish", deployment=second)
