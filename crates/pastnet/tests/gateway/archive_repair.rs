@@ -216,7 +216,14 @@ pub(super) fn wait_for_archive_pass(cluster: &Cluster) {
 
 /// Like [`start_archived_cluster`], with one sensor and a checkpoint for every seal.
 fn start_fully_archived_cluster() -> (Cluster, String, usize) {
-    let cluster = start_cluster_with("id,site,variables,units\na,pump,flow,l/s\n");
+    // A longer window ends with a closing block that is sealed a minute later. If that follows a
+    // recovery, the archive's range grows by a time whose completeness is rightly unproven.
+    let cluster = create_cluster_with_options(
+        "id,site,variables,units\na,pump,flow,l/s\n",
+        &["--window-length", "1"],
+    );
+    cluster.run_fleet("4s");
+    wait_until_verified(&cluster);
     let root = cluster.open_deployment().get_root_fingerprint().to_string();
     let row_count = wait_until_archived(&cluster, &root);
     let list_roots = |extension| {

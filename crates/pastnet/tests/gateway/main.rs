@@ -63,6 +63,11 @@ fn start_cluster_with(sensors: &str) -> Cluster {
 
 /// Starts the stations and the gateway, and no sensor.
 fn create_cluster_with(sensors: &str) -> Cluster {
+    create_cluster_with_options(sensors, &[])
+}
+
+/// Like [`create_cluster_with`], with further `options` for `init`.
+fn create_cluster_with_options(sensors: &str, options: &[&str]) -> Cluster {
     let cluster = Cluster::create_empty();
     std::fs::write(cluster.get_path("sensors.csv"), sensors).unwrap();
     let timing = [
@@ -77,6 +82,7 @@ fn create_cluster_with(sensors: &str) -> Cluster {
         &[
             &["init", "--stations", "7", "--sensors-file", "sensors.csv"],
             &timing[..],
+            options,
         ]
         .concat(),
     );
