@@ -22,6 +22,8 @@ member has a valid proof. `voided_disk_that_needs_q_peers_stops_a_cell` shows th
 **Tests.** In `crates/notary/tests/sealing/refill.rs`, the three `voided_*` tests about fewer than `q` peers and `testimony_that_a_declared_captor_signed_makes_no_disk_stale` failed without the
 fix. `voided_disk_that_also_lost_data_needs_q_intact_peers` guards the mark. The tester's script passes in each of its three forms.
 
+The 493 of the simulator's seeds 0 to 2,199 that replace a station or recover a cell passed, as did the seeds 100 to 299 and 60 seeds of `voided-member.toml`.
+
 **Cost.** A member that gave no list reads its log up to twice more, once for each replacement. Not measured.
 
 **Still open.** Both remaining cases need `q` intact peers, so with the successor and one more fault they stop the cell.
