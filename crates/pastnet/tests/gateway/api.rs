@@ -347,19 +347,30 @@ fn streamed_rows_show_a_declaration_within_a_page() {
     });
     let rows = common::wait_for("a quorum", || super::replica::query_all_rows(&cluster, &[]));
     let address = cluster.open_deployment().get_gateway_address();
-    let mut stream = std::io::BufReader::new(TcpStream::connect(address).unwrap());
     let target = "/api/v1/readings?sensor=sensor-0&format=jsonl";
-    write!(
-        stream.get_mut(),
-        "GET {target} HTTP/1.1\r\nHost: {address}\r\n\r\n"
-    )
-    .unwrap();
     let read_line = |stream: &mut std::io::BufReader<TcpStream>| {
         let mut line = String::new();
         std::io::BufRead::read_line(stream, &mut line).unwrap();
         line.trim().to_owned()
     };
-    while !read_line(&mut stream).is_empty() {}
+    // A 503, or an answer as of an earlier time, rightly has other rows.
+    let start_time = jiff::Timestamp::now();
+    let mut stream = common::wait_for("an answer as of now", || {
+        let mut stream = std::io::BufReader::new(TcpStream::connect(address).unwrap());
+        write!(
+            stream.get_mut(),
+            "GET {target} HTTP/1.1\r\nHost: {address}\r\n\r\n"
+        )
+        .unwrap();
+        let lines = std::iter::repeat_with(|| read_line(&mut stream));
+        let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        let as_of =
+            (head.iter()).find_map(|line| line.strip_prefix("pastnet-as-of: ")?.parse().ok());
+        match head[0].contains("200") && as_of >= Some(start_time) {
+            true => Ok(stream),
+            false => Err(head.join("; ")),
+        }
+    });
     let at = rows[0]["timestamp"].as_str().unwrap();
     cluster.run_ok(&[
         "declare", "--sensor", "sensor-0", "--at", at, "--reason", "opened", "--yes",
@@ -374,6 +385,7 @@ fn streamed_rows_show_a_declaration_within_a_page() {
         read_line(&mut stream);
     }
     let actual = parse_json_lines(&body);
+    assert_eq!(actual.len(), rows.len());
     assert!(list_members(&actual, "/index") == list_members(&rows, "/index"));
     // The buffers between the gateway and this test hold under half of the rows.
     assert_eq!(actual[45_000]["verdict"], "tainted");
