@@ -9,7 +9,7 @@ reading could also be the time of a closing block.
 Closing blocks counted as readings.
 
 **Fix.** The status report also uses the end of the last closed range, and skips closing blocks. With a window length above 3, or witnesses under 8
-bytes, a seal can prune the reading before them; their time is then still shown.
+bytes, a seal can prune the reading before them; [dashboard-17](bug-dashboard-17-shutdown-time.md) fixed that.
 
 **Test.** `newest_timestamp_is_restored_from_a_closed_range_without_rows` and `newest_timestamp_is_not_that_of_a_closing_block` in
 `crates/notary/src/ledger/series/tests.rs`.

@@ -47,7 +47,7 @@ def check_last_reading():
 def check_closing_block():
     """A sealed closing block is not a sensor's last reading. control: there is none.
 
-    As with a window length above 3, the seal prunes the reading before the closing block.
+    The closing block is in a later seal than the reading before it.
     """
     cluster = start_cluster(HEADER + "slow,weir,stage,m,1m\n")
     feed = SensorFeed(cluster, 0, "slow", int(time.time()) - 1800, 60)

@@ -37,8 +37,12 @@ impl ScheduleWatch {
     }
 }
 
+pub(super) fn is_closing_payload(payload: &[u8]) -> bool {
+    Payload::decode(payload).is_ok_and(|payload| payload.is_closing())
+}
+
 fn is_closing_block(row: &Row) -> bool {
-    Payload::decode(row.reading().payload).is_ok_and(|payload| payload.is_closing())
+    is_closing_payload(row.reading().payload)
 }
 
 impl Series {

@@ -82,6 +82,8 @@ pub struct Series {
     deadlines: Deadlines,
     /// True once this slot's witness was valid for a reading that contradicts a binding one.
     has_forked: bool,
+    /// The highest index of a closing block that ends a run of a seal.
+    sealed_closing_index: Option<u32>,
     guesses: forks::Guesses,
     schedule: anomalies::ScheduleWatch,
 }

@@ -4,6 +4,7 @@ use pastnet_evidence::CompromiseCause::Tamper;
 use pastnet_evidence::LeafRef;
 use pastnet_protocol::{Quorum, is_tamper_payload};
 
+use super::anomalies::is_closing_payload;
 use super::{BUSY_SENSOR_ROWS, Series};
 use crate::ledger::closed::ClosedRange;
 use crate::ledger::quota::SensorUsage;
@@ -82,7 +83,6 @@ impl Series {
     /// One that would be earlier without a declaration stays until that is withdrawn.
     fn mark_sealed(&mut self, state: &mut CellState, leaf: &LeafRef<'_>) {
         let quorum = state.rules.quorum;
-        let window_length = self.layout.get_max_window_length();
         let had_packed_rows = self.unpack_rows(0, u32::MAX);
         let previously_closed = self.closed.clone();
         let entries: Vec<_> = leaf.iter().collect();
@@ -91,6 +91,9 @@ impl Series {
         {
             let range = ClosedRange::new(run[0].0, run[run.len() - 1].0);
             self.closed.insert(range);
+            if is_closing_payload(run[run.len() - 1].0.payload) {
+                self.sealed_closing_index = self.sealed_closing_index.max(Some(range.last_index));
+            }
             let mut equals =
                 run.chunk_by(|left, right| left.0.timestamp_ms == right.0.timestamp_ms);
             for equal in [equals.next(), equals.next_back()].into_iter().flatten() {
@@ -103,7 +106,7 @@ impl Series {
                 }
                 let row_offset = match self.find_reading_near(reading, next_row_offset) {
                     Ok(row_offset) => row_offset,
-                    Err(row_offset) if range.is_near_edge(reading.index, window_length) => {
+                    Err(row_offset) if self.is_retained(&range, reading.index) => {
                         self.insert_reading(state, row_offset, reading);
                         row_offset
                     }
@@ -236,12 +239,20 @@ impl Series {
         self.has_packed_rows(first, last) || self.get_rows(first, last).iter().any(is_match)
     }
 
-    /// Returns true if `row` is sealed, and no window can need it together with an open index.
+    /// Returns true if a window can need `index` together with an index outside `range`, or if `index`
+    /// can be the last reading before closing blocks, which the status reports.
+    fn is_retained(&self, range: &ClosedRange, index: u32) -> bool {
+        range.is_near_edge(index, self.layout.get_max_window_length())
+            || index == range.last_index
+            || self.sealed_closing_index == Some(range.last_index)
+                && range.last_index - index <= self.layout.window_length.into()
+    }
+
+    /// Returns true if `row` is sealed and need not be retained.
     fn is_prunable(&self, row: &Row) -> bool {
         row.has(flag::SEALED)
-            && self.closed.find(row.index).is_some_and(|range| {
-                !range.is_near_edge(row.index, self.layout.get_max_window_length())
-            })
+            && (self.closed.find(row.index))
+                .is_some_and(|range| !self.is_retained(range, row.index))
     }
 
     /// A forged block can carry any timestamp, so a row without a vouch also expires by its storage time.

@@ -370,6 +370,36 @@ fn newest_timestamp_is_not_that_of_a_closing_block() {
 }
 
 #[test]
+fn reading_before_the_closing_blocks_of_a_long_window_outlives_a_seal() {
+    let payload = Payload::encode(ClockError::from_ms(4000), 0, &[]).unwrap();
+    for (window_length, closing_count) in [(4, 3), (5, 4), (5, 5), (7, 6)] {
+        let create_sealed_ledger = |rows: &[Row]| {
+            let mut ledger = create_ledger();
+            ledger.series[0].layout.window_length = window_length;
+            ledger.mark_sealed(&LeafRef::parse(&encode_leaf(rows, 5)).unwrap());
+            ledger.prune_sealed();
+            ledger
+        };
+        let mut rows = create_window(&(0..=6).map(get_sample).collect::<Vec<_>>(), SlotId(1));
+        for index in 7..7 + closing_count {
+            let reading = ReadingRef {
+                index,
+                timestamp_ms: get_sample(7).1 - 1,
+                payload: &payload,
+            };
+            rows.push(Row::new(reading, None, Source::Origin(SlotId(1)), 0));
+        }
+        let ledger = create_sealed_ledger(&rows);
+        // A checkpoint has only the remaining rows.
+        let restored = create_sealed_ledger(&ledger.series[0].rows);
+        for series in [&ledger.series[0], &restored.series[0]] {
+            assert_eq!(series.find_newest_timestamp_ms(), get_sample(6).1);
+            assert!(series.rows.len() <= usize::from(window_length) + 1);
+        }
+    }
+}
+
+#[test]
 fn certificate_with_an_earlier_time_outlives_a_seal() {
     let mut ledger = create_ledger();
     let blocks = create_window(&[get_sample(0)], SlotId(1));
