@@ -204,6 +204,7 @@ pub async fn get_exhibit(
             &directory,
         );
         let findings = body.wait_for(export)?.map_err(convert_error)?;
+        reject_missing_proofs(&findings.list_missing_proofs())?;
         let entry = ExhibitEntry::new(
             &exhibit.header,
             &findings,
@@ -226,6 +227,19 @@ pub async fn get_exhibit(
     Ok((headers, response.await?).into_response())
 }
 
+/// Fails if there are `objections`, with which a verifier would not accept the exhibit.
+fn reject_missing_proofs(objections: &[String]) -> ApiResult<()> {
+    if objections.is_empty() {
+        return Ok(());
+    }
+    let message = format!(
+        "a verifier would not accept this exhibit alone: {}. Repeat the request in a minute; `pastnet \
+         exhibit` writes the files in any case",
+        objections.join("; ")
+    );
+    Err(ApiError::new(StatusCode::CONFLICT, "unproven", message))
+}
+
 /// Writes the files of `directory` under `exhibit/`.
 fn write_zip(directory: &Path, output: impl Write) -> io::Result<()> {
     let mut zip = ZipWriter::new_stream(BufWriter::new(output));
@@ -242,4 +256,20 @@ fn write_zip(directory: &Path, output: impl Write) -> io::Result<()> {
         io::copy(&mut File::open(entry.path())?, &mut zip)?;
     }
     zip.finish()?.flush()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn missing_proofs_give_status_409_with_each_objection() {
+        assert_eq!(reject_missing_proofs(&[]), Ok(()));
+        let error = reject_missing_proofs(&["first".into(), "second".into()]).unwrap_err();
+        assert_eq!(
+            (error.status, error.code),
+            (StatusCode::CONFLICT, "unproven")
+        );
+        assert!(error.message.contains("first; second"), "{}", error.message);
+    }
 }
