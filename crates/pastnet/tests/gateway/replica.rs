@@ -320,7 +320,7 @@ fn testimony_that_the_cell_has_replaced_by_a_void_seal_verifies_nothing() {
         cluster.kill_station("station-6");
         count_sealed() == sealed_count
     });
-    let row_count = query_all_rows(&cluster, &[]).unwrap().len() as u64;
+    let row_count = wait_for("a quorum", || query_all_rows(&cluster, &[])).len() as u64;
     wait_until("every reading is sealed", || count_sealed() >= row_count);
     for station in ["station-0", "station-1", "station-2"] {
         declare_subject(&cluster, ["--station", station], 3_600_000);
