@@ -1,6 +1,6 @@
 # Three faults of verdicts, and two of paging, that stay open
 
-**Found by** independent testers (model instances), as J10, J32, J34, the scenario `flooding-thief`, and a lead. None is fixed, and no fix was built.
+**Found by** independent testers (model instances), as J10, J32, J34, the scenario `flooding-thief`, and a lead. [`flooding-thief`](bug-flooding-thief-row-order.md) has since been fixed in part. For the others no fix was built.
 
 **J10: declaring three signers of a seal voids readings that verified in the hour before.** A seal replaces testimony of the previous key period, and with five signatures, three declarations leave two.
 Those two cannot be told from captured stations that are not yet declared, so the verdict is right for the evidence that remains. The only fix is to keep the testimony of nearly every seal, at several

@@ -57,7 +57,7 @@ impl Client {
         ChunkStream {
             client: self.clone(),
             reads: vec![Read {
-                pages: self.read(query),
+                pages: self.read(query.with_index_order()),
                 returned_until: None,
             }],
             remaining: None,
@@ -149,7 +149,7 @@ impl ChunkStream {
             self.remaining = Some(remaining);
         } else {
             self.reads.push(Read {
-                pages: self.client.read(query),
+                pages: self.client.read(query.with_index_order()),
                 returned_until: self.last_returned.take(),
             });
         }

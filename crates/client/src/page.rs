@@ -19,6 +19,9 @@ pub struct Query {
     pub to_ms: u64,
     /// Whether pages include [`Page::evidence`].
     pub keep_evidence: bool,
+    /// Whether the pages of a declared sensor are merged, up to a limit, so that the readings of a fork
+    /// are in index order. The merged page has their earliest as-of time. Ignored with `keep_evidence`.
+    pub is_index_ordered: bool,
     /// The sensors that have their own range instead of `from_ms..to_ms`.
     pub sensor_ranges_ms: Arc<BTreeMap<SensorId, Range<u64>>>,
 }
@@ -30,6 +33,7 @@ impl Query {
             from_ms,
             to_ms,
             keep_evidence: false,
+            is_index_ordered: false,
             sensor_ranges_ms: Arc::default(),
         }
     }
@@ -40,6 +44,14 @@ impl Query {
         Self {
             sensor_ranges_ms: ranges_ms.into(),
             ..query
+        }
+    }
+
+    /// Returns this query with [`Self::is_index_ordered`] set.
+    pub fn with_index_order(self) -> Self {
+        Self {
+            is_index_ordered: true,
+            ..self
         }
     }
 
@@ -136,6 +148,20 @@ pub struct Vouch {
 }
 
 impl Page {
+    /// Appends `next`, whose first series continues the last of this page. Both have a quorum and no evidence.
+    pub(crate) fn append_page(&mut self, next: Self) {
+        self.as_of_ms = self.as_of_ms.min(next.as_of_ms);
+        self.is_as_of_lagging |= next.is_as_of_lagging;
+        let mut series = next.series.into_iter();
+        if let Some((last, first)) = self.series.last_mut().zip(series.next()) {
+            last.to_ms = first.to_ms;
+            last.readings.extend(first.readings);
+            (last.readings)
+                .sort_by(|left, right| left.as_reading_ref().cmp(&right.as_reading_ref()));
+        }
+        self.series.extend(series);
+    }
+
     /// Returns whether `registry` has the same records as this page's, of those that affect its rows.
     pub fn has_same_records(&self, registry: &Arc<Registry>) -> bool {
         let sensors = Vec::from_iter(self.series.iter().map(|series| series.sensor));

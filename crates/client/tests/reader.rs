@@ -645,3 +645,46 @@ fn page_whose_quorum_needs_a_wrong_clock_is_refused_for_totals() {
     assert_eq!(result.error, None);
     assert!(result.pages[0].check_as_of_time().is_err());
 }
+
+#[test]
+fn refuted_reading_of_a_later_page_is_in_index_order() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    cell.stations
+        .iter_mut()
+        .for_each(|station| station.page_leaf_count = 2);
+    let last_ms = TestReading::new(READING_COUNT - 1).timestamp_ms;
+    let refuted = TestReading::at_time(15, last_ms + 1).with_received_s(UNCERTIFIED);
+    cell.unsealed.insert(0, refuted);
+    let declaration = cell.keys.declare_sensor(last_ms + 60_000);
+    cell.store_record(0..7, &declaration);
+    let mut reader = cell.start_reader(Query::new(vec![SENSOR], 0, u64::MAX).with_index_order());
+    let result = cell.finish_read(&mut reader);
+    assert_eq!(result.error, None);
+    let indices = Vec::from_iter(result.list_readings().map(|reading| reading.index));
+    let expected = Vec::from_iter((0..=15).chain(15..READING_COUNT));
+    assert!(indices == expected, "the indices do not ascend");
+}
+
+#[test]
+fn merged_pages_have_fresh_records_beside_a_faulty_station() {
+    let mut template = MockCell::new(SEAL_COUNT);
+    let last_ms = TestReading::new(READING_COUNT - 1).timestamp_ms;
+    let declaration = template.keys.declare_sensor(last_ms);
+    template.store_record(0..7, &declaration);
+    let earlier = template
+        .keys
+        .declare_sensor(TestReading::new(7).timestamp_ms);
+    for behavior in FAULTY_BEHAVIORS {
+        let mut cell = template.clone();
+        (cell.stations.iter_mut()).for_each(|station| station.page_leaf_count = 2);
+        cell.set_behavior(0, behavior);
+        let query = Query::new(vec![SENSOR], 0, u64::MAX).with_index_order();
+        let mut reader = cell.start_reader(query);
+        cell.run_until(&mut reader, |reader| reader.get_next_timeout().is_none());
+        cell.now_ms += 5_000;
+        cell.store_record(1..7, &earlier);
+        let result = cell.finish_read(&mut reader);
+        assert_complete(&result, 7, &format!("{behavior:?}"));
+        assert_eq!(result.pages.len(), 1, "{behavior:?}");
+    }
+}

@@ -35,6 +35,9 @@ const MAX_SHORT_PAGES: u32 = 8;
 const MAX_PAGES_WITHOUT_QUORUM: u32 = 256;
 /// The number of times that one page's registry records are checked again before it fails.
 const MAX_REGISTRY_CHECKS: u32 = 5;
+/// The limits of [`CellReader::count_merged_fetches`], which bound the memory of a read.
+const MAX_MERGED_FETCHES: usize = 32;
+const MAX_MERGED_READINGS: usize = 500_000;
 
 /// How one station has behaved in a read.
 #[derive(Clone, Copy, Default)]
@@ -86,7 +89,7 @@ impl Session {
 /// everything that it lists has been delivered and verified.
 pub struct CellReader {
     session: Session,
-    /// The remaining ranges in query order. The first `pipeline_depth` are being fetched.
+    /// The remaining ranges in query order. Those of the next page and `pipeline_depth - 1` more are being fetched.
     fetches: VecDeque<PageFetch>,
     /// A fetch of empty ranges, which renews the registry records of the pages that have waited.
     registry_check: Option<PageFetch>,
@@ -94,6 +97,7 @@ pub struct CellReader {
     pages_without_quorum: u32,
     /// Returned after the last page.
     error: Option<ClientError>,
+    is_index_ordered: bool,
 }
 
 impl CellReader {
@@ -143,6 +147,8 @@ impl CellReader {
             registry_check_count: 0,
             pages_without_quorum: 0,
             error,
+            // A summary proves the range of one fetch.
+            is_index_ordered: query.is_index_ordered && !query.keep_evidence,
         }
     }
 
@@ -150,10 +156,14 @@ impl CellReader {
     /// quorum. A page's registry records are at most `max_summary_age_ms` old, or leased, at the time
     /// last given to the reader, so call [`Operation::handle_timeout`] first. This call can queue requests.
     pub fn poll_page(&mut self) -> Option<Result<Page, ClientError>> {
-        let Some(fetch) = self.fetches.front_mut() else {
+        if self.fetches.is_empty() {
             return self.error.take().map(Err);
-        };
-        let checked_at_ms = fetch.get_registry_check_time()?;
+        }
+        let mut merged_count = self.count_merged_fetches();
+        let merged = self.fetches.iter().take(merged_count);
+        // `None`, for an incomplete fetch, is the least.
+        let checked_at_ms = merged.map(PageFetch::get_registry_check_time).min()??;
+        let fetch = &mut self.fetches[0];
         let is_stale =
             self.session.now_ms > checked_at_ms + self.session.options.max_summary_age_ms;
         if is_stale && fetch.get_error().is_none() {
@@ -173,8 +183,12 @@ impl CellReader {
             fetch.set_error(
                 fetch.create_error(&self.session, "its responses are too slow to be fresh"),
             );
+            merged_count = 1;
         }
-        let page = self.take_front_page()?;
+        let mut page = self.take_front_page()?;
+        for _ in 1..merged_count {
+            page.append_page(self.take_front_page()?);
+        }
         self.advance_fetches();
         Some(Ok(page))
     }
@@ -184,20 +198,49 @@ impl CellReader {
         self.fetches.is_empty() && self.error.is_none()
     }
 
+    /// Returns how many of the first fetches make up the next page. Fetches split a sensor's range by
+    /// time, and the readings of a fork do not ascend in both index and time. The parts of a declared
+    /// sensor are therefore returned together, in index order. The result ends with the first incomplete fetch.
+    fn count_merged_fetches(&self) -> usize {
+        if !self.is_index_ordered {
+            return 1;
+        }
+        let (mut reading_count, mut short_count) = (0, self.session.short_page_count);
+        let is_merged = |(fetch, next): &(&PageFetch, &PageFetch)| {
+            reading_count += fetch.count_readings();
+            short_count += u32::from(is_short_fetch(fetch));
+            let registry = self.session.get_registry();
+            let ends = (fetch.selection.sensors.last()).zip(next.selection.sensors.first());
+            ends.is_some_and(|(last, first)| {
+                last.sensor == first.sensor && registry.get_compromise_time_ms(last.sensor).is_some()
+            })
+                && fetch.get_registry_check_time().is_some()
+                && reading_count < MAX_MERGED_READINGS
+                // The wait for slow stations grows only once short pages are taken, and must
+                // reach its maximum before they end the read.
+                && short_count <= MAX_SHORT_PAGES - 3
+                && fetch.get_error().or(next.get_error()).is_none()
+        };
+        let pairs = self.fetches.iter().zip(self.fetches.iter().skip(1));
+        1 + (pairs.take(MAX_MERGED_FETCHES - 1).take_while(is_merged)).count()
+    }
+
     /// Returns a fetch that lists no readings, but the registry records of the first pages.
     fn create_registry_check(&self) -> PageFetch {
         let ranges = self
             .fetches
             .iter()
             .flat_map(|fetch| &fetch.selection.sensors);
-        let mut sensors: Vec<SensorRange> = (ranges.take(MAX_SELECTION_SENSORS))
-            .map(|range| SensorRange {
-                from_ms: 0,
-                to_ms: 0,
-                ..*range
-            })
-            .collect();
+        let mut sensors: Vec<SensorRange> = (ranges
+            .take(MAX_SELECTION_SENSORS + MAX_MERGED_FETCHES))
+        .map(|range| SensorRange {
+            from_ms: 0,
+            to_ms: 0,
+            ..*range
+        })
+        .collect();
         sensors.dedup();
+        sensors.truncate(MAX_SELECTION_SENSORS);
         let cell = self.fetches[0].selection.cell;
         PageFetch::new(Selection { cell, sensors })
             .with_lease(self.session.lease_ms.min(MAX_LEASE_MS))
@@ -213,8 +256,7 @@ impl CellReader {
                 self.fetches.clear();
             }
         }
-        if !fetch.has_uncorroborated_end() || fetch.count_decided_readings() >= SHORT_PAGE_READINGS
-        {
+        if !is_short_fetch(&fetch) {
             self.session.short_page_count = 0;
         } else if self.session.short_page_count < MAX_SHORT_PAGES {
             self.session.short_page_count += 1;
@@ -261,15 +303,19 @@ impl CellReader {
         }
         let mut index = 0;
         while index < self.fetches.len() {
-            let fetch = &mut self.fetches[index];
-            if (index < self.session.options.pipeline_depth.max(1) || fetch.is_started())
-                && let Some(remainder) = fetch.advance(&mut self.session)
+            let depth = self.session.options.pipeline_depth.max(1);
+            if (self.fetches[index].is_started() || index + 1 < self.count_merged_fetches() + depth)
+                && let Some(remainder) = self.fetches[index].advance(&mut self.session)
             {
                 self.fetches.insert(index + 1, PageFetch::new(remainder));
             }
             index += 1;
         }
     }
+}
+
+fn is_short_fetch(fetch: &PageFetch) -> bool {
+    fetch.has_uncorroborated_end() && fetch.count_decided_readings() < SHORT_PAGE_READINGS
 }
 
 impl Operation for CellReader {

@@ -226,7 +226,7 @@ impl CellReaders {
         let reader = CellReader::new(
             registry,
             self.cell,
-            query,
+            query.with_index_order(),
             ReaderOptions::default(),
             self.random.random(),
         );

@@ -141,6 +141,11 @@ impl PageFetch {
         self.has_uncorroborated_end
     }
 
+    pub(super) fn count_readings(&self) -> usize {
+        let sensors = (self.evaluation.iter()).flat_map(|evaluation| &evaluation.sensors);
+        sensors.map(|sensor| sensor.readings.len()).sum()
+    }
+
     pub(super) fn count_decided_readings(&self) -> usize {
         let sensors = self
             .evaluation
