@@ -14,7 +14,7 @@ use crate::{
 /// Covers the rounding of `received_s`, and a `clock_tolerance_ms` that has been lowered since.
 const IMPOSSIBLE_TIME_MARGIN_MS: u64 = 30_000;
 /// The most signatures that an excerpt may carry: two holders of each slot.
-const MAX_SIGNATURE_COUNT: usize = 2 * pastnet_protocol::MAX_SLOTS;
+pub(crate) const MAX_SIGNATURE_COUNT: usize = 2 * pastnet_protocol::MAX_SLOTS;
 
 /// The longest leaf of a testimony, which bounds the evidence for one reading.
 pub const MAX_TESTIMONY_LEAF_BYTES: usize = 16 << 10;

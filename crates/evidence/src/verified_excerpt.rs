@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use pastnet_protocol::CellId;
 use rayon::prelude::*;
 
+use crate::excerpt::MAX_SIGNATURE_COUNT;
 use crate::{
     Error, Excerpt, Hash, LeafRef, MAX_TESTIMONY_LEAF_BYTES, MerkleTree, Registry, Result,
     Signature, SignatureVerifier, Statement, StatementKind, hash_leaf, is_valid_reading,
@@ -40,6 +41,32 @@ impl VerifiedExcerpt {
 
     pub fn remove_key_proofs(&mut self) {
         (self.excerpt.signatures.iter_mut()).for_each(|signature| signature.key_proof = Vec::new());
+    }
+
+    /// If `copy` is of the same seal, adds its signatures that count under `registry`. Keeps the
+    /// earliest key period of each signer, because whatever voids that also voids the later ones.
+    pub fn merge_signatures(&mut self, registry: &Registry, copy: &Self) {
+        let (statement, signatures) = (self.excerpt.statement, &mut self.excerpt.signatures);
+        if statement.kind != StatementKind::Seal || statement != copy.statement {
+            return;
+        }
+        let is_counted = |signature: &&Signature| {
+            (registry.get_signer_tenure(statement.cell, signature, &statement.root)).is_some()
+        };
+        if !copy.signatures.iter().any(|added| is_counted(&added)) {
+            return;
+        }
+        // The own signatures are filtered too, so that a padded copy leaves room for the others.
+        let own = std::mem::take(signatures);
+        for added in own.iter().chain(&copy.signatures).filter(is_counted) {
+            match (signatures.iter()).position(|held| held.station == added.station) {
+                Some(index) if added.period < signatures[index].period => {
+                    signatures[index] = added.clone()
+                }
+                None if signatures.len() < MAX_SIGNATURE_COUNT => signatures.push(added.clone()),
+                _ => {}
+            }
+        }
     }
 
     /// Returns the excerpt.

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_evidence::read::{Listing, Selection, is_listed_time};
-use pastnet_evidence::{Excerpt, LeafRef, Statement, VerifiedExcerpt, verify_excerpts};
+use pastnet_evidence::{
+    Excerpt, LeafRef, Statement, StatementKind, VerifiedExcerpt, verify_excerpts,
+};
 use pastnet_protocol::{SensorId, StationId};
 
 use super::Session;
@@ -30,6 +32,9 @@ fn get_key(excerpt: &Excerpt) -> ExcerptKey {
 pub(super) struct EvidencePool {
     excerpts: BTreeMap<SensorId, Vec<VerifiedExcerpt>>,
     keys: BTreeSet<ExcerptKey>,
+    /// By statement and leaf index, the index in `excerpts` of a sealed leaf's first copy, which gets
+    /// the signatures of the later ones. Each station stores only `q` or `q + 1` of a seal's signatures.
+    first_copy_indices: BTreeMap<(Statement, u32), usize>,
 }
 
 impl EvidencePool {
@@ -59,7 +64,15 @@ impl EvidencePool {
                 && self.keys.insert(get_key(&excerpt))
             {
                 size_bytes += excerpt.get_size_bytes();
-                self.excerpts.entry(sensor).or_default().push(excerpt);
+                let held = self.excerpts.entry(sensor).or_default();
+                if excerpt.statement.kind == StatementKind::Seal {
+                    let key = (excerpt.statement, excerpt.leaf_index);
+                    let index = *self.first_copy_indices.entry(key).or_insert(held.len());
+                    if let Some(first_copy) = held.get_mut(index) {
+                        first_copy.merge_signatures(&session.view.0, &excerpt);
+                    }
+                }
+                held.push(excerpt);
             }
         }
         size_bytes

@@ -256,6 +256,8 @@ impl<'a> Evaluator<'a> {
             let mut facts = self.collect_facts(group);
             facts.is_refuted = conflicts.contains(&group_index);
             let mut reading = context.evaluate(&facts);
+            // Also without a quorum: a slot that is asked for a remainder first is not asked again.
+            evaluation.lacks_evidence |= reading.verdict == Verdict::NotariesCompromised;
             if !evaluation.has_quorum {
                 reading.verdict = Verdict::NoQuorum;
             } else if let Some(proven_s) = claims.get_proven_s(group)
@@ -272,7 +274,6 @@ impl<'a> Evaluator<'a> {
                 });
                 write_back.extend(claims.list_testimony_indices(group));
             }
-            evaluation.lacks_evidence |= reading.verdict == Verdict::NotariesCompromised;
             reading.facts = self.keeps_facts.then(|| Box::new(facts));
             evaluation.readings.push(reading);
         }
