@@ -4,7 +4,7 @@
 
 **J10: declaring three signers of a seal voids readings that verified in the hour before.** A seal replaces testimony of the previous key period, and with five signatures, three declarations leave two.
 Those two cannot be told from captured stations that are not yet declared, so the verdict is right for the evidence that remains. The only fix is to keep the testimony of nearly every seal, at several
-times the size of all segments. It takes more than `k` declared stations.
+times the size of all segments. It takes more than `k` declared stations. That fix was [built and measured](bug-known-J10-declared-seal-signers.md) later.
 
 **J32: a verified reading is `pending` again after a disk loss during an open read.** A slot lists a certificate, loses its disk and catches up before its peers have the certificate. With `k` captured
 members, a later quorum can then lack it until the honest holders have passed it on. A second round of summaries in every read would detect the restart.
