@@ -7,4 +7,4 @@
   again if that evidence shows no omitted or downgraded reading, and keep the rows verified that it verifies. The voided summaries then confirm no record.
 - **Test.** The cases `renewed-*`: one genuine exhibit, and seven that must not be accepted.
 - **Cost.** A records file with evidence has version 2. In a cell with a replaced or declared station, `records` verifies the exhibit first.
-- **Open.** Records that are requested by id, site or sensor, or from a gateway, have no such evidence. A page also stays unproven if a reading of its time arrived after its as-of time.
+- **Later.** See [J18c](bug-known-J18c-records-without-a-path.md) for records without the path, and [totals4-6](bug-totals4-6-reading-in-flight.md) for readings that arrived after the as-of time.

@@ -205,6 +205,7 @@ class Sensor:
     site: str
     variables: list[list[str]]  # The name and the unit of each channel.
     sample_period_ms: int
+    window_length: int
     installed_at_ms: int
     predecessor: int | None
     attributes: dict[str, str]
@@ -515,8 +516,8 @@ class Registry:
         )
         if not candidates or any(entry is None or entry != candidates[0] for entry in candidates):
             return []
-        name, site, variables, sample_period_ms, _, installed_at_ms, _, *others = candidates[0]
-        original = Sensor(name, site, variables, sample_period_ms, installed_at_ms, *others)
+        name, site, variables, period_ms, window_length, installed_at_ms, _, *others = candidates[0]
+        original = Sensor(name, site, variables, period_ms, window_length, installed_at_ms, *others)
         fields: list[tuple[int, str, Any]] = []
         for stored_ms, record in sorted(self.list_stored("amendment", sensor >> 20)):
             if sensor in record.value["sensors"]:

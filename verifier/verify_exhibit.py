@@ -658,7 +658,8 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
         require(exhibit.ranges.keys() & newer.list_devices(site), f"site {site!r} is not included")
         if exhibit.version == 1:
             warnings.add("a version 1 exhibit cannot prove that it has every device of a site")
-    print(f"complete as of {format_time(min(map(min, as_of_times.values())))}")
+    proven_ms = min(map(min, as_of_times.values())) - CERTIFICATION_DELAY_MS * is_superseded
+    print(f"complete as of {format_time(max(proven_ms, 0))}")
     if files:
         trusted = [(item.sensor, item.as_of_ms) for item in quorums]
         as_of_ms = min(dict(sorted(trusted)).get(sensor, -1) for sensor in exhibit.ranges)

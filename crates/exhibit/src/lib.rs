@@ -12,7 +12,9 @@ mod writer;
 pub use archive_extent::{ArchiveExtent, find_archive_extent};
 pub use export::{export_archived_exhibit, export_exhibit};
 pub use list::{ExhibitEntry, ExhibitList};
-pub use records::{UnmigratedRegistry, export_exhibit_records, export_records};
+pub use records::{
+    UnmigratedRegistry, export_exhibit_records, export_listed_records, export_records,
+};
 pub use request::{ExhibitRequest, TotalsOptions, refresh_sites, resolve_time_zone};
 pub use totals::{MAX_TOTAL_ATTEMPTS, compute_archived_totals, compute_totals};
 pub use writer::ExhibitWriter;

@@ -5,7 +5,8 @@ use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use pastnet_evidence::{Declaration, Registry, SeriesRecord, Subject, get_key_period};
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Declaration, Registry, SeriesRecord, Subject, Tenure, get_key_period};
 use pastnet_protocol::SensorId;
 use pastnet_verify::{Findings, Header};
 use serde::{Deserialize, Serialize};
@@ -78,6 +79,34 @@ impl ExhibitEntry {
                         && declaration.get_capture_period() <= get_key_period(self.created_at_ms)
                 }
             })
+    }
+
+    /// Returns the ranges of the sensors in whose cells a declaration or a replacement can void a
+    /// signature of this exhibit. The entry does not name the signers.
+    pub fn list_exposed_ranges(&self, registry: &Registry) -> Vec<SensorRange> {
+        let period = get_key_period(self.created_at_ms);
+        let is_exposed = |tenure: &Tenure| {
+            // The exhibit's own records had an earlier replacement.
+            let is_recent = (tenure.until_ms)
+                .is_none_or(|until_ms| get_key_period(until_ms).saturating_add(1) >= period);
+            let capture_period = registry.get_capture_period(tenure.station);
+            is_recent
+                && (tenure.is_key_retired(period)
+                    || capture_period.is_some_and(|capture_period| capture_period <= period))
+        };
+        (self.sensors.iter())
+            .filter(|sensor| {
+                registry
+                    .list_tenures(sensor.id.cell())
+                    .iter()
+                    .any(is_exposed)
+            })
+            .map(|sensor| SensorRange {
+                sensor: sensor.id,
+                from_ms: sensor.from_ms,
+                to_ms: (sensor.complete_until_ms).max(sensor.from_ms.saturating_add(1)),
+            })
+            .collect()
     }
 
     /// Returns whether `series` applies to a time and a sensor of this exhibit.

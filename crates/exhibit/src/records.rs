@@ -11,7 +11,10 @@ use pastnet_verify::format::EvidencePage;
 use pastnet_verify::{RecordsFile, VerifyOptions, verify_exhibit};
 
 use crate::export::{read_quorum_page, split_page};
-use crate::refresh_sites;
+use crate::{ExhibitEntry, refresh_sites};
+
+/// The most evidence that is read for a listed exhibit. A gateway holds it in memory.
+const MAX_LISTED_EVIDENCE_BYTES: usize = 32 << 20;
 
 /// An export would disclose more than its proof needs.
 #[derive(Debug, thiserror::Error)]
@@ -48,23 +51,33 @@ pub(crate) async fn read_record_pages(
         return Ok(Vec::new());
     }
     // No reading has this timestamp, so the summaries disclose nothing but record ids.
-    read_pages(client, Query::new(sensors, u64::MAX - 1, u64::MAX)).await
+    let query = Query::new(sensors, u64::MAX - 1, u64::MAX);
+    read_pages(client, query, |_| true).await
 }
 
-async fn read_pages(client: &Client, query: Query) -> Result<Vec<EvidencePage>> {
+/// Returns the pages of `query`, up to the first for which `is_kept` is false.
+async fn read_pages(
+    client: &Client,
+    query: Query,
+    mut is_kept: impl FnMut(&EvidencePage) -> bool,
+) -> Result<Vec<EvidencePage>> {
     let query = Query {
         keep_evidence: true,
         ..query
     };
     let (mut stream, mut pages) = (client.read(query), Vec::new());
     while let Some(page) = read_quorum_page(client, &mut stream).await? {
-        pages.extend(
-            (split_page(page).into_iter()).map(|(range, summaries, excerpts)| EvidencePage {
+        for (range, summaries, excerpts) in split_page(page) {
+            let page = EvidencePage {
                 range,
                 summaries,
                 excerpts: excerpts.into_iter().map(Into::into).collect(),
-            }),
-        );
+            };
+            if !is_kept(&page) {
+                return Ok(pages);
+            }
+            pages.push(page);
+        }
     }
     Ok(pages)
 }
@@ -99,7 +112,40 @@ pub async fn export_exhibit_records(
     let mut evidence = Vec::new();
     for range in result.map_or(Vec::new(), |findings| findings.voided_ranges) {
         let query = Query::new(vec![range.sensor], range.from_ms, range.to_ms);
-        evidence.extend(read_pages(client, query).await?);
+        evidence.extend(read_pages(client, query, |_| true).await?);
+    }
+    match evidence.is_empty() {
+        true => Ok(file),
+        false => export_records_with(client, sensors, evidence, may_disclose).await,
+    }
+}
+
+/// Like [`export_exhibit_records`] for an exhibit of which only the list's `entry` is known. The
+/// evidence covers its whole exposed ranges, and is left out above `MAX_LISTED_EVIDENCE_BYTES`.
+pub async fn export_listed_records(
+    client: &Client,
+    entry: &ExhibitEntry,
+    sensors: &[SensorId],
+    may_disclose: bool,
+) -> Result<RecordsFile> {
+    // This read also brings the declarations and replacements into the client's registry.
+    let file = export_records(client, sensors, may_disclose).await?;
+    let (mut evidence, mut size_bytes) = (Vec::new(), 0);
+    for range in entry.list_exposed_ranges(&client.get_registry()) {
+        let query = Query::new(vec![range.sensor], range.from_ms, range.to_ms);
+        let is_within_limit = |page: &EvidencePage| {
+            size_bytes += page.clone().into_line().len();
+            size_bytes <= MAX_LISTED_EVIDENCE_BYTES
+        };
+        evidence.extend(read_pages(client, query, is_within_limit).await?);
+        if size_bytes > MAX_LISTED_EVIDENCE_BYTES {
+            tracing::warn!(
+                "the current evidence for exhibit {} exceeds {MAX_LISTED_EVIDENCE_BYTES} bytes and is \
+                 left out; give `pastnet records` the exhibit's path",
+                entry.id
+            );
+            return Ok(file);
+        }
     }
     match evidence.is_empty() {
         true => Ok(file),

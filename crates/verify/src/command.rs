@@ -142,7 +142,7 @@ fn print_findings(findings: &Findings, is_json: bool) -> Result<()> {
         };
         format!(
             "{findings}\nAccepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above that the stations had saved by {}. The exhibit proves nothing about later deliveries, or about other sensors or times.{notice}",
-            pastnet_rows::format_timestamp(findings.as_of_ms)
+            pastnet_rows::format_timestamp(findings.get_proven_as_of_ms())
         )
     } else {
         let causes = shorten_list(objections.iter().cloned(), objections.len() as u64);

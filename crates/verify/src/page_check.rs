@@ -181,8 +181,8 @@ impl PageChecker<'_> {
             has_corrected_rows: false,
             is_renewed: false,
         };
-        if let Some(renewals) = self.renewals {
-            renewals.renew_page(&mut page);
+        if let Some((renewals, newer_registry)) = self.renewals.zip(self.newer_registry) {
+            renewals.renew_page(newer_registry, &mut page);
         }
         Ok(page)
     }

@@ -49,15 +49,27 @@ pub(crate) fn find_voided_range(page: &CheckedPage) -> Option<SensorRange> {
         .then(|| get_claimed_range(page))
 }
 
+/// Returns whether `current` can have reached the stations after the summaries of `page` were signed.
+///
+/// With a `window_length` above 1, a receive time can be that of a late witness, long after the ack.
+/// It therefore excuses only a reading of the last [`CERTIFICATION_DELAY_MS`].
+fn is_received_later(page: &CheckedPage, current: &Reading, window_length: u8) -> bool {
+    (current.received_at_s).is_some_and(|time_s| u64::from(time_s) >= page.as_of_ms / 1000)
+        && (window_length == 1
+            || current.timestamp_ms >= page.as_of_ms.saturating_sub(CERTIFICATION_DELAY_MS))
+}
+
 /// Returns whether `page` states what it had to about `current`, which is a renewed reading.
-fn is_stated(page: &CheckedPage, current: &Reading) -> bool {
+fn is_stated(page: &CheckedPage, current: &Reading, window_length: u8) -> bool {
     let was_due = current.verdict == Verdict::Verified
         && (current.received_at_s).is_some_and(|time_s| {
             u64::from(time_s) * 1000 + CERTIFICATION_DELAY_MS <= page.as_of_ms
         });
     current.is_omitted
         || count_values(current) == 0
-        || current.timestamp_ms >= page.as_of_ms.min(page.range.to_ms)
+        || !(page.range.from_ms..page.as_of_ms.min(page.range.to_ms))
+            .contains(&current.timestamp_ms)
+        || is_received_later(page, current, window_length)
         || get_reading(&page.readings, current)
             .is_some_and(|stated| stated.verdict == Verdict::Verified || !was_due)
 }
@@ -86,13 +98,15 @@ impl Renewals {
         renewals
     }
 
-    /// Returns the readings of the pages that tile the claim of `page`, if none is older than it.
+    /// Returns the readings of the pages that cover the claim of `page`, if none is older than it.
     fn list_readings(&self, page: &CheckedPage) -> Option<Vec<&Reading>> {
         let (range, mut readings) = (get_claimed_range(page), Vec::new());
         let mut from_ms = range.from_ms;
         while from_ms < range.to_ms {
-            let renewed = (self.0.get(&(range.sensor, from_ms)))
-                .filter(|renewed| renewed.as_of_ms >= page.as_of_ms)?;
+            let mut started = self.0.range((range.sensor, 0)..=(range.sensor, from_ms));
+            let (_, renewed) = started.next_back().filter(|(_, renewed)| {
+                renewed.to_ms > from_ms && renewed.as_of_ms >= page.as_of_ms
+            })?;
             readings.extend(&renewed.readings);
             from_ms = renewed.to_ms;
         }
@@ -101,10 +115,14 @@ impl Renewals {
 
     /// Trusts `page` again if its renewal shows no omission. Its verified readings that the renewal
     /// verifies too then stay verified under the newer records.
-    pub fn renew_page(&self, page: &mut CheckedPage) {
-        let Some(renewed) = (self.list_readings(page))
-            .filter(|renewed| renewed.iter().all(|current| is_stated(page, current)))
-        else {
+    pub fn renew_page(&self, registry: &Registry, page: &mut CheckedPage) {
+        let window_length =
+            (registry.get_sensor(page.range.sensor)).map_or(u8::MAX, |sensor| sensor.window_length);
+        let Some(renewed) = (self.list_readings(page)).filter(|renewed| {
+            renewed
+                .iter()
+                .all(|current| is_stated(page, current, window_length))
+        }) else {
             return;
         };
         (page.is_renewed, page.still_has_trusted_summaries) = (true, true);

@@ -2,10 +2,11 @@
 
 The exhibit has unsealed rows, and is made while two members are off, which fixes its five signers. Default: three of them are replaced, all healthy.
 `declared`: 4 hours later, one signer is declared captured from before the exhibit, and replaced. control: nothing is replaced.
-`by_site`: the records are requested for the site, without the exhibit.
+`by_site`: the records are requested for the site, without the exhibit. `by_id`: they are requested for the exhibit's id.
 """
 
 import csv
+import re
 import sys
 import time
 
@@ -84,6 +85,8 @@ def main():
         cluster.run_fleet("8s")
     site = next(csv.DictReader(open(cluster.get_path("exhibit", "readings.csv"))))["site"]
     selection = f"--site={site}" if "by_site" in sys.argv else "exhibit"
+    if "by_id" in sys.argv:
+        selection = re.search("[0-9a-f]{8}(-[0-9a-f]{8}){3}", verify.stdout)[0]
     cluster.run_command("records", selection, "--output", "records.json")
     result = run_verifier(cluster, "exhibit", "--records", "records.json")
     log_message(

@@ -15,7 +15,7 @@ use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Registry;
 use pastnet_exhibit::{
     ExhibitEntry, ExhibitRequest, TotalsOptions, UnmigratedRegistry, export_exhibit,
-    export_records, resolve_time_zone,
+    export_listed_records, export_records, resolve_time_zone,
 };
 use pastnet_verify::Header;
 use pastnet_verify::totals::{Interval, TotalKind, VolumeUnit};
@@ -124,15 +124,17 @@ pub async fn get_records(
     State(gateway): State<Arc<Gateway>>,
     mut parameters: Parameters,
 ) -> ApiResult {
-    let sensors = match parameters.take_fields::<RecordsParameters>()?.exhibit {
-        Some(id) => (gateway
+    let find_entry = |id: String| {
+        (gateway
             .exhibits
             .find_entry(&id)
             .map_err(ApiError::internal)?)
-        .ok_or_else(|| {
-            ApiError::not_found(format!("exhibit {id:?} is not in this gateway's list"))
-        })?
-        .list_sensor_ids(),
+        .ok_or_else(|| ApiError::not_found(format!("exhibit {id:?} is not in this gateway's list")))
+    };
+    let id = parameters.take_fields::<RecordsParameters>()?.exhibit;
+    let entry = id.map(find_entry).transpose()?;
+    let sensors = match &entry {
+        Some(entry) => entry.list_sensor_ids(),
         None => {
             RowSelection::resolve(&gateway, &mut parameters)
                 .await?
@@ -140,10 +142,15 @@ pub async fn get_records(
         }
     };
     parameters.reject_unknown()?;
-    let _permit = gateway.acquire_permit(false).await?;
-    let records = export_records(&gateway.client, &sensors, false)
-        .await
-        .map_err(convert_error)?;
+    let client = &gateway.client;
+    let is_bulk = (entry.as_ref())
+        .is_some_and(|entry| !entry.list_exposed_ranges(&client.get_registry()).is_empty());
+    let _permit = gateway.acquire_permit(is_bulk).await?;
+    let records = match &entry {
+        Some(entry) => export_listed_records(client, entry, &sensors, false).await,
+        None => export_records(client, &sensors, false).await,
+    }
+    .map_err(convert_error)?;
     Ok((
         [(header::CONTENT_TYPE, "application/json")],
         records.encode(),

@@ -7,7 +7,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
-use pastnet_exhibit::{export_exhibit_records, export_records};
+use pastnet_exhibit::{
+    ExhibitEntry, export_exhibit_records, export_listed_records, export_records,
+};
 use pastnet_protocol::SensorId;
 use pastnet_verify::read_header;
 
@@ -46,23 +48,27 @@ pub struct Arguments {
     disclose_locations: bool,
 }
 
-fn list_exhibit_sensors(connection: &Connection, exhibit: &str) -> Result<Vec<SensorId>> {
+/// Returns the sensors of `exhibit`, and its entry in the list unless it is a path.
+fn resolve_exhibit(
+    connection: &Connection,
+    exhibit: &str,
+) -> Result<(Vec<SensorId>, Option<ExhibitEntry>)> {
     if Path::new(exhibit).exists() {
-        return Ok(read_header(exhibit.as_ref())?.list_sensors());
+        return Ok((read_header(exhibit.as_ref())?.list_sensors(), None));
     }
     let entry = open_exhibit_list(&connection.deployment).find_entry(exhibit)?;
     let entry = entry.with_context(|| {
         format!("{exhibit:?} is neither a path nor an id in `pastnet exhibit --list`")
     })?;
-    Ok(entry.list_sensor_ids())
+    Ok((entry.list_sensor_ids(), Some(entry)))
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let connection = Connection::open(&arguments.deployment.directory)?;
     let registry = connection.try_refresh_all_cells();
-    let mut sensors = match &arguments.exhibit {
-        Some(exhibit) => list_exhibit_sensors(&connection, exhibit)?,
-        None => Vec::new(),
+    let (mut sensors, entry) = match &arguments.exhibit {
+        Some(exhibit) => resolve_exhibit(&connection, exhibit)?,
+        None => (Vec::new(), None),
     };
     ensure!(
         sensors
@@ -77,11 +83,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         sensors.extend(registry.list_site_sensors(&site));
     }
     let (client, may_disclose) = (&connection.client, arguments.disclose_locations);
-    let exhibit_path = (arguments.exhibit.as_ref().map(Path::new)).filter(|path| path.exists());
     let export = async {
-        match exhibit_path {
-            Some(path) => export_exhibit_records(client, path, &sensors, may_disclose).await,
-            None => export_records(client, &sensors, may_disclose).await,
+        match (&entry, &arguments.exhibit) {
+            (Some(entry), _) => export_listed_records(client, entry, &sensors, may_disclose).await,
+            (None, Some(path)) => {
+                export_exhibit_records(client, path.as_ref(), &sensors, may_disclose).await
+            }
+            (None, None) => export_records(client, &sensors, may_disclose).await,
         }
     };
     let bytes = connection.runtime.block_on(export)?.encode();

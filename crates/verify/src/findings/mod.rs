@@ -119,6 +119,13 @@ impl Findings {
         counts.sum::<u64>() + self.derived_row_count
     }
 
+    /// Returns the time by which no saved reading is omitted. It precedes `as_of_ms` if newer records
+    /// stand in for summaries, because they cannot tell which readings were still in flight then.
+    pub fn get_proven_as_of_ms(&self) -> u64 {
+        let margin_ms = CERTIFICATION_DELAY_MS * u64::from(self.has_superseded_summaries);
+        self.as_of_ms.saturating_sub(margin_ms)
+    }
+
     /// Returns each reason for which the exhibit is not accepted although its rows match its evidence.
     pub fn list_objections(&self) -> Vec<String> {
         let mut objections = Vec::new();
@@ -148,7 +155,7 @@ impl Findings {
         objections.extend(self.list_missing_proofs());
         if !objections.is_empty() && !self.voided_ranges.is_empty() {
             objections.push(
-                "the newer records void some of the signatures; given the exhibit's path, `pastnet records` \
+                "the newer records void some of the signatures; given the exhibit's path or id, `pastnet records` \
                  adds the stations' current proofs of those times"
                     .to_owned(),
             );

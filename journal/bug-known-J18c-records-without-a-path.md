@@ -1,0 +1,19 @@
+# J18c: records that were requested without the exhibit's path did not renew it
+
+- **Found by** the author of the fix of [J18](bug-known-J18-replaced-signers.md), as its open part.
+- **Symptom.** After three signers were replaced, `verify --records` exited with 3 under the records for the exhibit's id, site or sensor.
+- **Cause.** Only the exhibit's files told which pages were void, and a renewal had to start exactly where its page did.
+- **Fix.** Given an id, `records` and the gateway take the ranges from the exhibit list, and add their current evidence if a replacement or a declaration exposes a key of the
+  exhibit's time. A renewal may now start before its page.
+- **Test.** The cases `renewed-by-longer-page` and `renewed-by-later-page`, and `tests/checks/known-bugs.sh --fixed J18c-id`.
+- **Cost.** The list does not name the signers, so the file has the evidence of the whole exhibit. Above 32 MiB it has none, and the path is needed.
+
+## A file for a site or a sensor stays open
+
+Such a request names no time range, and the void summaries can be of any range of the past.
+
+- Accepting the exhibit without current evidence admits `renewed-omitted-reading`: the holder of the retired keys signs summaries without a reading, dates them before the
+  replacements, and gets "Accepted" for a lower total.
+- Adding the evidence of all time, or of every listed exhibit of the site, gives the recipient readings that were disclosed to somebody else, or to nobody.
+
+The verifier's objection names the remedy, which is the exhibit's path or id.
