@@ -19,6 +19,9 @@ fn seal_signatures_are_merged_across_the_copies_of_all_stations() {
             cell.stations[station].seals = Some(vec![seal]);
         }
         // The first source then delivers the seal, and not the certificates that the others list.
+        for station in &mut cell.stations {
+            (station.registry, station.latency_ms) = (cell.keys.registry.clone(), 400);
+        }
         cell.set_behavior(0, Behavior::Honest);
         cell.stations[0].has_certificates = has_early_quorum;
         let result = cell.read_all();

@@ -533,7 +533,8 @@ impl MockCell {
             .list_covered_ranges(complete)
             .filter(|range| range.sensor == SENSOR)
         {
-            excerpts.extend(station.seals.clone().unwrap_or_else(|| {
+            let own_seals = (station.seals.clone()).filter(|_| self.list_seals(range).count() > 0);
+            excerpts.extend(own_seals.unwrap_or_else(|| {
                 self.list_seals(range)
                     .map(|(_, seal)| seal.clone())
                     .collect()
