@@ -10,3 +10,5 @@
   declaration reopens the readings whose verdict it could change.
 - **Test.** `a_sealed_reading_stays_open_while_testimony_can_lower_its_receive_time` in `crates/client/tests/follower.rs`.
 - **Cost.** Such a reading stays in the follower for the rest of its minute.
+- **Seen again** by another tester in 4 of 14 fault runs with seals every 5 to 10 s, by 3 to 12 s, with testimony under a minute late. The trigger was not isolated.
+  The likely causes are the follower that sees only the seal, and the import of archived seals without the kept certificates. No further fix was tried.
