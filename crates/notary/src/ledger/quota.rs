@@ -76,9 +76,11 @@ impl Quotas {
             && usage.repair[slot] < MAX_PER_REPAIR_PEER_AND_SENSOR / divisor
     }
 
-    /// Returns true if this notary may vouch for one more window of the sensor.
+    /// Returns true if this notary may vouch for one more window of the sensor. No sensor takes more
+    /// than remains free, so each stolen one leaves half of that to the others.
     pub fn has_vouch_capacity(&self, usage: &SensorUsage) -> bool {
-        usage.open_vouches < RESERVED_PER_SENSOR || self.open_vouches < MAX_OPEN_VOUCHES
+        let free_count = MAX_OPEN_VOUCHES.saturating_sub(self.open_vouches);
+        usage.open_vouches < RESERVED_PER_SENSOR.max(free_count)
     }
 
     /// Adds `delta` to the number of the sensor's vouches that are neither certified nor sealed.
@@ -130,5 +132,31 @@ impl Quotas {
             Source::Repair(_) => _ = [&mut usage.repair, &mut self.repair].map(add),
             Source::Testimony(_) => add(&mut self.testimony),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Adds open vouches of a new sensor until one is refused, and returns their count.
+    fn exhaust_vouch_capacity(quotas: &mut Quotas) -> u32 {
+        let mut usage = SensorUsage::default();
+        while quotas.has_vouch_capacity(&usage) {
+            quotas.add_open_vouches(1, &mut usage);
+        }
+        usage.open_vouches
+    }
+
+    #[test]
+    fn stolen_sensors_leave_vouch_capacity_for_the_backlog_of_another() {
+        let mut quotas = Quotas::default();
+        for _ in 0..5 {
+            assert!(exhaust_vouch_capacity(&mut quotas) > 4 * MAX_PER_SENSOR);
+        }
+        for _ in 0..100 {
+            assert!(exhaust_vouch_capacity(&mut quotas) >= RESERVED_PER_SENSOR);
+        }
+        assert!(quotas.open_vouches <= MAX_OPEN_VOUCHES + 100 * RESERVED_PER_SENSOR);
     }
 }

@@ -569,7 +569,7 @@ fn vouches_that_never_certify_stop_below_the_signer_quota_and_spare_other_sensor
             ledger.vouch_changed_windows(reading.timestamp_ms);
         }
     }
-    assert!((196_608..196_612).contains(&ledger.state.counters.vouched_readings));
+    assert!((98_304..98_308).contains(&ledger.state.counters.vouched_readings));
     assert!(ledger.state.quotas.has_vouch_capacity(&Default::default()));
 }
 
