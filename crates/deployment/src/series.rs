@@ -1,7 +1,6 @@
 //! Builds the records of ratings, shifts and annotations, and keeps them on all devices of a site.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::discriminant;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{Record, RecordBody, Registry, SeriesEffect, SeriesEntry, SeriesRecord};
@@ -9,18 +8,14 @@ use pastnet_protocol::SensorId;
 
 use crate::change::ChangeBuilder;
 use crate::site_series::{
-    AmendedSensors, DeviceRecord, SeriesConflict, SiteSeries, are_equivalent, list_active_records,
-    list_device_records, require_no_conflicts,
+    AmendedSensors, DeviceRecord, SeriesConflict, SiteSeries, are_equivalent, are_tied,
+    list_active_records, list_device_records, require_no_conflicts,
 };
 use crate::void_series::{list_series_sensors, list_void_copies};
 
 /// Returns whether the later of two entries can replace the earlier one.
 fn are_competing(left: &SeriesEntry, right: &SeriesEntry) -> bool {
-    matches!(
-        left.effect,
-        SeriesEffect::Rating(_) | SeriesEffect::Shift(_)
-    ) && discriminant(&left.effect) == discriminant(&right.effect)
-        && (&left.site, left.from_ms) == (&right.site, right.from_ms)
+    left.site == right.site && are_tied(left, right)
 }
 
 /// Returns the sensors that a record of `entry` names, whether it is in force or not.

@@ -140,7 +140,7 @@ fn find_rating<'a>(entry: &'a SeriesEntry, variable: &str) -> Option<&'a Rating>
 }
 
 /// Returns whether only the later stored of two entries of one site applies.
-fn are_tied(left: &SeriesEntry, right: &SeriesEntry) -> bool {
+pub(crate) fn are_tied(left: &SeriesEntry, right: &SeriesEntry) -> bool {
     left.from_ms == right.from_ms && can_supersede(left, right)
 }
 

@@ -876,3 +876,30 @@ fn rating_cannot_change_the_unit_of_an_offset() {
     equal.reason = "new survey".to_owned();
     add_entry(&mut fixture, &equal).unwrap();
 }
+
+#[test]
+fn rating_of_another_derived_variable_does_not_replace_one_with_the_same_start() {
+    let mut fixture = Fixture::new();
+    let ratings = ["discharge", "spill"].map(|name| create_derived_rating(name, "m3/s", START_MS));
+    fixture.add_entries(&ratings);
+    fixture.add_entries(&ratings[..1]);
+    assert_eq!(fixture.list_entries(DEVICE), ratings);
+    fixture.withdraw_entry(&ratings[0]).unwrap();
+    assert_eq!(fixture.list_entries(DEVICE), ratings[1..]);
+}
+
+#[test]
+fn operator_withdraws_its_tied_rating_within_a_later_one_of_the_root_key() {
+    let mut fixture = Fixture::new();
+    let ratings = ["1", "2"].map(|coefficient| SeriesEntry {
+        from_ms: START_MS + 1,
+        ..create_rating(coefficient, "m")
+    });
+    fixture.add_entries(&ratings[..1]);
+    fixture.add_entries(&ratings[1..]);
+    let (root_key, earlier) = (fixture.cell.root_key.clone(), [create_rating("3", "m")]);
+    (fixture.apply_change_with_key(&root_key, |it| it.add_series_entries(&earlier))).unwrap();
+    let successor = fixture.replace_sensor(DEVICE, "new");
+    fixture.withdraw_entry(&ratings[1]).unwrap();
+    assert!(fixture.list_entries(successor).contains(&ratings[0]));
+}

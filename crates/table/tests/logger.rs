@@ -436,3 +436,16 @@ fn table_can_be_shorter_than_its_preamble() {
         2025/03/02,00:00:00,4.100\n";
     assert_eq!(parse_values(text, "value").unwrap(), ["4.100"]);
 }
+
+#[test]
+fn repeated_time_of_day_or_coarse_time_is_no_second_series() {
+    let rows = (0..30).map(|hour| format!("{},{:02}:00,1\n", 153 + hour / 24, hour % 24));
+    let text = "DOY,Time,value\n".to_owned() + &String::from_iter(rows);
+    assert_eq!(parse_values(&text, "value").unwrap().len(), 30);
+    let rows = (0..120).map(|index| {
+        let battery = 127 - u8::from(index >= 51) - u8::from(index >= 57);
+        format!("06/01/2020 00:{:02},{battery},1\n", index / 6)
+    });
+    let text = "Time,Battery,value\n".to_owned() + &String::from_iter(rows);
+    assert_eq!(parse_values(&text, "value").unwrap().len(), 120);
+}

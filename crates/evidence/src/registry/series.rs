@@ -47,7 +47,11 @@ impl Registry {
         let has_entry = |device: SensorId| {
             let records = self.list_series_records(device).into_iter();
             let in_force = records.filter(|stored| stored.withdrawal.is_none());
-            in_force.map(|stored| stored.entry).rfind(is_tied) == Some(entry)
+            // An operator can withdraw another operator's rating, and then copies the one that it had replaced.
+            let candidates = in_force.filter(|stored| {
+                stored.entry == entry || self.is_root_key(stored.record.get_signer())
+            });
+            candidates.map(|stored| stored.entry).rfind(is_tied) == Some(entry)
         };
         self.starts_within_root_rating(entry, sensor)
             || self

@@ -272,7 +272,7 @@ pub fn is_time(cell: &str) -> bool {
 
 /// Returns the number of words and numbers before the hour of `time`, up to 3. A time that has
 /// lost the start of its date has fewer than the others; one that omits seconds or midnight does not.
-fn count_date_parts(time: &str) -> usize {
+pub fn count_date_parts(time: &str) -> usize {
     let date = (time.split_once(':')).map_or(time, |(start, _)| {
         start.trim_end_matches(|character: char| character.is_ascii_digit())
     });

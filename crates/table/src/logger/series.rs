@@ -1,11 +1,11 @@
 //! Selects one series from a file in long format, whose value column interleaves several.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use crate::{Row, Table, abbreviate, normalize_name};
 
 use super::LoggerFileError;
-use super::rows::is_time;
+use super::rows::{count_date_parts, is_time};
 
 /// The normalized names of columns that say what a row measures, or where.
 const SERIES_COLUMN_NAMES: [&str; 16] = [
@@ -107,7 +107,7 @@ fn has_cycle(time_groups: &[&[&Row]], index: usize) -> bool {
 }
 
 /// Returns whether the column at `index` has each of its values in one run of several rows, and some run has
-/// only times that another has too. The hour that daylight saving time repeats is followed by new times.
+/// only times that the longest has too. The hour that daylight saving time repeats is followed by new times.
 fn has_contained_run(rows: &[&Row], time_indices: &[usize], index: usize) -> bool {
     let runs = rows.chunk_by(|first, second| first.get_cell(index) == second.get_cell(index));
     let mut values = HashSet::new();
@@ -119,12 +119,12 @@ fn has_contained_run(rows: &[&Row], time_indices: &[usize], index: usize) -> boo
     let list_times = |run: &[&Row]| {
         HashSet::<String>::from_iter(run.iter().map(|row| join_cells(row, time_indices)))
     };
-    let run_times = Vec::from_iter(runs.map(list_times));
-    let mut run_counts = HashMap::<&String, usize>::new();
-    for time in run_times.iter().flatten() {
-        *run_counts.entry(time).or_default() += 1;
-    }
-    (run_times.iter()).any(|times| times.len() > 1 && times.iter().all(|time| run_counts[time] > 1))
+    let mut run_times = Vec::from_iter(runs.map(list_times));
+    run_times.sort_by_key(HashSet::len);
+    let longest = run_times.pop().unwrap_or_default();
+    // Times of day repeat in any series.
+    (time_indices.iter()).any(|&index| count_date_parts(rows[0].get_cell(index)) > 0)
+        && (run_times.iter()).any(|times| times.len() > 1 && times.is_subset(&longest))
 }
 
 /// Returns the indices of the columns other than `value_index` in which `row` has a time, and those of the rest.
