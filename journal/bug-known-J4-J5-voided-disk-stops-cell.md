@@ -12,14 +12,14 @@
    disk equals one that never received that testimony. It stays intact.
 2. Otherwise it writes those readings with their times, and the ids of its voided seals, to `cell-N/voided`, and is stale. Once it holds an equivalent of each it again has all that it ever
    listed, so `q - 1` peers suffice, as at any start. Every other loss sets the mark in the keys directory, which disables this, and so does a corrupt file.
-3. J5: own testimony that the log lacks is no sign of a rollback if a declaration covers its key period. That slot counts as one of the `k` anyway.
+3. J5, **undone** ([stale6-1](bug-stale6-1.md)): own testimony that the log lacks was no sign of a rollback if a declaration covered its key period.
 
 The check now runs once for each replacement record, since testimony that arrives later was never listed together with the voided one.
 
 **Model.** `replacement_keeps_every_property` holds with rule 2, under a stricter completion property: a lost disk that has refilled no longer excuses a stopped cell while an intact
 member has a valid proof. `voided_disk_that_needs_q_peers_stops_a_cell` shows that the old rule fails it.
 
-**Tests.** In `crates/notary/tests/sealing/refill.rs`, the three `voided_*` tests about fewer than `q` peers and `testimony_that_a_declared_captor_signed_makes_no_disk_stale` failed without the
+**Tests.** In `crates/notary/tests/sealing/refill.rs`, the three `voided_*` tests about fewer than `q` peers failed without the
 fix. `voided_disk_that_also_lost_data_needs_q_intact_peers` guards the mark. The tester's script passes in each of its three forms.
 
 The 493 of the simulator's seeds 0 to 2,199 that replace a station or recover a cell passed, as did the seeds 100 to 299 and 60 seeds of `voided-member.toml`.
@@ -31,4 +31,4 @@ The 493 of the simulator's seeds 0 to 2,199 that replace a station or recover a 
 | Case | Why it stays |
 |---|---|
 | No reachable peer has an equivalent of a voided proof | The member may have listed it together with the retired station, `k` captured ones and the member that is down. Serving would let a quorum show a verified reading as `pending`: `serving_from_a_voided_disk_hides_a_verified_reading` |
-| A station restarts and finds the testimony of an undeclared captor | It cannot tell that from a rollback of `keys/` and `data/` together, after which it may lack acked readings. Declare the capture before the restart |
+| A station restarts and finds the testimony of its captor | It cannot tell that from a rollback of `keys/` and `data/` together, after which it may lack acked readings. |

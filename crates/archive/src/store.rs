@@ -44,7 +44,7 @@ impl Store {
         match location.split_once("://") {
             None => {
                 let store = Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true));
-                Self::new(store.clone(), store, prefix)
+                Ok(Self::new(store.clone(), store, prefix))
             }
             Some(("s3", path)) => open_bucket(AmazonS3Builder::from_env(), path, prefix),
             Some((scheme, _)) => {
@@ -53,19 +53,16 @@ impl Store {
         }
     }
 
-    fn new(
-        reader: Arc<dyn ObjectStore>,
-        writer: Arc<dyn ObjectStore>,
-        prefix: &str,
-    ) -> Result<Self> {
+    fn new(reader: Arc<dyn ObjectStore>, writer: Arc<dyn ObjectStore>, prefix: &str) -> Self {
         let parts = Vec::from_iter(prefix.split('/').filter(|part| !part.is_empty()));
-        Ok(Self {
+        Self {
             reader,
             writer,
-            literal_prefix: Path::parse(parts.join("/"))?,
+            // A segment such as `.` has only its encoded form.
+            literal_prefix: Path::parse(parts.join("/")).unwrap_or_else(|_| Path::from(prefix)),
             encoded_prefix: Path::from(prefix),
             selected_prefix: Arc::default(),
-        })
+        }
     }
 
     /// Returns `path` inside the literal prefix, unless only the encoded one has objects.
@@ -155,11 +152,11 @@ fn open_bucket(builder: AmazonS3Builder, path: &str, prefix: &str) -> Result<Sto
         })
         .with_config(get_key(ClientConfigKey::Timeout), REQUEST_TIMEOUT);
     let reader = (builder.clone()).with_config(get_key(ClientConfigKey::ReadTimeout), READ_TIMEOUT);
-    Store::new(
+    Ok(Store::new(
         Arc::new(reader.build()?),
         Arc::new(builder.build()?),
         &format!("{path}/{prefix}"),
-    )
+    ))
 }
 
 #[cfg(test)]
@@ -240,11 +237,19 @@ mod tests {
                 let path = Path::parse(path).unwrap();
                 bucket.put(&path, "old".into()).await.unwrap();
             }
-            let store = Store::new(bucket.clone(), bucket.clone(), "/río ~#//v1").unwrap();
+            let store = Store::new(bucket.clone(), bucket.clone(), "/río ~#//v1");
             let result = store.write_object("directory/object", b"new".into());
             result.await.unwrap();
             let object = bucket.get(&Path::parse(expected).unwrap()).await.unwrap();
             assert_eq!(object.bytes().await.unwrap(), "new", "{existing:?}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_prefix_without_a_literal_form_stays_encoded() {
+        let bucket = Arc::new(object_store::memory::InMemory::new());
+        let store = Store::new(bucket.clone(), bucket, "./v1");
+        let path = store.resolve_path("object").await.unwrap();
+        assert_eq!(path.as_ref(), "%2E/v1/object");
     }
 }

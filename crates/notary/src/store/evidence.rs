@@ -193,12 +193,8 @@ impl SlotIo<'_> {
         }
         if has_changed {
             // Own testimony is durable before anyone sees it, so a new one proves that the log lost it.
-            // That does not hold at a closed index, whose testimony was pruned on purpose, nor for the
-            // keys of a declared captor, whose slot counts as one of the `k` anyway.
-            if store.ledger.counters().open_own_entries > open_own_entries
-                && !store.has_caught_up
-                && scope.is_trusted
-            {
+            // That does not hold at a closed index, whose testimony was pruned on purpose.
+            if store.ledger.counters().open_own_entries > open_own_entries && !store.has_caught_up {
                 store.mark_stale()?;
             }
             store.append_evidence(evidence);

@@ -10,7 +10,7 @@ use crate::alarms::open_sensors;
 use crate::captured::{MISSING_VALUE, sign_forged_readings};
 use crate::cell::{STATION_COUNT, TestCell};
 use crate::replacement::{
-    INDEX, RETIRING, create_certificate, is_listed_as_certified, put_records,
+    INDEX, RETIRING, create_certificate, is_listed_as_certified, list_final_roots, put_records,
     replace_retiring_station, revoke_retiring_station, write_back,
 };
 use crate::verdicts::create_declaration;
@@ -186,6 +186,7 @@ fn only_one_member_refills_before_the_replacement_and_it_stores_no_signature_aft
     cell.restart(0);
     erase_disk(&mut cell, ABSENT);
     assert!(!cell.get_status(ABSENT).is_caught_up);
+    assert_eq!(list_final_roots(&mut cell, ABSENT), None);
     replace_retiring_station(&mut cell, 0..RETIRING);
     cell.run_for(20_000);
     assert!(cell.get_status(ABSENT).is_caught_up);
@@ -210,7 +211,7 @@ fn member_that_refilled_after_its_final_list_checks_its_disk_against_the_replace
 }
 
 #[test]
-fn testimony_that_a_declared_captor_signed_makes_no_disk_stale() {
+fn own_testimony_that_the_log_lacks_makes_a_disk_stale_even_if_it_is_declared() {
     for is_declared in [false, true] {
         let mut cell = start_idle_cell();
         let certificate = create_certificate(&cell, INDEX);
@@ -229,6 +230,6 @@ fn testimony_that_a_declared_captor_signed_makes_no_disk_stale() {
         }
         cell.restart(2);
         cell.run_for(20_000);
-        assert_eq!(cell.get_status(2).is_caught_up, is_declared);
+        assert!(!cell.get_status(2).is_caught_up, "{is_declared}");
     }
 }

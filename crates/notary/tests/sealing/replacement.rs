@@ -36,7 +36,7 @@ pub fn revoke_retiring_station(cell: &mut TestCell) {
 }
 
 /// Returns the station's list, if it is final.
-fn list_final_roots(cell: &mut TestCell, station_index: usize) -> Option<BTreeSet<Hash>> {
+pub fn list_final_roots(cell: &mut TestCell, station_index: usize) -> Option<BTreeSet<Hash>> {
     let (statements, is_final) = list_statements(cell, station_index, StationId(RETIRING as u16));
     is_final.then(|| statements.iter().map(|entry| entry.0.root).collect())
 }

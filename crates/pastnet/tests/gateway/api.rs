@@ -341,6 +341,7 @@ fn streamed_rows_show_a_declaration_within_a_page() {
         "--column",
         "value",
     ]);
+    let end_time = jiff::Timestamp::now();
     // Only sealed readings fill a page.
     wait_until("every reading is sealed", || {
         cluster.fetch_report("station-0").status.slots[0].sealed_readings >= 50_000
@@ -354,8 +355,7 @@ fn streamed_rows_show_a_declaration_within_a_page() {
         line.trim().to_owned()
     };
     // A 503, or an answer as of an earlier time, rightly has other rows.
-    let start_time = jiff::Timestamp::now();
-    let mut stream = common::wait_for("an answer as of now", || {
+    let mut stream = common::wait_for("an answer as of the replay's end", || {
         let mut stream = std::io::BufReader::new(TcpStream::connect(address).unwrap());
         write!(
             stream.get_mut(),
@@ -366,7 +366,7 @@ fn streamed_rows_show_a_declaration_within_a_page() {
         let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
         let as_of =
             (head.iter()).find_map(|line| line.strip_prefix("pastnet-as-of: ")?.parse().ok());
-        match head[0].contains("200") && as_of >= Some(start_time) {
+        match head[0].contains("200") && as_of >= Some(end_time) {
             true => Ok(stream),
             false => Err(head.join("; ")),
         }
