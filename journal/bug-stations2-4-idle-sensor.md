@@ -1,4 +1,4 @@
-# A sensor that was off during five replacements loses its first readings (open)
+# A sensor that was off during five replacements loses its first readings (fixed in new firmware)
 
 **Found by** an independent tester (a model instance).
 
@@ -13,4 +13,13 @@ and has captured the two original members. The five successors receive the same 
 successor completes `k + 1` with two captured members. Two tags for each of three successors would suffice, if the cell withheld the time until then. The sensor takes no sample meanwhile,
 so that would replace lost readings with skipped ones.
 
-**What is left to try.** New firmware could send two windows of closing blocks once it has the time, and take its first sample `clock_tolerance` later. Those blocks would never be certified. It was not attempted.
+**Fix,** in the firmware. If the sensor has applied `n - k` rekey messages while it waited for the time, it emits `2 L - 1` closing blocks, which give each successor a whole window. Its first
+sample follows at least `clock_tolerance` plus 3 s later. A sensor without any block counts its key epoch instead: the first attempt counted only messages, and missed the
+case, whose states are issued after the replacements.
+
+**Test.** `sensor_that_missed_five_replacements_gives_each_successor_a_witness_before_its_first_sample`. `tests/known_bugs/stations2/idle_sensor_after_replacements.py` shows the bug with `released`.
+
+**Cost.** Those blocks are never certified, and the first sample is 5 s later. A new sensor of a cell with five earlier replacements waits too, although it need not.
+
+**What remains.** Released firmware. New firmware still loses first readings if it restarts between the messages and the time, if its closing blocks are delayed by over 2 s, or if it takes
+readings off the grid at once. So does one that missed three or four replacements, while fewer than `k + 1` of the other members work.

@@ -5,7 +5,7 @@
 pub use pastnet_evidence::encoding::{decode_value, encode_value};
 use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
 use pastnet_evidence::{Excerpt, Signature, Statement};
-use pastnet_protocol::{CellId, LinkTag, ReadingRef, SensorId, StationId, TrafficClass};
+use pastnet_protocol::{CellId, Key, LinkTag, ReadingRef, SensorId, StationId, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 pub use crate::alarm::{AlarmMessage, Suspicion};
@@ -104,6 +104,10 @@ pub enum PeerMessage<'a> {
     Misdirected {
         token: u16,
     },
+    /// From a relay to a member of the sensors' cell.
+    CustodyKeyRequest(Vec<SensorId>),
+    /// The answer: the key of each sensor's [`pastnet_protocol::CustodyKey`] for the sender's slot.
+    CustodyKeys(Vec<(SensorId, Key)>),
 }
 
 /// What an origin tells a relay about a broadcast frame.
@@ -272,7 +276,9 @@ impl<'a> PeerMessage<'a> {
     fn get_class(&self) -> TrafficClass {
         let Self::Cell { message, .. } = self else {
             return match self {
-                Self::Registry(_) => TrafficClass::Records,
+                Self::Registry(_) | Self::CustodyKeyRequest(_) | Self::CustodyKeys(_) => {
+                    TrafficClass::Records
+                }
                 Self::Backlog { .. } | Self::Spooled { .. } | Self::Orphaned { .. } => {
                     TrafficClass::Repair
                 }

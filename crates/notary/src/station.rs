@@ -38,6 +38,7 @@ impl Station {
             min_round_trip_ms: self.min_round_trip_ms,
             tuning: &self.config.tuning,
             registry: self.registry(),
+            keys: &self.keys,
             outbox,
         }
     }

@@ -89,6 +89,9 @@ pub struct AckRequest {
     pub is_retry: bool,
     /// A reply above [`crate::MAX_FRAGMENT_BYTES`] must be split into fragments.
     pub needs_fragments: bool,
+    /// A custody receipt must have a [`crate::ReceiptTag`]. It is encoded as an empty bitmap of excluded
+    /// slots, which earlier stations accept, so a frame that excludes a slot cannot set it.
+    pub needs_receipt_tag: bool,
 }
 
 /// A frame whose header has been parsed. Nothing in it is authenticated yet.
@@ -329,6 +332,7 @@ fn read_optional_fields(
             range: has_range.then(|| BlockRange::read(reader)).transpose()?,
             is_retry: flags & wire::FLAG_RETRY != 0,
             needs_fragments: flags & wire::FLAG_FRAGMENTED_REPLIES != 0,
+            needs_receipt_tag: flags & wire::FLAG_EXCLUDED_SLOTS != 0 && header.excluded_slots == 0,
         });
     }
     Ok(())

@@ -188,9 +188,12 @@ fn write_optional_fields(writer: &mut ByteWriter<'_>, header: &FrameHeader) {
         (wire::FLAG_RETRY, request.is_retry),
         (wire::FLAG_FRAGMENTED_REPLIES, request.needs_fragments),
     ];
-    let flags = (varints.map(|(flag, value)| (flag, value != 0)).into_iter()).chain(switches);
+    let is_present = |&(flag, value): &(u8, u64)| {
+        value != 0 || (flag == wire::FLAG_EXCLUDED_SLOTS && request.needs_receipt_tag)
+    };
+    let flags = (varints.iter().map(|field| (field.0, is_present(field)))).chain(switches);
     writer.write_u8(flags.map(|(flag, is_set)| flag * u8::from(is_set)).sum());
-    for (_, value) in varints.into_iter().filter(|(_, value)| *value != 0) {
+    for (_, value) in varints.into_iter().filter(is_present) {
         writer.write_varint(value);
     }
     if let Some(range) = request.range {

@@ -41,6 +41,8 @@ pub(crate) enum Purpose {
     RangeStep = 13,
     RangeAck = 14,
     GapCheck = 15,
+    CustodyKey = 16,
+    ReceiptTag = 17,
 }
 
 /// Builds a one-block message. `secret` has at most 32 bytes and `data` at most 31 in total.

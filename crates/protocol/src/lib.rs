@@ -6,6 +6,7 @@
 mod batch;
 pub mod bytes;
 pub mod chain;
+mod custody;
 mod decimal;
 mod error;
 mod fragment;
@@ -28,6 +29,7 @@ mod witness;
 
 pub use batch::{TagJob, compute_digests, compute_shares, compute_tags};
 pub use chain::{KEY_PERIOD_MS, MAX_TIMESTAMP_MS, get_time_period};
+pub use custody::{CustodyKey, ReceiptTag};
 pub use decimal::{Decimal, MAX_SCALE};
 pub use error::{Error, Result};
 pub use fragment::{
@@ -49,6 +51,7 @@ pub use rekey::{REKEY_MESSAGE_BYTES, RekeyChain, RekeySecret, get_rekey_epoch, s
 pub use reply::{
     Ack, MAX_REPLY_BYTES, Reply, ReplyBody, SHARE_BYTES, STATED_TIME_UNIT_MS, Share, compute_share,
     encode_ack, encode_custody_receipt, encode_gap_report, encode_negative_ack,
+    encode_tagged_receipt,
 };
 pub use traffic::TrafficClass;
 pub use window::{

@@ -8,8 +8,8 @@ use crate::hash::{
 };
 use crate::wire::{self, Kind};
 use crate::{
-    Error, Fragment, Frame, FrameDigest, Key, LinkKey, LinkTag, MAX_SLOTS, REKEY_MESSAGE_BYTES,
-    Result, SensorId,
+    CustodyKey, Error, Fragment, Frame, FrameDigest, Key, LinkKey, LinkTag, MAX_SLOTS,
+    REKEY_MESSAGE_BYTES, ReceiptTag, Result, SensorId,
 };
 
 /// The size of a [`Share`].
@@ -26,6 +26,7 @@ const TYPE_INDIVIDUAL_ACK: u8 = 1;
 const TYPE_CUSTODY_RECEIPT: u8 = 2;
 pub(crate) const TYPE_REKEY: u8 = 3;
 const TYPE_GAP_REPORT: u8 = 4;
+const TYPE_TAGGED_RECEIPT: u8 = 5;
 
 /// One notary's statement that it has fsynced a frame and agrees with the stated time.
 pub type Share = [u8; SHARE_BYTES];
@@ -113,6 +114,16 @@ pub fn encode_custody_receipt(frame: &Frame<'_>, output: &mut [u8]) -> usize {
     writer.offset()
 }
 
+/// Like [`encode_custody_receipt`] with a [`ReceiptTag`] under `key`, for a frame that asks for one.
+pub fn encode_tagged_receipt(frame: &Frame<'_>, key: &CustodyKey, output: &mut [u8]) -> usize {
+    let (mut writer, tag) = (ByteWriter::new(output), key.compute_tag(&frame.digest()));
+    write_reply_header(&mut writer, TYPE_TAGGED_RECEIPT, frame.sensor());
+    writer.write_bytes(&frame.link_tag());
+    writer.write_u8(tag.slot);
+    writer.write_bytes(&tag.mac);
+    writer.offset()
+}
+
 /// Writes the unauthenticated hint that a relay cannot reach the origin of `frame`, and returns its
 /// length. It is an individual ack without shares, which proves nothing to any sensor.
 ///
@@ -148,6 +159,7 @@ pub struct Reply<'a> {
 pub enum ReplyBody<'a> {
     Ack(Ack<'a>),
     CustodyReceipt(LinkTag),
+    TaggedReceipt(LinkTag, ReceiptTag),
     /// The first index to retransmit.
     GapReport(u32),
     Fragment(Fragment<'a>),
@@ -177,6 +189,14 @@ impl<'a> Reply<'a> {
                 ReplyBody::Ack(Ack::parse(reader, reply_type == TYPE_INDIVIDUAL_ACK)?)
             }
             TYPE_CUSTODY_RECEIPT => ReplyBody::CustodyReceipt(four_bytes?),
+            TYPE_TAGGED_RECEIPT => {
+                let (link_tag, slot) = (reader.read_array()?, reader.read_u8()?);
+                let mac = reader
+                    .remaining()
+                    .try_into()
+                    .map_err(|_| Error::Malformed)?;
+                ReplyBody::TaggedReceipt(link_tag, ReceiptTag { slot, mac })
+            }
             TYPE_GAP_REPORT => ReplyBody::GapReport(u32::from_le_bytes(four_bytes?)),
             TYPE_REKEY => ReplyBody::Rekey(datagram.try_into().map_err(|_| Error::Malformed)?),
             _ => return Err(Error::Malformed),

@@ -73,12 +73,13 @@ fn create_header_strategy() -> impl Strategy<Value = FrameHeader> {
     let mode = prop_oneof![
         Just(FrameMode::Unicast),
         any::<u8>().prop_map(|check| FrameMode::Streamed(GapCheck(check))),
-        (prop::option::of(range), any::<[bool; 2]>()).prop_map(
-            |(range, [is_retry, needs_fragments])| {
+        (prop::option::of(range), any::<[bool; 3]>()).prop_map(
+            |(range, [is_retry, needs_fragments, needs_receipt_tag])| {
                 FrameMode::Request(AckRequest {
                     range,
                     is_retry,
                     needs_fragments,
+                    needs_receipt_tag,
                 })
             }
         ),
@@ -89,6 +90,11 @@ fn create_header_strategy() -> impl Strategy<Value = FrameHeader> {
             key_epoch: header.key_epoch,
             mode,
             ..FrameHeader::default()
+        },
+        FrameMode::Request(request) if request.needs_receipt_tag => FrameHeader {
+            mode,
+            excluded_slots: 0,
+            ..header
         },
         _ => FrameHeader { mode, ..header },
     })

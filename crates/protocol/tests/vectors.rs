@@ -138,6 +138,12 @@ fn documented_vectors_match_the_implementation() {
         ..AckRequest::default()
     });
     let range_request = encode_frame(FrameHeader { mode, ..header }, 2..3, &payload);
+    let mut tagged_receipt = [0; MAX_REPLY_BYTES];
+    let tagged_receipt_length = encode_tagged_receipt(
+        &Frame::parse(&compact_frame).unwrap(),
+        &CustodyKey::derive(0, &get_secret(0).derive_link_key(SENSOR)),
+        &mut tagged_receipt,
+    );
     let mut fragments = Vec::new();
     split_datagram(SENSOR, &general_frame, 51, |fragment| {
         fragments.push(fragment.to_vec())
@@ -192,6 +198,7 @@ fn documented_vectors_match_the_implementation() {
             &encode_reply(&range_request, Some(range), true),
         ),
         ("gap_report", &encode_gap_report(SENSOR, 1)),
+        ("tagged_receipt", &tagged_receipt[..tagged_receipt_length]),
         ("first_fragment", &fragments[0]),
     ];
     let format_vector = |(name, bytes): (&str, &[u8])| {

@@ -358,7 +358,7 @@ impl Link {
         }
     }
 
-    /// Records the custody receipt of an attempt. A receipt may be forged, so it extends the timeout
+    /// Records the custody receipt of an attempt. A captured relay can send one too, so it extends the timeout
     /// only if `is_backlog_long`, when retransmissions would add to the stations' congestion.
     pub fn record_custody(&mut self, attempt_index: usize, is_backlog_long: bool) {
         let attempt = &mut self.attempts[attempt_index];

@@ -2,14 +2,15 @@
 
 use pastnet_protocol::chain::advance_chains;
 use pastnet_protocol::{
-    Ack, Fragment, LinkTag, MAX_RANGE_BLOCKS, MAX_REPLY_BYTES, REKEY_MESSAGE_BYTES, Reply,
-    ReplyBody,
+    Ack, Fragment, LinkTag, MAX_RANGE_BLOCKS, MAX_REPLY_BYTES, REKEY_MESSAGE_BYTES, ReceiptTag,
+    Reply, ReplyBody,
 };
 
 use crate::Sensor;
 use crate::buffer::{FLAG_ACKED, FLAG_IN_CUSTODY};
 use crate::clock::Clock;
 use crate::link::{AttemptKind, AttemptState};
+use crate::stream::{HAS_ACKED_BLOCK, HAS_RECEIPT};
 
 /// The effect of a received datagram.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -27,7 +28,7 @@ pub enum ReplyOutcome {
     Fragment,
     /// The sensor has new keys for one slot.
     Rekeyed,
-    /// The datagram is malformed, duplicated, stale or for another sensor.
+    /// The datagram is malformed, duplicated, stale, unauthentic or for another sensor.
     Ignored,
 }
 
@@ -58,7 +59,10 @@ impl Sensor {
             .filter(|reply| reply.sensor == self.config.sensor)
             .and_then(|reply| match reply.body {
                 ReplyBody::Ack(ack) => self.handle_ack(now, &ack, on_acked),
-                ReplyBody::CustodyReceipt(link_tag) => self.handle_custody_receipt(link_tag),
+                ReplyBody::CustodyReceipt(link_tag) => self.handle_custody_receipt(link_tag, None),
+                ReplyBody::TaggedReceipt(link_tag, tag) => {
+                    self.handle_custody_receipt(link_tag, Some(tag))
+                }
                 ReplyBody::GapReport(index) => self.handle_gap_report(index),
                 ReplyBody::Fragment(fragment) => self.handle_fragment(now, &fragment, on_acked),
                 ReplyBody::Rekey(message) => self.handle_rekey(now, message),
@@ -124,7 +128,8 @@ impl Sensor {
             self.link.handle_negative_ack(attempt_index);
             return Some(ReplyOutcome::NegativeAck);
         }
-        let attempt = self.link.attempts[attempt_index];
+        let (attempt, was_synchronizing) =
+            (self.link.attempts[attempt_index], self.is_synchronizing());
         let (layout, quorum) = (self.config.layout(), self.config.quorum);
         let regions = self.memory.split_mut(&layout);
         let valid_slots = ack.get_valid_slots(regions.link_keys, &attempt.digest);
@@ -152,7 +157,12 @@ impl Sensor {
             },
         );
         self.buffer.release(regions.buffer, &layout, 0);
-        self.stream.has_acked_block |= attempt.block_count > 0;
+        if self.buffer.block_count() == 0 {
+            self.stream.set_flag(HAS_RECEIPT, false);
+        }
+        if attempt.block_count > 0 {
+            self.stream.set_flag(HAS_ACKED_BLOCK, true);
+        }
 
         for origin in (attempt.indices()).filter_map(|index| self.stream.get_origin(index)) {
             self.link.router.record_success(origin);
@@ -185,21 +195,34 @@ impl Sensor {
             self.link
                 .cancel_attempts_before(self.buffer.front.next_index);
         }
+        self.emit_key_proof_blocks(now, was_synchronizing);
         self.emit_closing_blocks(now);
         Some(ReplyOutcome::Acked)
     }
 
-    /// A receipt is unauthenticated, so the frame still times out and is retransmitted.
-    fn handle_custody_receipt(&mut self, link_tag: LinkTag) -> Option<ReplyOutcome> {
+    /// A valid `tag` proves only that some station sent the receipt, so the frame still times out and is
+    /// retransmitted. Anybody can send a receipt without one, which only makes later frames ask for tags.
+    fn handle_custody_receipt(
+        &mut self,
+        link_tag: LinkTag,
+        tag: Option<ReceiptTag>,
+    ) -> Option<ReplyOutcome> {
         let attempt_index = self.find_attempt(link_tag)?;
         let attempt = self.link.attempts[attempt_index];
         if attempt.range_count > 0 {
             return None;
         }
-        // A gap report alone can turn a whole range into a backlog.
-        let is_backlog_long = self.buffer.block_count() > MAX_RANGE_BLOCKS.into();
-        self.link.record_custody(attempt_index, is_backlog_long);
         let layout = self.config.layout();
+        let link_keys = self.memory.split(&layout).link_keys;
+        let is_authentic = tag.is_some_and(|tag| tag.is_valid(link_keys, &attempt.digest));
+        if !self.config.emulates_release_0_2 {
+            self.stream.set_flag(HAS_RECEIPT, true);
+            if !is_authentic {
+                return None;
+            }
+        }
+        self.link
+            .record_custody(attempt_index, self.is_backlog_long());
         let buffer = self.memory.split_mut(&layout).buffer;
         self.buffer.set_flag(
             buffer,
@@ -208,6 +231,11 @@ impl Sensor {
             |_| {},
         );
         Some(ReplyOutcome::CustodyReceipt)
+    }
+
+    /// Whether more blocks are buffered than a gap report alone can turn into a backlog.
+    pub(crate) fn is_backlog_long(&self) -> bool {
+        self.buffer.block_count() > MAX_RANGE_BLOCKS.into()
     }
 
     /// The slot's open window mixes tags of both generations and fails at the new holder; the
@@ -247,6 +275,7 @@ impl Sensor {
         self.rekey_chain = rekey_chain;
         if !self.config.emulates_release_0_2 {
             self.clock.record_rekey(slot);
+            self.stream.record_rekey();
         }
         self.link.reset_slot(slot);
         self.link.resume();

@@ -11,6 +11,9 @@ use crate::{Error, Result, Sensor};
 
 /// A sample taken later than this after its grid point carries the present time instead.
 const MAX_SAMPLE_DELAY_MS: u64 = 1_000;
+/// The time from sending the blocks of a key proof until the successors' recorded second has begun: a
+/// batch window, a trip over a slow backhaul and the rounding.
+const KEY_PROOF_DELAY_MS: u64 = 3_000;
 /// The indices after this one are reserved for the blocks that close the last windows.
 const LAST_VALUE_INDEX: u32 = u32::MAX - 2 * MAX_WINDOW_LENGTH as u32;
 
@@ -175,6 +178,37 @@ impl Sensor {
             return;
         }
         self.append_closing_blocks(now, estimate_ms);
+    }
+
+    /// A successor vouches for readings before its first valid witness only after `k + 1` other slots.
+    /// If the ack that ends the synchronization follows the rekeying of all but `k` slots, this gives
+    /// each slot a window of closing blocks, and postpones the first sample until those count.
+    pub(crate) fn emit_key_proof_blocks(&mut self, now: u64, was_synchronizing: bool) {
+        if !self.clock.is_known {
+            return;
+        }
+        let applied_count = self.stream.take_rekey_count();
+        // A state that was issued after a replacement has its keys, but the successor still has a message.
+        let rekey_count = match self.next_index() {
+            0 => usize::from(self.key_epoch()),
+            _ => applied_count.into(),
+        };
+        let quorum = self.config.quorum;
+        if !was_synchronizing
+            || rekey_count + usize::from(quorum.k) < quorum.slot_count()
+            || self.is_closing
+            || self.check_can_measure().is_err()
+        {
+            return;
+        }
+        // The open windows can hold tags of the retired keys.
+        self.open_block_count = 2 * self.config.window_length - 1;
+        let estimate_ms = self.clock.get_estimate_ms(now);
+        self.append_closing_blocks(now, estimate_ms);
+        self.open_block_count = self.open_block_count.min(self.config.window_length);
+        self.is_ack_urgent = true;
+        let delay_ms = u64::from(self.config.clock_tolerance_ms) + KEY_PROOF_DELAY_MS;
+        self.schedule_sample(estimate_ms + delay_ms);
     }
 
     pub(crate) fn append_closing_blocks(&mut self, now: u64, timestamp_ms: u64) {

@@ -11,6 +11,12 @@ const ALERT_FRAMES: u8 = 32;
 /// A frame that follows another sooner could overtake it, and cause a false gap report.
 pub(crate) const MIN_FRAME_INTERVAL_MS: u64 = 5_000;
 const RECORDED_ORIGINS: u32 = u32::BITS / 4;
+/// A block has been acked since the restart.
+pub(crate) const HAS_ACKED_BLOCK: u8 = 1;
+/// A custody receipt, authentic or not, has arrived since the buffer was last empty.
+pub(crate) const HAS_RECEIPT: u8 = 2;
+/// The bits of `Stream::flags` from this one upwards count the rekey messages that await a key proof.
+const REKEY_COUNT_SHIFT: u32 = 2;
 
 /// What a repetition needs besides the sensor's other state.
 #[derive(Clone, Copy)]
@@ -38,8 +44,8 @@ pub(crate) struct Stream {
     pub newest_frame: NewestFrame,
     /// The local time of the last reading off the grid, in seconds modulo 2^16.
     burst_reading_s: u16,
-    /// Whether any block has been acked since the restart.
-    pub has_acked_block: bool,
+    /// One byte for both flags and the rekey count, because the sensor's state is at its size limit.
+    flags: u8,
 }
 
 impl Stream {
@@ -50,8 +56,27 @@ impl Stream {
         loss_countdown: 0,
         newest_frame: NewestFrame::Streamed { block_count: 0 },
         burst_reading_s: u16::MAX / 2,
-        has_acked_block: false,
+        flags: 0,
     };
+
+    pub fn has_flag(&self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
+
+    pub fn set_flag(&mut self, flag: u8, is_set: bool) {
+        self.flags = self.flags & !flag | (flag * u8::from(is_set));
+    }
+
+    pub fn record_rekey(&mut self) {
+        self.flags = (self.flags.checked_add(1 << REKEY_COUNT_SHIFT)).unwrap_or(self.flags);
+    }
+
+    /// Returns the number of [`Self::record_rekey`] calls, at most 63, and resets it.
+    pub fn take_rekey_count(&mut self) -> u8 {
+        let rekey_count = self.flags >> REKEY_COUNT_SHIFT;
+        self.flags &= (1 << REKEY_COUNT_SHIFT) - 1;
+        rekey_count
+    }
 
     /// Records the frame of the blocks at `indices`, to be repeated at `repeat_at` while losses last.
     pub fn push(&mut self, indices: Range<u32>, origin: u8, repeat_at: u64) {

@@ -13,7 +13,7 @@ use crate::Sensor;
 use crate::buffer::{BufferEntry, FLAG_ACKED, FLAG_IN_CUSTODY};
 use crate::link::{Attempt, AttemptKind};
 use crate::route::ORIGIN_TURN_MS;
-use crate::stream::{MIN_FRAME_INTERVAL_MS, NewestFrame};
+use crate::stream::{HAS_ACKED_BLOCK, HAS_RECEIPT, MIN_FRAME_INTERVAL_MS, NewestFrame};
 
 /// A frame is repeated at least this long after its first transmission, and up to 40% later.
 const REPEAT_DELAY_MS: u32 = 1_250;
@@ -212,7 +212,7 @@ impl Sensor {
     /// that start together would otherwise ask for all their acks together.
     fn get_blocks_per_ack(&self) -> u32 {
         let block_count = u32::from(self.config.blocks_per_ack);
-        let is_first = !(self.stream.has_acked_block || self.config.emulates_release_0_2);
+        let is_first = !(self.stream.has_flag(HAS_ACKED_BLOCK) || self.config.emulates_release_0_2);
         let block_count =
             block_count - u32::from(is_first) * (self.config.sensor.number() % block_count);
         // On a small radio, a request with the largest block of a short window would take two packets.
@@ -460,6 +460,7 @@ impl Sensor {
                 range: range_digest.map(RangeDigest::to_range),
                 is_retry,
                 needs_fragments: self.can_reassemble(),
+                needs_receipt_tag: self.needs_receipt_tag(attempt),
             }),
         };
         let mut writer = FrameWriter::new(output, header);
@@ -476,6 +477,15 @@ impl Sensor {
             ..*attempt
         };
         (frame, attempt)
+    }
+
+    /// Whether a relay is likely to spool the frame of `attempt`. Other frames save the request's byte.
+    fn needs_receipt_tag(&self, attempt: &Attempt) -> bool {
+        let is_long_backlog = attempt.kind == AttemptKind::Backlog && self.is_backlog_long();
+        (self.stream.has_flag(HAS_RECEIPT) || is_long_backlog)
+            && attempt.block_count > 0
+            && attempt.range_count == 0
+            && !self.config.emulates_release_0_2
     }
 
     /// Charges `frame` to the duty cycle. Returns the time until the end of its last receive

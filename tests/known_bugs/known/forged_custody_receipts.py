@@ -2,9 +2,11 @@
 
 A UDP proxy carries the radio. During a jam it drops every frame, and answers with receipts made of the frame's own bytes, without a key.
 delay: the sample period is 1 s, so no buffer fills; the backlog must be acked within MAX_DRAIN_S of the jam's end (J16).
+released: the sensors are those of $PASTNET_PREVIOUS_BINARY, which believe any receipt.
 control: the same jam without receipts. Needs `unshare` and `ip`: the sensors run in a network namespace where the proxy has the radio addresses.
 """
 
+import os
 import select
 import socket
 import subprocess
@@ -28,6 +30,7 @@ from known_helpers import IS_CONTROL
 
 JAM_S = 60
 MAX_DRAIN_S = 30
+FLEET_BINARY = os.environ["PASTNET_PREVIOUS_BINARY"] if "released" in sys.argv else BINARY
 NAMESPACE_PROGRAM = """
 import os, socket, subprocess, sys
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
@@ -84,7 +87,9 @@ def main():
         "1s" if "delay" in sys.argv else "200ms",
         "--testimony-interval",
         "1s",
+        binary=FLEET_BINARY,
     )
+    cluster.binary = BINARY
     cluster.run_command("up", "--no-gateway")
     stations = next(record["stations"] for record in cluster.read_records() if "stations" in record)
     addresses = [station["radio_address"] for station in stations]
@@ -99,7 +104,7 @@ def main():
             NAMESPACE_PROGRAM,
             str(child_end.fileno()),
             " ".join(addresses),
-            BINARY,
+            FLEET_BINARY,
             "fleet",
             "--history",
             cluster.history,

@@ -1,9 +1,16 @@
-"""Readings of sensors that were off while 0.4.0 or this release replaced five members must verify. `control`: four replacements."""
+"""Readings of sensors that were off while five members were replaced must verify. `control`: four replacements.
 
+`released`: $PASTNET_PREVIOUS_BINARY replaces the members and runs the sensors, and the stations are upgraded in between.
+"""
+
+import os
+import sys
 import time
 
-from harness import STATIONS, Cluster, run_main
+from harness import BINARY, STATIONS, Cluster, run_main
 from support import IS_CONTROL, check_acked_verified, replace_stations
+
+FLEET_BINARY = os.environ["PASTNET_PREVIOUS_BINARY"] if "released" in sys.argv else BINARY
 
 
 def main():
@@ -20,11 +27,17 @@ def main():
         "5s",
         "--testimony-interval",
         "500ms",
+        binary=FLEET_BINARY,
     )
     cluster.run_command("up", "--no-gateway")
     replace_stations(cluster, STATIONS[: 4 if IS_CONTROL else 5])
+    if FLEET_BINARY != BINARY:
+        cluster.run_command("down")
+        cluster.binary = BINARY
+        cluster.run_command("up", "--no-gateway")
     time.sleep(5)
-    cluster.run_fleet("40s")
+    arguments = "--history", cluster.history, "--duration", "40s"
+    cluster.run_command("fleet", *arguments, binary=FLEET_BINARY)
     check_acked_verified(cluster)
 
 

@@ -1,9 +1,10 @@
 //! Forwards radio frames to their origins and replies back, and spools what no quorum can save.
 //!
-//! A relay holds no key of a sensor, so it cannot tell genuine frames from forged ones.
+//! A relay holds no link key of a sensor, so it cannot tell genuine frames from forged ones.
 
 mod admission;
 mod broadcast;
+mod custody_keys;
 mod pacing;
 mod spool;
 mod substitutes;
@@ -17,17 +18,20 @@ use pastnet_evidence::Registry;
 use pastnet_protocol::lora::RECEIVE_DELAYS_MS;
 use pastnet_protocol::{
     CellId, Frame, FrameMode, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES, MAX_REPLY_BYTES, SensorId,
-    StationId, WindowLayout, encode_custody_receipt, encode_negative_ack, split_datagram,
+    StationId, WindowLayout, encode_custody_receipt, encode_negative_ack, encode_tagged_receipt,
+    split_datagram,
 };
 use smallvec::SmallVec;
 
 use self::admission::Admission;
 use self::broadcast::Broadcasts;
+use self::custody_keys::CustodyKeys;
 use self::pacing::{BacklogWindow, Charge};
 use self::spool::{Custody, Destination, Spool, SpooledFrame, get_destination};
 use self::substitutes::Substitutes;
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S, compress_backlog, is_backlog};
 use crate::frame_list::Receiver;
+use crate::keys::KeyStore;
 use crate::message::PeerMessage;
 use crate::station::{Outbox, Station};
 use crate::{FORWARDER_IP, Now, RelayStatus, Result, Tuning};
@@ -62,6 +66,7 @@ pub(crate) struct RelayIo<'a> {
     pub min_round_trip_ms: u64,
     pub tuning: &'a Tuning,
     pub registry: &'a Registry,
+    pub keys: &'a KeyStore,
     pub outbox: &'a mut Outbox,
 }
 
@@ -107,6 +112,7 @@ pub(crate) struct Relay {
     /// For each cell, when the oldest frame since its last save was sent.
     waiting_since_ms: BTreeMap<CellId, u64>,
     spool: Spool,
+    custody_keys: CustodyKeys,
     substitutes: Substitutes,
     /// By destination and receiver.
     windows: BTreeMap<(Destination, StationId), BacklogWindow>,
@@ -133,6 +139,7 @@ impl Relay {
             unreachable_ms: BTreeMap::new(),
             waiting_since_ms: BTreeMap::new(),
             spool: Spool::open(station.data.clone(), station.config.station)?,
+            custody_keys: CustodyKeys::open(station.data.clone()),
             substitutes: Substitutes::default(),
             windows: BTreeMap::new(),
             drain_ms: u64::MAX,
@@ -176,6 +183,7 @@ impl Relay {
         let Some((frame, origin)) = Frame::parse(datagram).ok().and_then(add_origin) else {
             return self.status.invalid_frames += 1;
         };
+        self.custody_keys.record_frame(io, frame.sensor(), origin);
         let sender = Sender {
             address,
             sensor: frame.sensor(),
@@ -259,6 +267,12 @@ impl Relay {
                     self.forward_request(io, sender, &frame);
                 }
                 return;
+            }
+            PeerMessage::CustodyKeyRequest(ref sensors) => {
+                return self.custody_keys.handle_request(io, origin, sensors);
+            }
+            PeerMessage::CustodyKeys(ref keys) => {
+                return self.custody_keys.handle_keys(io, origin, keys);
             }
             PeerMessage::Saved { token, .. }
             | PeerMessage::Downlink { token, .. }
@@ -401,6 +415,7 @@ impl Relay {
     /// Sends the batches that are due, and commits the spool and transmits the receipts if that is.
     pub fn handle_timeout(&mut self, io: &mut RelayIo<'_>) -> Result<()> {
         self.broadcasts.flush_batches(io);
+        self.custody_keys.run_maintenance(io);
         if io.now.monotonic_ms >= self.forward_ms {
             self.forward_ms = u64::MAX;
             for (origin, message) in self.held_forwards.drain(..) {
@@ -474,7 +489,12 @@ impl Relay {
         };
         if custody == Custody::Confirmed {
             let mut receipt = [0; MAX_REPLY_BYTES];
-            let length = encode_custody_receipt(frame, &mut receipt);
+            let key = (frame.ack_request().needs_receipt_tag)
+                .then(|| self.custody_keys.find_key(io, frame.sensor()));
+            let length = match key.flatten() {
+                Some(key) => encode_tagged_receipt(frame, &key, &mut receipt),
+                None => encode_custody_receipt(frame, &mut receipt),
+            };
             self.receipts
                 .push((sender.address, receipt[..length].to_vec()));
         }

@@ -2,16 +2,21 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
+use pastnet_deployment::{DeploymentSpec, SensorClass, provision};
 use pastnet_notary::frame_list::Receiver;
 use pastnet_notary::message::{CellMessage, PeerMessage, compress_backlog};
 use pastnet_notary::packed::push_item;
-use pastnet_notary::{Input, Output, StationLogic};
+use pastnet_notary::{Input, Node, NodeConfig, Now, Output, StationLogic, Tuning};
 use pastnet_protocol::{
-    BlockRef, FrameHeader, FrameWriter, LinkKey, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES, ReadingRef,
-    Reply, ReplyBody, SensorId, StationId, split_datagram,
+    BlockRef, Decimal, FrameHeader, FrameWriter, LinkKey, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES,
+    ReadingRef, Reply, ReplyBody, SensorId, StationId, split_datagram,
 };
+use pastnet_sensor::ReplyOutcome;
 use pastnet_storage::MemoryFileSystem;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use crate::captured::{MISSING_VALUE, SENSOR};
 use crate::cell::{CELL, STATION_COUNT, Station, TestCell};
@@ -239,4 +244,106 @@ fn probes_during_an_outage_do_not_reorder_the_spool() {
     assert!(probes.len() > 10 * STATION_COUNT);
     // The probe for the relay's own slot crosses no link.
     assert_eq!(BTreeSet::from_iter(probes).len(), STATION_COUNT - 1);
+}
+
+/// Returns the outputs of `node` for `input` and for the timeouts of the following `duration_ms`.
+fn run_node(node: &mut Node, now: &mut Now, input: Input<'_>, duration_ms: u64) -> Vec<Output> {
+    node.handle_input(*now, input).unwrap();
+    for _ in 0..duration_ms / 100 {
+        (now.monotonic_ms, now.wall_ms) = (now.monotonic_ms + 100, now.wall_ms + 100);
+        node.handle_input(*now, Input::Timeout).unwrap();
+    }
+    Vec::from_iter(std::iter::from_fn(|| node.poll_output()))
+}
+
+#[test]
+fn relay_outside_the_cell_tags_its_receipts_after_a_restart_without_a_backhaul() {
+    let class = SensorClass {
+        count: 2,
+        ..SensorClass::default()
+    };
+    let spec = DeploymentSpec::generate_with_classes(2 * STATION_COUNT, &[class]);
+    let start_ms = 1_800_000_000_000;
+    let provisioned = provision(&spec, &mut ChaCha8Rng::seed_from_u64(0), start_ms).unwrap();
+    let registry = &provisioned.registry;
+    let (id, _) = registry.list_sensors().next().unwrap();
+    let mut stations = registry.list_stations().map(|station| station.id);
+    let relay_id = (stations.find(|it| registry.get_slot(id.cell(), *it).is_none())).unwrap();
+    let open_node = |station, data: &MemoryFileSystem, now| {
+        let keys = MemoryFileSystem::new(0);
+        provisioned.write_station_keys(station, &keys).unwrap();
+        let config = NodeConfig {
+            station,
+            root: registry.fingerprint(),
+            tuning: Tuning::default(),
+            seed: 0,
+        };
+        Node::open(config, Arc::new(keys), Arc::new(data.clone()), now).unwrap()
+    };
+    let mut sensor = (provisioned.issuer.issue_state(registry, id, start_ms)).unwrap();
+    sensor.set_clock(start_ms, start_ms, 1);
+    // Runs the sensor and `relay` for `duration_s`, and returns the messages for other stations and
+    // the number of receipts that the sensor accepted.
+    let mut run_radio = |relay: &mut Node, now: &mut Now, duration_s| {
+        let (mut messages, mut receipt_count) = (Vec::new(), 0);
+        let (source, mut frame) = (SocketAddr::from(([127, 0, 0, 1], 0)), [0; MAX_FRAME_BYTES]);
+        for _ in 0..duration_s {
+            (sensor.take_reading(now.wall_ms, &[Some(Decimal::new(1, 0))])).ok();
+            sensor.handle_timeout(now.wall_ms);
+            sensor.skip_persist();
+            let input = match sensor.poll_transmit(now.wall_ms, &mut frame) {
+                Some(transmission) => Input::Radio {
+                    source,
+                    datagram: &frame[..transmission.length],
+                },
+                None => Input::Timeout,
+            };
+            for output in run_node(relay, now, input, 1000) {
+                match output {
+                    Output::Peer { station, message } => messages.push((station, message)),
+                    Output::Radio { datagram, .. } => {
+                        let outcome = sensor.handle_datagram(now.wall_ms, &datagram, |_| {});
+                        receipt_count += usize::from(outcome == ReplyOutcome::CustodyReceipt);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        (messages, receipt_count)
+    };
+    let data = MemoryFileSystem::new(0);
+    let mut now = Now {
+        monotonic_ms: start_ms,
+        wall_ms: start_ms,
+    };
+    let mut relay = open_node(relay_id, &data, now);
+    let is_key_request = |(_, message): &(StationId, Vec<u8>)| {
+        matches!(
+            PeerMessage::decode(message),
+            Some(PeerMessage::CustodyKeyRequest(_))
+        )
+    };
+    let (messages, receipt_count) = run_radio(&mut relay, &mut now, 60);
+    assert_eq!(receipt_count, 0);
+
+    // A member answers the last request, and no other message.
+    let (member_id, message) = &messages.into_iter().rfind(is_key_request).unwrap();
+    let mut member = open_node(*member_id, &MemoryFileSystem::new(1), now);
+    let station = relay_id;
+    for output in run_node(&mut member, &mut now, Input::Peer { station, message }, 0) {
+        if let Output::Peer { message, .. } = &output
+            && let Some(PeerMessage::CustodyKeys(_)) = PeerMessage::decode(message)
+        {
+            let station = *member_id;
+            run_node(
+                &mut relay,
+                &mut now,
+                Input::Peer { station, message },
+                11_000,
+            );
+        }
+    }
+    drop(relay);
+    let (messages, receipt_count) = run_radio(&mut open_node(relay_id, &data, now), &mut now, 90);
+    assert!(receipt_count > 0 && !messages.iter().any(is_key_request));
 }

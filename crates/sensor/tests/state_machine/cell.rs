@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use pastnet_protocol::{
-    BlockDigest, BlockRef, Frame, FrameMode, GapCheck, MAX_REPLY_BYTES, Payload, RangeDigest,
-    ReadingRef, STATED_TIME_UNIT_MS, SlotSecret, compute_share, encode_ack, encode_custody_receipt,
-    encode_gap_report,
+    BlockDigest, BlockRef, CustodyKey, Frame, FrameMode, GapCheck, MAX_REPLY_BYTES, Payload,
+    RangeDigest, ReadingRef, STATED_TIME_UNIT_MS, SlotSecret, compute_share, encode_ack,
+    encode_custody_receipt, encode_gap_report, encode_tagged_receipt,
 };
 use pastnet_sensor::SensorConfig;
 
@@ -43,6 +43,8 @@ pub struct MockCell {
     pub spools_backlog: bool,
     /// The same for the frames with one of these origins.
     pub spooling_slots: u16,
+    /// No frame reaches the cell. This function, which has no key, writes its reply instead.
+    pub forge_reply: Option<fn(&Frame<'_>, &mut [u8]) -> usize>,
     /// How far the time in each ack is behind.
     pub clock_lag_ms: u64,
 }
@@ -62,6 +64,7 @@ impl MockCell {
             is_spooling: false,
             spools_backlog: false,
             spooling_slots: 0,
+            forge_reply: None,
             clock_lag_ms: 0,
         }
     }
@@ -69,6 +72,11 @@ impl MockCell {
     /// Panics if the sensor issues two blocks under one index.
     pub fn handle_frame(&mut self, wall_ms: u64, datagram: &[u8]) -> Option<Vec<u8>> {
         let frame = Frame::parse(datagram).unwrap();
+        if let Some(forge_reply) = self.forge_reply {
+            let mut reply = [0; MAX_REPLY_BYTES];
+            let length = forge_reply(&frame, &mut reply);
+            return Some(reply[..length].to_vec());
+        }
         let get_link_key =
             |slot: u8| self.secrets[usize::from(slot)].derive_link_key(frame.sensor());
         if self.dead_slots >> frame.origin() & 1 != 0
@@ -130,7 +138,11 @@ impl MockCell {
             !frame.is_empty() && self.blocks[&first_index].timestamp_ms + 60_000 < wall_ms;
         let is_origin_spooling = self.spooling_slots >> frame.origin() & 1 != 0;
         if self.is_spooling || is_origin_spooling || (self.spools_backlog && is_backlog) {
-            let length = encode_custody_receipt(&frame, &mut reply);
+            let key = CustodyKey::derive(frame.origin(), &get_link_key(frame.origin()));
+            let length = match frame.ack_request().needs_receipt_tag {
+                true => encode_tagged_receipt(&frame, &key, &mut reply),
+                false => encode_custody_receipt(&frame, &mut reply),
+            };
             return Some(reply[..length].to_vec());
         }
         let stated_ms = wall_ms - wall_ms % STATED_TIME_UNIT_MS - self.clock_lag_ms;

@@ -227,3 +227,31 @@ fn a_restarted_sensor_without_a_quorum_of_keys_is_rekeyed() {
     harness.run_for(60_000);
     harness.assert_all_verified();
 }
+
+#[test]
+fn sensor_that_missed_five_replacements_gives_each_successor_a_witness_before_its_first_sample() {
+    for (earlier_ms, replacement_count) in [(0, 5), (25_000, 5), (35_000, 7), (45_000, 7)] {
+        let mut harness = Harness::new();
+        harness.run_for(earlier_ms);
+        harness.restart(86_400_000);
+        let (since_ms, first_index) = (harness.wall_ms, harness.sensor.next_index());
+        for slot in 0..replacement_count {
+            let message = replace_slot(&mut harness, slot, slot.into(), since_ms);
+            assert_eq!(harness.deliver_datagram(&message), ReplyOutcome::Rekeyed);
+        }
+        if first_index == 0 {
+            // The sensor then knows only its key epoch, like one that is issued after the replacements.
+            harness.run_for(0);
+            harness.restart(0);
+        }
+        harness.run_for(120_000);
+        let (index, reading) = harness.taken.range(first_index..).next().unwrap();
+        assert!(reading.timestamp_ms < since_ms + 20_000);
+        for slot in 0..replacement_count {
+            let vouch_times_ms = harness.cell.list_vouch_times(slot, 0);
+            let proof_ms = vouch_times_ms.values().min().unwrap();
+            assert!(proof_ms + 3_000 <= reading.timestamp_ms, "slot {slot}");
+            assert!(vouch_times_ms.contains_key(index), "slot {slot}");
+        }
+    }
+}

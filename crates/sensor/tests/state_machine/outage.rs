@@ -1,6 +1,8 @@
 //! The outage buffer and custody receipts.
 
-use pastnet_protocol::{Frame, Quorum, SensorId, lora};
+use pastnet_protocol::{
+    CustodyKey, Frame, Quorum, SensorId, encode_custody_receipt, encode_tagged_receipt, lora,
+};
 use pastnet_sensor::SensorConfig;
 
 use super::harness::{Harness, START_MS, create_config, create_streaming_config, get_value};
@@ -173,6 +175,46 @@ fn custody_receipts_allow_eviction_but_are_not_acks() {
     harness.cell.is_spooling = false;
     harness.shut_down();
     assert_eq!(harness.list_verification_delays().len(), 6 + 6 * 360);
+}
+
+fn encode_receipt_with_wrong_key(frame: &Frame<'_>, output: &mut [u8]) -> usize {
+    // Slots from 7 on do not exist.
+    let (slot, key) = (frame.link_tag()[0] % 9, [0; 16]);
+    encode_tagged_receipt(frame, &CustodyKey { slot, key }, output)
+}
+
+#[test]
+fn forged_custody_receipts_evict_no_reading_and_extend_no_timeout() {
+    for forge_reply in [encode_custody_receipt, encode_receipt_with_wrong_key] {
+        let mut harness = create_synchronized_harness();
+        harness.cell.forge_reply = Some(forge_reply);
+        harness.run_for(3_600_000);
+        harness.cell.forge_reply = None;
+        harness.run_for(30_000);
+        assert!(harness.sensor.buffered_block_count() <= 3);
+        harness.assert_all_verified();
+    }
+}
+
+#[test]
+fn forged_custody_receipts_do_not_delay_the_retransmission_of_a_long_backlog() {
+    let mut harness = create_synchronized_harness();
+    harness.loss = 1.0;
+    harness.run_for(1_200_000);
+    (harness.loss, harness.is_sampling) = (0.0, false);
+    let acked_count = harness.acked.len();
+    harness.reply_delay_ms = 1_000;
+    let block_count = harness.cell.blocks.len();
+    while harness.cell.blocks.len() == block_count {
+        harness.run_for(100);
+    }
+    // The ack of the probe ends the outage, and the forger answers the backlog frames that follow it.
+    harness.cell.forge_reply = Some(encode_custody_receipt);
+    harness.run_for(3_000);
+    assert!(harness.acked.len() > acked_count && harness.sensor.buffered_block_count() > 100);
+    harness.cell.forge_reply = None;
+    harness.run_for(15_000);
+    assert_eq!(harness.sensor.buffered_block_count(), 0);
 }
 
 #[test]

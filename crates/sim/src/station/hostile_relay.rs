@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use pastnet_evidence::Registry;
 use pastnet_notary::Output;
 use pastnet_protocol::{
-    Frame, MAX_REPLY_BYTES, STATED_TIME_UNIT_MS, compute_share, encode_ack, encode_custody_receipt,
-    encode_gap_report, encode_negative_ack, split_datagram,
+    CustodyKey, Frame, MAX_REPLY_BYTES, STATED_TIME_UNIT_MS, compute_share, encode_ack,
+    encode_custody_receipt, encode_gap_report, encode_negative_ack, encode_tagged_receipt,
+    split_datagram,
 };
 use rand::Rng;
 
@@ -117,7 +118,9 @@ impl Adversary {
         let mut shares: Vec<_> = (0..guessed_count)
             .map(|slot| (slot, self.random.random()))
             .collect();
+        let mut custody_key = None;
         if let Some((slot, link_key)) = self.derive_link_key(registry, frame.sensor()) {
+            custody_key = Some(CustodyKey::derive(slot, &link_key));
             shares.push((
                 slot,
                 compute_share(&link_key, &frame.digest(), stated_time_ms),
@@ -126,7 +129,10 @@ impl Adversary {
         let length = if variant == 3 {
             encode_negative_ack(frame, &mut reply)
         } else if variant == 2 || shares.is_empty() {
-            encode_custody_receipt(frame, &mut reply)
+            match custody_key.filter(|_| frame.ack_request().needs_receipt_tag) {
+                Some(key) => encode_tagged_receipt(frame, &key, &mut reply),
+                None => encode_custody_receipt(frame, &mut reply),
+            }
         } else {
             encode_ack(frame, stated_time_ms, &shares, &mut reply)
         };
