@@ -117,9 +117,9 @@ class Levels:
             and self.times[index + 1] - self.times[index - 1] <= spike_ms
         }
 
-    def find_readings(self, step: Step, window_count: int) -> range:
-        """Returns the indices of the readings within window_count windows of step."""
-        reach_ms = window_count * self.window_ms
+    def find_readings(self, step: Step, window_count: int, hold_count: int = 0) -> range:
+        """Returns the indices within window_count windows and hold_count holds of step."""
+        reach_ms = window_count * self.window_ms + hold_count * self.counter.hold_ms
         return range(
             bisect_left(self.times, step.start.timestamp_ms - reach_ms),
             bisect_right(self.times, step.end.timestamp_ms + reach_ms),
@@ -129,25 +129,73 @@ class Levels:
         indices = self.find_readings(step, window_count)
         return self.pairs[indices.start : indices.stop - 1]
 
-    def compute_tolerance(self, step: Step) -> int:
-        return max(abs(step.start.value) // NOISE_DIVISOR, step.rate * self.counter.hold_ms // 4)
+    def compute_tolerance(self, step: Step, divisor: int = 4) -> int:
+        hold_volume = step.rate * self.counter.hold_ms
+        return max(abs(step.start.value) // NOISE_DIVISOR, hold_volume // divisor)
+
+    def is_turning_slowly(self, step: Step) -> bool:
+        """Returns whether no glitch in the reach of step can be a full turn of the modulus."""
+        far, levels = self.find_readings(step, REACH_WINDOW_COUNT), self.levels[0]
+        for index in far[:-1]:
+            modulus = self.pairs[index].end.modulus or 0
+            last = min(bisect_right(self.times, self.times[index] + DAY_MS), far.stop) - 1
+            if (
+                not modulus
+                or abs(self.changes[index][0]) > modulus // 4
+                or levels[last] - levels[index] >= modulus // 4 * 3
+            ):
+                return False
+        return True
+
+    def find_transients(self, levels: list[int], indices: range) -> set[int]:
+        """Returns the dips along ascending indices, or the peaks along descending ones."""
+        transients: set[int] = set()
+        sign, start = indices.step, indices.start
+        while start != indices[-1]:
+            end = start + sign
+            if sign * (levels[indices[-1]] - levels[start]) >= 0:
+                others = range(end, indices.stop, sign)
+                other = next(i for i in others if sign * (levels[i] - levels[start]) >= 0)
+                is_deep = sign * (2 * levels[start] - levels[end] - levels[other]) > 0
+                if is_deep and abs(self.times[other] - self.times[start]) <= self.window_ms:
+                    end = other
+            transients.update(range(start + sign, end, sign))
+            start = end
+        return transients
 
     def is_contradicted(self, step: Step) -> bool:
         """Returns whether step is outside the levels of an ascending pair of readings around it."""
+
+        def is_outside(backflow: int) -> bool:
+            wrapped, direct = self.levels
+            return self.is_outside_levels(step, wrapped, backflow) or (
+                self.is_outside_levels(step, direct, backflow) and not self.is_turning_slowly(step)
+            )
+
+        backflow = self.compute_tolerance(step, 2)
+        return is_outside(self.compute_tolerance(step)) and (
+            is_outside(backflow) or not self.is_recurring(step, backflow)
+        )
+
+    def is_outside_levels(self, step: Step, levels: list[int], backflow: int) -> bool:
         own, near, far = (self.find_readings(step, count) for count in (0, 1, REACH_WINDOW_COUNT))
-        tolerance = self.compute_tolerance(step)
+        outer = self.find_readings(step, REACH_WINDOW_COUNT, APPROACH_HOLD_COUNT)
+        ignored = self.find_transients(levels, range(outer[0], own[0] + 1))
+        ignored |= self.find_transients(levels, range(own[-1], outer.stop)[::-1])
+        tolerance, high = self.compute_tolerance(step), levels[own[-1]]
+        low = high - (step.volume or 0)
         for first, end in (near.start, far.stop), (far.start, near.stop):
-            indices = [i for i in range(first, end) if i not in self.spikes and i != own[-1]]
-            later = [i for i in indices if i > own.start and self.readings[i].value]
-            for levels in self.levels:
-                high = levels[own[-1]]
-                low = high - (step.volume or 0)
-                earlier = [levels[own.start], *(levels[i] for i in indices if i < own.start)]
-                lowest, highest = min(earlier), max([high, *(levels[i] for i in later)])
-                if any(low + tolerance < level <= highest for level in earlier) or any(
-                    lowest <= levels[i] < (low if i in own else high) - tolerance for i in later
-                ):
-                    return True
+            indices = [i for i in range(first, end) if i not in self.spikes and i not in ignored]
+            later = [
+                i for i in indices if i > own.start and i != own[-1] and self.readings[i].value
+            ]
+            earlier = [levels[own.start], *(levels[i] for i in indices if i < own.start)]
+            lowest, highest = min(earlier), max([high, *(levels[i] for i in later)])
+            if any(low + tolerance < level <= highest for level in earlier) or any(
+                lowest <= levels[i] < (low - tolerance if i in own else high - backflow)
+                for i in later
+            ):
+                return True
         return False
 
     def has_earlier_day(self, step: Step) -> bool:
@@ -164,34 +212,40 @@ class Levels:
         last_ms = self.times[self.find_readings(step, REACH_WINDOW_COUNT)[-1]]
         return step.end.timestamp_ms + DAY_MS <= last_ms
 
-    def count_regular_pairs(self, step: Step, indices: range) -> int:
+    def count_regular_pairs(self, step: Step, indices: range, tolerance: int) -> int:
         """Counts the pairs at indices before the first that is large or completes a fall."""
-        tolerance, descent = self.compute_tolerance(step), 0
+        is_slow, descent = self.is_turning_slowly(step), 0
         for count, index in enumerate(indices):
             (wrapped, direct), modulus = self.changes[index], self.pairs[index].end.modulus
-            descent = max(descent - direct, 0)
-            if descent > tolerance or (modulus and abs(wrapped) > modulus // 16):
+            descent = max(descent - (wrapped if is_slow else direct), 0)
+            if descent > tolerance or (modulus and not is_slow and abs(wrapped) > modulus // 16):
                 return count
         return len(indices)
 
-    def is_recurring(self, step: Step) -> bool:
+    def is_recurring(self, step: Step, tolerance: int) -> bool:
         """Returns whether the register has a similar rise in another run, with no fall near."""
         own, far = self.find_readings(step, 0), self.find_readings(step, REACH_WINDOW_COUNT)
         earlier, later = range(far[0], own[-1])[::-1], range(own[0], far[-1])
+        volume, day_count = step.volume or 0, -(-step.get_duration_ms() // DAY_MS)
         for indices, needs_day in (earlier, not self.has_later_day(step)), (later, True):
-            count = self.count_regular_pairs(step, indices)
+            count = self.count_regular_pairs(step, indices, tolerance)
             trailing_ms = DAY_MS if needs_day or count < len(indices) else 0
             pairs = [self.pairs[index] for index in indices[len(own) - 1 : count]]
             durations = (min(pair.get_duration_ms(), self.counter.hold_ms) for pair in pairs)
             observed_ms = [0, *accumulate(durations)]
-            if any(
-                before_ms >= MIN_RECURRENCE_MS
-                and observed_ms[-1] - after_ms >= trailing_ms
-                and step.rate <= 2 * pair.rate
-                and (pair.volume or 0) // 16 <= (step.volume or 0)
-                for pair, (before_ms, after_ms) in zip(pairs, pairwise(observed_ms), strict=True)
-            ):
-                return True
+            volumes = (0 if self.counter.is_long(pair) else pair.volume or 0 for pair in pairs)
+            sums = [0, *accumulate(volumes)]
+            for index, pair in enumerate(pairs):
+                after_ms = observed_ms[index + 1]
+                daily_volume = sums[index + 1] - sums[bisect_left(observed_ms, after_ms - DAY_MS)]
+                if (
+                    observed_ms[index] >= MIN_RECURRENCE_MS
+                    and observed_ms[-1] - after_ms >= trailing_ms
+                    and step.rate <= 2 * pair.rate
+                    and (pair.volume or 0) // 16 <= volume
+                    and (not self.counter.is_long(step) or volume // day_count <= daily_volume)
+                ):
+                    return True
         return False
 
 
@@ -216,9 +270,6 @@ class Part:
             bisect_left(self.steps, from_ms, key=lambda item: item.start.timestamp_ms),
             bisect_right(self.steps, to_ms, key=lambda item: item.end.timestamp_ms),
         )
-
-    def is_long(self, step: Step) -> bool:
-        return step.get_duration_ms() > 2 * self.counter.hold_ms
 
     def find_stretch(self, index: int, context: range) -> range:
         """Returns the steps of context that no fall separates from the one at index."""
@@ -272,16 +323,21 @@ class Part:
 
     def is_daily_reset(self, fall: Step, step: Step) -> bool:
         """Returns whether three of the resets around step have the time of day of fall."""
-        days = {
-            day
+        max_duration_ms = max(2 * self.counter.hold_ms, DAY_MS // 2)
+        matches = [
+            (day, item)
             for day in range(-2, 3)
             for item in self.list_resets(step)
             if item.start.value >= (step.volume or 0) // 4
-            and not self.is_long(item)
+            and item.get_duration_ms() <= max_duration_ms
             and item.start.timestamp_ms < fall.end.timestamp_ms + day * DAY_MS
             and fall.start.timestamp_ms + day * DAY_MS < item.end.timestamp_ms
-        }
-        return len(days) >= 3 and not self.is_long(fall)
+        ]
+        return (
+            fall.get_duration_ms() <= max_duration_ms
+            and len({day for day, _ in matches}) >= 3
+            and len({day for day, item in matches if not self.counter.is_long(item)}) >= 2
+        )
 
     def has_daily_reset(self, index: int, stretch: range, context: range) -> bool:
         falls = (self.steps[i] for i in (stretch.start - 1, stretch.stop) if i in context)
@@ -341,7 +397,7 @@ class Part:
             return False
         context = self.find_context(step)
         stretch = self.find_stretch(index, context)
-        is_sustained, is_long = self.is_sustained(index, stretch), self.is_long(step)
+        is_sustained, is_long = self.is_sustained(index, stretch), self.counter.is_long(step)
         if is_sustained and not is_long:
             return True
         peer_count = len(self.list_peers(index, stretch))
@@ -353,7 +409,7 @@ class Part:
             return is_single and self.count_steady_rises(index, context, 4) >= min_count
         follows_rise = index > context.start and self.steps[index - 1].is_rise()
         if is_long and start == 0 and not follows_rise and self.find_first_value(step) != 0:
-            return self.levels.is_recurring(step)
+            return False
         if is_sustained or step.is_noise():
             return True
         base = self.find_base(index, context)
@@ -368,7 +424,7 @@ class Part:
             or self.count_steady_rises(index, context, 10) > 1
             or (peer_count > 1 and first is not None and first <= base)
             or (has_last and volume <= base)
-            or self.levels.is_recurring(step)
+            or self.levels.is_recurring(step, self.levels.compute_tolerance(step))
         )
 
 
@@ -382,6 +438,9 @@ class Counter:
         self.hold_ms, self.window_ms, self.installed_at_ms = hold_ms, window_ms, installed_at_ms
         self.parts: list[list[CounterReading]] = []
         self.decrease_times: list[int] = []
+
+    def is_long(self, step: Step) -> bool:
+        return step.get_duration_ms() > 2 * self.hold_ms
 
     def list_changes(self, start: CounterReading, end: CounterReading) -> list[MeterChange]:
         return [c for c in self.changes if start.timestamp_ms < c.at_ms <= end.timestamp_ms]

@@ -85,12 +85,14 @@ impl<'a> TotalsRecalculation<'a> {
         has_evidence: impl Fn(SensorRange) -> bool,
     ) -> Vec<TotalChange> {
         let (mut changes, mut previous) = (Vec::new(), Ok(Cow::Borrowed(stated)));
+        // It stays set, because newer records add no readings to the exhibit.
+        let mut lacks_margin = false;
         for (cause, integrator) in self.0 {
             // An earlier version has a shorter margin. Its annotations may correct the very glitch
             // that changes the total without annotations, and the claimed total then stands.
             let is_counter_rule =
                 cause == ChangeCause::CorrectedRule && stated.kind == TotalKind::Counter;
-            let lacks_margin = is_counter_rule
+            lacks_margin |= is_counter_rule
                 && (integrator.as_ref())
                     .is_ok_and(|it| !it.list_ranges().into_iter().all(&has_evidence));
             let current = (integrator.and_then(SiteIntegrator::finish)).map(Cow::Owned);
@@ -105,7 +107,10 @@ impl<'a> TotalsRecalculation<'a> {
             changes.extend((figures != previous_figures).then(|| TotalChange {
                 cause,
                 site: stated.site.clone(),
-                previous: previous_text,
+                previous: match lacks_margin {
+                    true => stated.to_string(),
+                    false => previous_text,
+                },
                 current: (!lacks_margin).then_some(text),
             }));
             previous = current;

@@ -67,6 +67,12 @@ def check_sparse_daily_reset():
     check_counter_total(values, 1200 * len(days))
 
 
+def check_run_after_silence():
+    """A pump runs for 4 hours, 10 hours after a silence of 80 hours. control: of 40 hours."""
+    hours = [*range(50 if IS_CONTROL else 10), *range(90, 144)]
+    check_counter_total({hour: 81000 + 400 * min(max(hour - 100, 0), 4) for hour in hours}, 1600)
+
+
 def check_long_silence():
     """A range ends 2 hours into a register's silence of 130 hours. control: of 10 hours."""
     resume_hour = 20 if IS_CONTROL else 140

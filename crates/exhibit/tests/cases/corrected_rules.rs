@@ -1,5 +1,7 @@
 //! Exhibits whose rows, totals or coverage differ between versions 4 and 5, in both versions.
 
+use std::path::Path;
+
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{Curve, FieldValue, SeriesEffect};
 use pastnet_protocol::Decimal;
@@ -241,8 +243,13 @@ fn compute_pumped_volume(hour: i64, period_hours: i64) -> i64 {
     100 * (hour / period_hours + i64::from(hour % period_hours > 6))
 }
 
+/// Returns the volume until `hour` of a pump that adds `hourly_volume` from 06:00 to 12:00 of each day.
+fn compute_run_volume(hour: i64, hourly_volume: i64) -> i64 {
+    hourly_volume * (hour / 24 * 6 + (hour % 24 - 6).clamp(0, 6))
+}
+
 #[rustfmt::skip]
-const FIVE_DAY_CASES: [HistoryCase; 7] = [
+const FIVE_DAY_CASES: [HistoryCase; 19] = [
     // Of 120 hours, the silence and the fall are gaps.
     ("four-high-readings-after-silence", "",
      |hour| (!(41..100).contains(&hour)).then(|| 50_000 + 100 * hour + 8000 * i64::from((100..104).contains(&hour))),
@@ -258,6 +265,40 @@ const FIVE_DAY_CASES: [HistoryCase; 7] = [
     ("large-runs-across-rollover", "2000", |hour| Some((1850 + compute_pumped_volume(hour, 24)) % 2000), " 500.000000 m3 (coverage 1.000000)"),
     // Only the 16 hours of each day in which the register stands at 300 are covered.
     ("daily-reset-with-one-rise", "", |hour| Some(300 * i64::from(hour % 24 > 6)), " 0.000000 m3 (coverage 0.666667)"),
+    ("zero-before-two-silent-days", "",
+     |hour| (!(1..48).contains(&hour)).then(|| (45_000 + compute_run_volume(hour, 1000)) * i64::from(hour > 0)),
+     " 18000.000000 m3 (coverage 0.600000)"),
+    ("higher-register-after-silence", "",
+     |hour| (!(6..54).contains(&hour)).then(|| 5000 + compute_run_volume(hour, 1000) + 50_000 * i64::from(hour > 6)),
+     " 18000.000000 m3"),
+    ("two-low-readings", "",
+     |hour| Some(if hour % 72 == 20 { 1 } else { 81_000 + compute_run_volume(hour, 100) }),
+     " 3000.000000 m3 (coverage 1.000000)"),
+    ("two-high-pairs", "",
+     |hour| Some(if (20..22).contains(&(hour % 72)) { 99_999 } else { 81_000 + compute_run_volume(hour, 100) }),
+     " 3000.000000 m3"),
+    ("nightly-negative-reading", "",
+     |hour| Some(if hour % 24 == 2 { -9999 } else { 81_000 + compute_run_volume(hour, 100) }),
+     " 3000.000000 m3 (coverage 1.000000)"),
+    ("silence-between-low-readings", "",
+     |hour| (!(45..65).contains(&hour)).then(|| if hour % 72 == 20 { 1 } else { 81_000 + 100 * hour }),
+     " 12000.000000 m3 (coverage 1.000000)"),
+    ("rollover-to-zero", "10000", |hour| Some((1000 + compute_run_volume(hour, 500)) % 10_000), " 15000.000000 m3"),
+    ("large-rollover-step", "10000", |hour| Some((1234 + compute_run_volume(hour, 700)) % 10_000), " 21000.000000 m3 (coverage 1.000000)"),
+    ("silence-across-rollover", "10000",
+     |hour| (!(40..52).contains(&hour)).then(|| (5000 + 110 * hour) % 10_000),
+     " 13200.000000 m3 (coverage 1.000000)"),
+    // Each dropout and its return are a full turn in ten equal steps.
+    ("returns-in-nine-steps", "1000000",
+     |hour| Some(if (6..15).contains(&(hour % 60)) { 100_000 * (hour % 60 - 6) } else { 900_000 }),
+     " 0.000000 m3"),
+    ("silence-across-daily-reset", "",
+     |hour| (!(47..51).contains(&hour)).then(|| compute_run_volume(hour % 24, 100)),
+     " 3000.000000 m3"),
+    // The last 30 m3 are not made up.
+    ("backflow-after-runs", "",
+     |hour| Some(81_000 + compute_run_volume(hour, 100) - 30 * ((hour + 11) / 24)),
+     " 2880.000000 m3"),
 ];
 
 fn create_five_day_gauge(
@@ -287,26 +328,35 @@ fn add_five_day_cases(cases: &mut CaseWriter<'_>) {
 
 /// An exhibit of version 4 has the third day of a register that starts at 0, and a margin of one window.
 fn add_short_margin_cases(cases: &mut CaseWriter<'_>) {
-    for (period_hours, expected) in [
-        (24, (0, " 100.000000 m3")),
-        (
-            48,
-            (3, "cannot be confirmed without the readings of four days"),
-        ),
-    ] {
+    const UNCONFIRMED: &str = "cannot be confirmed without the readings of four days";
+    let write_exhibit = |directory: &Path, history, period_hours| {
+        let mut gauge = create_five_day_gauge(history, "", |hour| {
+            (23..98)
+                .contains(&hour)
+                .then(|| compute_pumped_volume(hour, period_hours))
+        });
+        gauge.totals.boundaries_ms = vec![START_MS + 48 * HOUR_MS, END_MS];
+        gauge.to_ms = START_MS + 98 * HOUR_MS;
+        convert_to_version_4(directory, gauge.write(directory).root_fingerprint);
+        gauge
+    };
+    for (period_hours, expected) in [(24, (0, " 100.000000 m3")), (48, (3, UNCONFIRMED))] {
         let name = format!("counter-run-every-{period_hours}-hours-version-4");
         cases.add_case(&name, expected, |directory, history| {
-            let mut gauge = create_five_day_gauge(history, "", |hour| {
-                (23..98)
-                    .contains(&hour)
-                    .then(|| compute_pumped_volume(hour, period_hours))
-            });
-            gauge.totals.boundaries_ms = vec![START_MS + 48 * HOUR_MS, END_MS];
-            gauge.to_ms = START_MS + 98 * HOUR_MS;
-            convert_to_version_4(directory, gauge.write(directory).root_fingerprint);
+            write_exhibit(directory, history, period_hours);
             None
         });
     }
+    let expected = "under the newer records, the total of site \"weir\", 100.000000 m3 (coverage 1.000000), cannot be confirmed";
+    cases.add_case(
+        "counter-short-margin-with-newer-records",
+        (3, expected),
+        |directory, history| {
+            let mut gauge = write_exhibit(directory, history, 48);
+            gauge.add_record(68.0..68.5, SeriesEffect::Exclude);
+            Some(create_records_file(&gauge.cell, &[SENSOR]).encode())
+        },
+    );
 }
 
 /// A name, the first value, the hourly volume, the values from hour 24 on, and the total.

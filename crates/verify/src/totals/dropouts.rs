@@ -29,7 +29,7 @@ pub(super) fn repair_part(
     faults: &mut Vec<Step>,
 ) -> Vec<KeptSample> {
     let samples = remove_spikes(window, &compute_heights(rules, part), faults);
-    let returns = find_returns(&samples);
+    let returns = find_returns(&samples, |sample| sample.height);
     let (mut kept, mut index) = (vec![samples[0]], 0);
     while let Some(next) = samples.get(index + 1) {
         let dropout = returns[index].and_then(|end| {
@@ -105,10 +105,11 @@ fn measure_ms(from: &KeptSample, to: &KeptSample) -> u64 {
 }
 
 /// Returns for each sample the index of the next one that is at least as high.
-fn find_returns(samples: &[KeptSample]) -> Vec<Option<usize>> {
+pub(super) fn find_returns<T>(samples: &[T], get_height: fn(&T) -> i128) -> Vec<Option<usize>> {
     let (mut returns, mut waiting) = (vec![None; samples.len()], Vec::<usize>::new());
     for (index, sample) in samples.iter().enumerate() {
-        while let Some(top) = waiting.pop_if(|top| samples[*top].height <= sample.height) {
+        while let Some(top) = waiting.pop_if(|top| get_height(&samples[*top]) <= get_height(sample))
+        {
             returns[top] = Some(index);
         }
         waiting.push(index);

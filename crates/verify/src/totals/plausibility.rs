@@ -34,6 +34,8 @@ const SMALL_DIVISOR: i128 = 128;
 const YOUNG_WINDOW_COUNT: u64 = 8;
 /// A dropout returns in fewer steps than a day's flow between two resets.
 const MIN_DAILY_PEER_COUNT: usize = 3;
+/// A reset in a longer silence has no time of day.
+const MAX_RESET_DURATION_MS: u64 = DAY_MS / 2;
 /// A rise with fewer peers needs a later reading that shows it to last.
 const MIN_RUN_PEER_COUNT: usize = 3;
 
@@ -209,7 +211,7 @@ impl<'a> Part<'a> {
                 && self.count_steady_rises(scope, MAX_RATE_RATIO) >= min_count;
         }
         if is_long && self.starts_at_dropout(scope) {
-            return self.levels.is_recurring(step);
+            return false;
         }
         if is_sustained || is_noise(step) {
             return true;
@@ -312,21 +314,27 @@ impl<'a> Part<'a> {
     }
 
     /// Returns whether `fall` is one of three resets at one time of day within five days, among
-    /// those around the step at `index`.
+    /// those around the step at `index`. A silence may contain one of the three.
     fn is_daily_reset(&self, fall: &Step, index: usize) -> bool {
         // Jitter around 0 is no reset of a day's flow.
         let min_value = self.movements[index].get_volume() / MAX_RATE_RATIO;
-        let resets = self.list_resets(index).iter().filter(|reset| {
-            convert_to_fixed(reset.from.value) >= min_value && !self.window.is_long(reset)
-        });
-        let has_reset = [-2, -1, 0, 1, 2].map(|day_count: i64| {
-            let shift = |time_ms: u64| time_ms.saturating_add_signed(day_count * DAY_MS as i64);
-            resets.clone().any(|reset| {
-                reset.from.timestamp_ms < shift(fall.to.timestamp_ms)
-                    && shift(fall.from.timestamp_ms) < reset.to.timestamp_ms
-            })
-        });
-        has_reset.into_iter().filter(|it| *it).count() >= 3 && !self.window.is_long(fall)
+        let has_time = |step: &Step| {
+            !self.window.is_long(step) || step.get_duration_ms() <= MAX_RESET_DURATION_MS
+        };
+        let resets = (self.list_resets(index).iter())
+            .filter(|reset| convert_to_fixed(reset.from.value) >= min_value && has_time(reset));
+        let count_days = |is_long_allowed: bool| {
+            let has_reset = |day_count: &i64| {
+                let shift = |time_ms: u64| time_ms.saturating_add_signed(day_count * DAY_MS as i64);
+                resets.clone().any(|reset| {
+                    (is_long_allowed || !self.window.is_long(reset))
+                        && reset.from.timestamp_ms < shift(fall.to.timestamp_ms)
+                        && shift(fall.from.timestamp_ms) < reset.to.timestamp_ms
+                })
+            };
+            (-2..=2).filter(has_reset).count()
+        };
+        has_time(fall) && count_days(true) >= 3 && count_days(false) >= 2
     }
 
     /// Returns whether a fall at an end of the stretch is a daily reset.
