@@ -71,7 +71,7 @@ def create_frame(sensor, timestamp_ms, text):
     )
 
 
-def create_cluster(sensors_path, readings_path):
+def create_cluster(sensors_path, readings_path, **cluster_options):
     ids = [row["id"] for row in csv.DictReader(open(sensors_path))]
     readings = [
         (row["sensor"], parse_time_ms(row["time"]), row["value"])
@@ -88,6 +88,7 @@ def create_cluster(sensors_path, readings_path):
         "--testimony-interval",
         "1s",
         clock_offset_s=int(min(times_s) - 600 - time.time()),
+        **cluster_options,
     )
     cluster.clock_offset_s = int(max(times_s) + 7200 - time.time())
     cluster.start_stations()
