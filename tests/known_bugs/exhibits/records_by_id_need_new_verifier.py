@@ -1,0 +1,40 @@
+"""Release 0.4.0 must still verify its own exhibit under the records for its id, after one station that signed nothing of it was replaced.
+
+control: the records are requested for the exhibit's path. Needs $PASTNET_PREVIOUS_BINARY.
+"""
+
+import os
+import re
+import sys
+
+from harness import BINARY, Cluster, check_condition, run_main
+
+PREVIOUS_BINARY = os.environ["PASTNET_PREVIOUS_BINARY"]
+
+
+def main():
+    options = ["--stations", 7, "--sensors", 1, "--sample-period", "1s", "--window-length", 1]
+    options += ["--testimony-interval", "1s", "--audible-stations", 7]
+    cluster = Cluster(*options, binary=PREVIOUS_BINARY)
+    cluster.run_command("up", "--no-gateway", "--timeout", "180s")
+    cluster.stop_stations("station-6")
+    cluster.run_fleet("4s")
+    cluster.wait_until_verified()
+    verify = cluster.make_exhibit("exhibit", "--sensor", "sensor-0")[1]
+    exhibit_id = re.search("[0-9a-f]{8}(-[0-9a-f]{8}){3}", verify.stdout)[0]
+    cluster.run_command("down")
+    cluster.binary = BINARY
+    cluster.run_command("up", "--no-gateway", "--timeout", "180s")
+    options = ["--id", "station-6", "--reason", "test", "--yes", "--no-wait"]
+    cluster.run_command("replace-station", *options)
+    selection = "exhibit" if "control" in sys.argv else exhibit_id
+    cluster.run_command("records", selection, "--output", "records.json")
+    options = ["exhibit", "--root", cluster.fingerprint, "--records", "records.json"]
+    result = cluster.run_command("verify", *options, check=False, binary=PREVIOUS_BINARY)
+    check_condition(
+        result.returncode == 0,
+        f"the previous verifier exits with {result.returncode}: {result.stderr.strip()[-400:]}",
+    )
+
+
+run_main(main)
