@@ -98,11 +98,19 @@ impl SensorReader {
 
     /// Prefers, for a time before a recovery in `registry`, a valid checkpoint from before that recovery
     /// to a newer one. The recovered cell cannot prove the completeness of that time.
+    ///
+    /// This applies only if such checkpoints reach the end of the range. A longer range is unproven
+    /// anyway, and needs the newer ones to account for the indices that a sensor skips at the recovery.
     pub fn prefer_checkpoints_before_recoveries(&mut self, registry: Arc<Registry>) {
         let recoveries = registry.list_recoveries(self.cell);
         let times_ms =
             recoveries.filter_map(|it| it.changes.iter().map(|change| change.since_ms).min());
-        self.recovery_times_ms = times_ms.collect();
+        let ids = || self.upcoming_checkpoints.iter();
+        let get_end_ms = |id: &CheckpointId| id.last_ms.saturating_add(1).min(self.to_ms);
+        let end_ms = ids().map(get_end_ms).max();
+        let is_range_covered_before =
+            |at_ms: &u64| ids().any(|id| id.as_of_ms < *at_ms && Some(get_end_ms(id)) == end_ms);
+        self.recovery_times_ms = times_ms.filter(is_range_covered_before).collect();
         self.registry = Some(registry);
     }
 
