@@ -41,12 +41,13 @@ impl<'a> ReplacementLease<'a> {
 
     /// Refreshes the registry until no other machine can publish a step of a replacement before this
     /// command does. The caller must publish its step at once. `timeout` bounds the time that it yields.
+    /// Returns whether it has waited for another machine.
     pub async fn acquire(
         &mut self,
         environment: &impl OperatorEnvironment,
         timeout: Duration,
-    ) -> Result<()> {
-        let (start_ms, mut is_logged) = (environment.get_time_ms(), false);
+    ) -> Result<bool> {
+        let (start_ms, mut has_waited) = (environment.get_time_ms(), false);
         loop {
             let (own, published_ms) = self.publish_if_old(environment).await?;
             let read_ms = environment.get_time_ms();
@@ -58,15 +59,15 @@ impl<'a> ReplacementLease<'a> {
             );
             let others = list_open_leases(&registry, environment.get_lease_holder(), read_ms);
             match others.map(get_order).max() {
-                None => return Ok(()),
+                None => return Ok(has_waited),
                 Some(latest) if latest > get_order(&own) => ensure!(
                     Duration::from_millis(read_ms.saturating_sub(start_ms)) < timeout,
                     "another machine is still replacing a station after {timeout:?}"
                 ),
-                Some(_) if read_ms >= published_ms + PUBLICATION_WAIT_MS => return Ok(()),
+                Some(_) if read_ms >= published_ms + PUBLICATION_WAIT_MS => return Ok(has_waited),
                 Some(_) => {}
             }
-            if !std::mem::replace(&mut is_logged, true) {
+            if !std::mem::replace(&mut has_waited, true) {
                 tracing::info!("waiting for another machine's replacement");
             }
             environment.sleep(POLL_INTERVAL_MS).await;

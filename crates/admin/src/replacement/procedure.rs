@@ -78,15 +78,17 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
             if !options.skips_wait && !is_revoked {
                 self.publish_missing_rekeys(retired.id).await?;
                 let list_members = || list_unrevoked_members(&environment.get_registry(), &cells);
-                // The wait counts on members that another machine may revoke before this one has the lease.
-                let mut counted_members = None;
-                while counted_members != Some(list_members()) {
-                    counted_members = Some(list_members());
+                // The wait counts on members that may fail, or be revoked, before this machine has the lease.
+                loop {
+                    let counted_members = list_members();
                     for cell in &cells {
                         wait_until_replaceable(environment, *cell, retired.id, options.timeout)
                             .await?;
                     }
-                    lease.acquire(environment, options.timeout).await?;
+                    let has_waited = lease.acquire(environment, options.timeout).await?;
+                    if !has_waited && counted_members == list_members() {
+                        break;
+                    }
                 }
             }
             let fence = async {

@@ -23,7 +23,7 @@ struct Network {
     provisioned: Provisioned,
     /// The records that a quorum holds.
     published: RefCell<Registry>,
-    dead_station: Option<StationId>,
+    dead_stations: RefCell<Vec<StationId>>,
     start: Instant,
 }
 
@@ -45,13 +45,14 @@ impl Network {
         Self {
             published: RefCell::new(provisioned.registry.clone()),
             provisioned,
-            dead_station,
+            dead_stations: RefCell::new(Vec::from_iter(dead_station)),
             start: Instant::now(),
         }
     }
 
     fn is_serving(&self, station: StationId) -> bool {
-        self.dead_station != Some(station) && !self.published.borrow().is_station_revoked(station)
+        !self.dead_stations.borrow().contains(&station)
+            && !self.published.borrow().is_station_revoked(station)
     }
 
     fn require_quorums(&self, cells: &[CellId]) -> Result<()> {
@@ -247,4 +248,20 @@ async fn another_machine_completes_a_replacement_that_is_killed_at_any_step() {
         let successor = network.replace_station(1, "station-0", 0).await.unwrap();
         network.assert_successors(&[successor], 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_that_dies_during_the_wait_for_a_lease_prevents_the_revocation() {
+    let network = Network::new(7, Some(StationId(6)));
+    let interrupted = network.replace_station(0, "station-6", 0);
+    let kill_time = Duration::from_millis(3 * LATENCY_MS + LATENCY_MS / 2);
+    drop(tokio::time::timeout(kill_time, interrupted).await);
+    let kill_member = async {
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        network.dead_stations.borrow_mut().push(StationId(5));
+    };
+    let (result, ()) = tokio::join!(network.replace_station(1, "station-0", 0), kill_member);
+    assert!(!network.published.borrow().is_station_revoked(StationId(0)));
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("only 4 other members serve"), "{error}");
 }
