@@ -12,4 +12,4 @@ It works for released firmware. A missed single replacement leaves a quorum of k
 
 **Tests.** `sensor_that_a_recovery_did_not_know_is_listed_until_it_has_its_messages` and `tests/known_bugs/tools/recovery_lacks_sensor.py`.
 
-**Cost.** One pass over each recovered cell's records per replaced slot, not measured. A sensor that was queued offline before a recovery gets messages too, although it may need none.
+**Cost.** One pass over each recovered cell's records per replaced slot, not measured.

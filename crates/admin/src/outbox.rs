@@ -10,7 +10,8 @@ use anyhow::{Context, Result, ensure};
 use pastnet_client::Client;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{
-    Change, ChangeBuilder, QueuedSensors, UnpublishedChange, list_defined_sensors, list_new_cells,
+    Change, ChangeBuilder, QueuedSensors, UnpublishedChange, has_outdated_key_epoch,
+    list_defined_sensors, list_new_cells,
 };
 use pastnet_evidence::{Device, Record, RecordBody, Registry, Scope, Sensor, Station, Subject};
 use pastnet_protocol::{CellId, SensorId, StationId};
@@ -257,7 +258,7 @@ impl Session {
     }
 
     /// Replaces the queued additions of sensors by one new change, if another machine has used one of
-    /// their numbers or names, if one is dated in the future, or if one joins a site,
+    /// their numbers or names, if one is dated in the future or predates a recovery, or if one joins a site,
     /// whose devices and ratings may have changed.
     /// Returns a message for whatever it had to discard.
     fn renumber_sensors(&self, published: &Registry) -> Result<Vec<String>> {
@@ -276,7 +277,9 @@ impl Session {
         let joins_site = |(id, sensor): &(SensorId, &Sensor)| {
             (registry.list_site_devices(&sensor.site).iter()).any(|device| device != id)
         };
-        if sensors.displaced.is_empty() && !sensors.kept.iter().any(joins_site) {
+        let is_outdated =
+            (additions.iter()).any(|record| has_outdated_key_epoch(&registry, record));
+        if sensors.displaced.is_empty() && !is_outdated && !sensors.kept.iter().any(joins_site) {
             return Ok(Vec::new());
         }
         let discarded_ids = DiscardedIds {

@@ -258,3 +258,15 @@ fn members_that_were_only_cut_off_ack_nothing_once_the_gateway_reaches_them() {
     });
     assert!(history.taken.keys().all(|key| !history.acked.contains(key)));
 }
+
+#[test]
+fn sensor_that_was_queued_before_a_recovery_is_published_without_the_root_key() {
+    let office = Cluster::start(7, 1, &[]);
+    run_line(&office, "down");
+    run_line(&office, "add --sensors 1 --offline");
+    run_line(&office, RECOVERY);
+    run_shell(&office, "rm $(find deployment -name root.key)");
+    wait_for_success(&office, "publish");
+    let registry = office.open_deployment().load_registry().unwrap();
+    assert!(registry.is_sensor_confirmed(registry.find_sensor("sensor-1").unwrap()));
+}
