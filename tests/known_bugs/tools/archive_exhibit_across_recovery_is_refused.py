@@ -50,7 +50,10 @@ def main():
     is_written = wait_until(is_exhibit_written, 150, interval_s=10)
     log_message("query:", count_verdicts(cluster.query_rows()[1]))
     exhibit, _, counts = results[-1]
-    check_condition(is_written, f"`exhibit --archive` exits with {exhibit.returncode}: {counts} {exhibit.stderr}")
+    check_condition(
+        is_written,
+        f"`exhibit --archive` exits with {exhibit.returncode}: {counts} {exhibit.stderr}",
+    )
 
 
 run_main(main)

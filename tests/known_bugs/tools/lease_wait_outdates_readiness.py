@@ -4,6 +4,7 @@ Another machine's replacement was killed after its lease, so the command waits 3
 20 s after the command starts, or when it ends. control: nobody left a lease.
 """
 
+import contextlib
 import os
 import subprocess
 import time
@@ -13,7 +14,9 @@ from machines import IS_CONTROL, copy_machine, kill_when, read_text, run_logged
 
 
 def main():
-    cluster = Cluster(*("--stations", 7, "--sensors", 1, "--sample-period", "1s", "--testimony-interval", "1s"))
+    cluster = Cluster(
+        *("--stations", 7, "--sensors", 1, "--sample-period", "1s", "--testimony-interval", "1s")
+    )
     cluster.run_command("up")
     cluster.run_fleet("2s")
     second = copy_machine(cluster, "second")
@@ -21,14 +24,14 @@ def main():
     cluster.kill_stations("station-6")
     options = "--reason", "test", "--yes", "--timeout", "60s"
     if not IS_CONTROL:
-        child = cluster.start_command("replace-station", "--id", "station-6", *options, deployment=second)
+        child = cluster.start_command(
+            "replace-station", "--id", "station-6", *options, deployment=second
+        )
         kill_when(child, lambda: '"lease"' in read_text(second, "registry"))
         cluster.run_command("publish", deployment=second)
     child = cluster.start_command("replace-station", "--id", "station-0", *options)
-    try:
+    with contextlib.suppress(subprocess.TimeoutExpired):
         child.wait(20)
-    except subprocess.TimeoutExpired:
-        pass
     os.kill(pids["station-5"], 9)
     log_message("killed station-5")
     log_message("replace-station ->", child.wait(), read_text(child.log_path)[-900:])

@@ -38,7 +38,9 @@ def main():
         shutil.move(cluster.get_path(f"key-{index}"), path)
     check_condition(results[1].returncode == 0, "`publish` needs no root key")
     run_logged(cluster, "fleet", "--history", cluster.history, "--duration", "10s")
-    log_message("acks of sensor-1:", sum(key[0] == "sensor-1" for key in read_history(cluster.history)[1]))
+    log_message(
+        "acks of sensor-1:", sum(key[0] == "sensor-1" for key in read_history(cluster.history)[1])
+    )
 
 
 run_main(main)
