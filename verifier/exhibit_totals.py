@@ -530,7 +530,7 @@ class Recalculation:
                 del self.totals[cause]
 
     def list_changes(self) -> Iterator[str]:
-        """Describes each cause whose figures differ from those before it."""
+        """Describes each cause whose figures differ from those before it, and prints notices."""
         previous: list[tuple[int, str, str, int]] | None = self.stated.list_figures()
         for cause in self.causes:
             current = None
@@ -538,13 +538,16 @@ class Recalculation:
                 current = self.totals[cause].list_figures()
             site = self.stated.site
             if self.stated.is_counter and cause == "a corrected rule":
-                # The totals without annotations are not compared.
+                # A change of the totals without annotations alone is only a notice.
                 before, after = (
                     None if figures is None else [(*item[:2], item[3]) for item in figures]
                     for figures in (previous, current)
                 )
                 if before != after:
                     yield f"under {cause}, the total of site {site!r} is not confirmed"
+                elif current != previous:
+                    figure = f"the total without annotations of site {site!r}"
+                    print(f"Notice: {cause} does not confirm {figure}")
             elif current != previous:
                 yield f"under {cause}, the total of site {site!r} changes"
             previous = current

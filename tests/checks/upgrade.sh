@@ -30,10 +30,7 @@ require_totals() {
     for arguments in total-*.arguments; do
         [ -f "$arguments" ] || continue
         read -ra words < "$arguments"
-        # Since 0.5.0, `excluded_ms` (column 14) also has the rest of a cut hold, so it may grow up to `gap_ms` (column 9).
-        run_pastnet "${words[@]}" | awk -F, -v OFS=, 'NR == FNR { earlier[FNR] = $14; next }
-            FNR > 1 && earlier[FNR] > 0 && earlier[FNR] <= $14 && $14 <= $9 { $14 = earlier[FNR] } 1' "${arguments%.*}.csv" - |
-            diff "${arguments%.*}.csv" - || { echo "totals changed $1" >&2; exit 1; }
+        run_pastnet "${words[@]}" | diff "${arguments%.*}.csv" - || { echo "totals changed $1" >&2; exit 1; }
     done
 }
 # A client continues its copy of the feed from the earlier release's cursor.
@@ -54,6 +51,8 @@ for fixture in "$REPOSITORY"/tests/upgrade/*.tar.xz; do
 
     # The one verdict that the changelog corrects.
     sed -i s/,tainted,received_after_compromise,/,unverifiable,received_after_compromise,/ rows.csv
+    # Since 0.5.0, `excluded_ms` (column 14) also has the rest of a cut hold.
+    if [[ $fixture == *-0.4.0.tar.xz ]]; then sed -Ei 's/^(weir,([^,]*,){12})2030,/\12753,/' total-*.csv; fi
     if [ -d radio ]; then run_pastnet sensor --deployment radio --id sensor-0 --export radio.state > /dev/null; fi
 
     run_pastnet up --timeout 120s

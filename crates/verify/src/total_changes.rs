@@ -78,15 +78,17 @@ impl<'a> TotalsRecalculation<'a> {
     }
 
     /// Compares each result with the one before it, and the first with `stated`. `has_evidence`
-    /// returns whether the exhibit has all readings of a range.
+    /// returns whether the exhibit has all readings of a range. Also returns whether a corrected rule
+    /// changes only the totals without annotations.
     pub fn list_changes(
         self,
         stated: &SiteTotals,
         has_evidence: impl Fn(SensorRange) -> bool,
-    ) -> Vec<TotalChange> {
+    ) -> (Vec<TotalChange>, bool) {
         let (mut changes, mut previous) = (Vec::new(), Ok(Cow::Borrowed(stated)));
         // It stays set, because newer records add no readings to the exhibit.
         let mut lacks_margin = false;
+        let mut has_unannotated_change = false;
         for (cause, integrator) in self.0 {
             // An earlier version has a shorter margin. Its annotations may correct the very glitch
             // that changes the total without annotations, and the claimed total then stands.
@@ -104,6 +106,10 @@ impl<'a> TotalsRecalculation<'a> {
                     ),
                     Err(error) => (None, format!("none ({error:#})")),
                 });
+            has_unannotated_change |= figures == previous_figures
+                && (current.as_ref()).is_ok_and(|totals| {
+                    is_counter_rule && list_figures(totals, true) != list_figures(stated, true)
+                });
             changes.extend((figures != previous_figures).then(|| TotalChange {
                 cause,
                 site: stated.site.clone(),
@@ -115,7 +121,7 @@ impl<'a> TotalsRecalculation<'a> {
             }));
             previous = current;
         }
-        changes
+        (changes, has_unannotated_change)
     }
 }
 

@@ -236,7 +236,11 @@ impl Exhibit {
             ));
             let totals = integrator.finish()?;
             let has_evidence = |range| check_total_range(registry, &header.ranges, range).is_ok();
-            (findings.total_changes).extend(recalculation.list_changes(&totals, has_evidence));
+            let (changes, has_unannotated_change) =
+                recalculation.list_changes(&totals, has_evidence);
+            findings.total_changes.extend(changes);
+            (findings.unannotated_change_sites)
+                .extend(has_unannotated_change.then(|| totals.site.clone()));
             findings.totals.push(totals);
         }
         findings.other_rating_totals = (other_integrators

@@ -141,6 +141,19 @@ fn add_counter_cases(cases: &mut CaseWriter<'_>) {
             gauge
         },
     );
+    let notice = "a corrected rule does not confirm the total without annotations";
+    cases.add_case(
+        "counter-excluded-jump-version-4",
+        (0, notice),
+        |directory, history| {
+            let values =
+                Vec::from_iter((0..=72).map(|hour| 81_000 + 50_000 * i64::from(hour / 2 == 15)));
+            let mut gauge = Gauge::with_register(history, "", &values);
+            gauge.add_record(29.5..31.5, SeriesEffect::Exclude);
+            convert_to_version_4(directory, gauge.write(directory).root_fingerprint);
+            None
+        },
+    );
     add_pump_cases(cases);
     add_alternate_day_cases(cases);
     add_glitch_cases(cases);

@@ -95,6 +95,9 @@ pub struct Findings {
     pub sensors: Vec<SensorFindings>,
     pub totals: Vec<SiteTotals>,
     pub total_changes: Vec<TotalChange>,
+    /// The sites at which a corrected rule changes only a counter's totals without annotations.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unannotated_change_sites: Vec<String>,
     pub other_rating_totals: Vec<OtherRatingTotals>,
     /// The ids of the activations whose time no cell attests and no migration lists.
     pub unattested_activations: Vec<String>,
@@ -280,6 +283,7 @@ impl<'a> FindingsBuilder<'a> {
             derived_row_count: 0,
             totals: Vec::new(),
             total_changes: Vec::new(),
+            unannotated_change_sites: Vec::new(),
             other_rating_totals: Vec::new(),
             unattested_activations: Vec::new(),
             incompleteness: BTreeSet::new(),

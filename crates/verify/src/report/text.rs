@@ -194,6 +194,13 @@ impl fmt::Display for Findings {
         for change in &self.total_changes {
             writeln!(output, "  {:<20} {change}", get_label(change.cause))?;
         }
+        for site in &self.unannotated_change_sites {
+            writeln!(
+                output,
+                "  {:<20} a corrected rule does not confirm the total without annotations of site {site:?}",
+                "Notice"
+            )?;
+        }
         if !self.other_rating_totals.is_empty() {
             writeln!(
                 output,
