@@ -383,10 +383,11 @@ fn add_newer_record_cases(cases: &mut CaseWriter<'_>) {
             Some(create_records_file(&history.cell, &[SENSOR]).encode())
         },
     );
-    cases.add_case(
-        "kept-by-a-root-list",
-        (0, "72 verified"),
-        |directory, mut history| {
+    for (name, survivor) in [
+        ("kept-by-a-root-list", Some(pastnet_protocol::StationId(0))),
+        ("kept-by-a-plain-root-list", None),
+    ] {
+        cases.add_case(name, (0, "72 verified"), |directory, mut history| {
             history.seals[2] = vec![history.cell.sign_seal(0..5, &create_day_readings(2))];
             history.write(directory);
             let roots = (history.seals.iter().flatten())
@@ -395,7 +396,7 @@ fn add_newer_record_cases(cases: &mut CaseWriter<'_>) {
             let list = RecordBody::RootList(RootList {
                 cell: CELL,
                 roots,
-                survivor: Some(pastnet_protocol::StationId(0)),
+                survivor,
             });
             let mut change = history.cell.create_change(0, 7, END_MS + DAY_MS, &[]);
             change.root_list_ids = vec![history.cell.add_root_record(list).id()];
@@ -406,8 +407,8 @@ fn add_newer_record_cases(cases: &mut CaseWriter<'_>) {
                 reason,
             }));
             Some(create_records_file(&history.cell, &[SENSOR]).encode())
-        },
-    );
+        });
+    }
     cases.add_case(
         "recovered-cell",
         (3, "lost its quorum"),
