@@ -20,7 +20,7 @@ const RECOVERY: &str = "recover-cell --reason flood --yes --trust-local-clock \
 
 #[track_caller]
 fn run_line(machine: &Cluster, line: &str) -> String {
-    machine.run_ok(&Vec::from_iter(line.split_whitespace()))
+    machine.run_with_retries(&Vec::from_iter(line.split_whitespace()))
 }
 
 fn run_shell(machine: &Cluster, script: &str) {
@@ -82,19 +82,33 @@ fn read_results(machine: &Cluster, to: &str) -> (Vec<Value>, Vec<[Value; 3]>) {
     (rows, totals.iter().map(get_fields).collect())
 }
 
+/// Takes further readings, and returns the rows of sensor `a` once all are verified and archived.
+fn add_archived_readings(office: &Cluster, duration: &str) -> Vec<Value> {
+    office.run_fleet(duration);
+    let mut rows = wait_for("every reading to be verified", || {
+        let (rows, is_complete) = office.query_rows(&["--all"]);
+        (is_complete && rows.iter().all(|row| row["verdict"] == "verified"))
+            .then_some(rows)
+            .ok_or("a row is missing or not verified".to_owned())
+    });
+    wait_until_all_archived(office, &["a", "b", "b2"]);
+    rows.retain(|row| row["sensor"] == "a");
+    rows
+}
+
 /// Adds readings, a second device, an exclusion and a declaration to `office`, and archives them.
 /// Returns a time after the last reading.
 fn extend_history(office: &Cluster) -> String {
     run_line(office, "replace-sensor --id b --new-id b2");
-    office.run_fleet("3s");
-    common::wait_until("every reading is verified", || {
-        let (rows, is_complete) = office.query_rows(&["--all"]);
-        is_complete && rows.iter().all(|row| row["verdict"] == "verified")
-    });
-    wait_until_all_archived(office, &["a", "b", "b2"]);
-    let (rows, _) = office.query_rows(&["--sensor", "a"]);
+    let earlier_count = add_archived_readings(office, "3s").len();
+    // Two certificates of a reading can have different receipts, so all must be well before the declared time.
+    let registry = office.open_deployment().load_registry().unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(
+        2 * registry.parameters().clock_tolerance_ms,
+    ));
+    let rows = add_archived_readings(office, "1s");
     let get_timestamp = |row: &Value| row["timestamp"].as_str().unwrap().to_owned();
-    let [first, second, last] = [0, 1, rows.len() - 1].map(|index| get_timestamp(&rows[index]));
+    let [first, second, declared] = [0, 1, earlier_count].map(|index| get_timestamp(&rows[index]));
     run_line(
         office,
         &format!(
@@ -103,7 +117,7 @@ fn extend_history(office: &Cluster) -> String {
     );
     run_line(
         office,
-        &format!("declare --sensor a --at {last} --reason opened --yes"),
+        &format!("declare --sensor a --at {declared} --reason opened --yes"),
     );
     wait_for_archive_pass(office);
     jiff::Timestamp::now().to_string()
@@ -157,7 +171,7 @@ fn recovery_from_an_outdated_backup_is_amended_from_the_complete_archive() {
     });
     let amendment = format!("{RECOVERY} --archive {}", archive.display());
     run_line(&machine, &amendment);
-    machine.run_ok(&restore);
+    machine.run_with_retries(&restore);
     assert_same_results(read_results(&machine, &to), expected);
 
     let count_recoveries = || {
