@@ -150,6 +150,11 @@ class SensorHistory:
     # They are dated before this time, at which the thief had exited.
     thief_exit_ms: int = 0
     can_finish: bool = True
+    # From this time a captured member of the cell may add uncertified copies of a reading.
+    copies_from_ms: float = math.inf
+    # From this time a member of the cell may be captured or have lost data, so a certificate may
+    # vanish. `record.py` does not state it.
+    certificate_loss_from_ms: float = 0
     # The number of verified readings in the gateway's summaries, after the final query.
     summarized_count: int | None = None
 
@@ -167,8 +172,8 @@ class History:
     read_answers: Callable[[], Iterable[Answer]]
     # Pairs of rule and detail that answers cannot show, such as a rejected exhibit.
     failures: list[tuple[str, str]]
-    # Whether stations may be captured, and so may add uncertified copies of a reading.
-    allows_copies: bool = False
+    # A seal replaces only testimony that is at most this much older.
+    seal_interval_ms: int = 3_600_000
     max_delivery_delay_ms: int = 7 * 86_400_000
     witness_retention_ms: int = 180 * 86_400_000
     k: int = 2
@@ -229,6 +234,8 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
             sensor.window_length = event["window_length"]
             sensor.stations = cells[event["cell"]]
             sensor.can_finish = not event["is_isolated"]
+            sensor.copies_from_ms = event.get("copies_from_ms") or math.inf
+            sensor.certificate_loss_from_ms = event.get("certificate_loss_from_ms") or math.inf
         elif kind == "destroyed":
             history.sensors[event["sensor"]].can_finish = False
         elif kind == "outage":
@@ -266,7 +273,7 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
                 history.sensors[name].summarized_count = count
         elif kind == "setup":
             cells = event.get("cells", [])
-            parameters = {"max_delivery_delay_ms", "witness_retention_ms", "k", "allows_copies"}
+            parameters = {"max_delivery_delay_ms", "witness_retention_ms", "k", "seal_interval_ms"}
             for key in event.keys() & parameters:
                 setattr(history, key, event[key])
         elif kind == "declared":
@@ -376,6 +383,7 @@ def load_record(directory: Path) -> History:
     for path in directory.glob("thief-*.jsonl"):
         load_events(read_events(path), history, is_thief=True)
         sensor = history.sensors[path.stem.removeprefix("thief-")]
+        sensor.window_length = STOLEN_WINDOW_LENGTH
         if sensor.forged:
             last_index = max(sensor.forged).sensor_index
             sensor.forged_closing_indices = range(last_index + 1, last_index + STOLEN_WINDOW_LENGTH)

@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 from history import (
     PROOF_AGE_MS,
-    STOLEN_WINDOW_LENGTH,
     Answer,
     Declaration,
     History,
@@ -21,6 +20,7 @@ from series_rule import find_series_violation, list_required_records
 
 CLOCK_TOLERANCE_MS = 2_000
 KEY_PERIOD_MS = 10_000
+STATION_KEY_PERIOD_MS = 3_600_000
 MAX_LEASE_MS = 30_000
 # The longest time from a measurement to the `at_ms` of its `taken` event.
 TAKEN_EVENT_DELAY_MS = 2_000
@@ -118,12 +118,23 @@ class Checker:
         context = f"{answer.sensor} in {answer.source} ({answer.start_ms}..{answer.end_ms})"
         self.report.violations[rule].append(f"{context}: {detail}")
 
-    def is_cell_declared(self, answer: Answer, sensor: SensorHistory) -> bool:
-        """Returns whether `answer` may have seen more than `k` of the cell's stations declared."""
+    def is_cell_declared(
+        self, answer: Answer, sensor: SensorHistory, before_ms: float = math.inf
+    ) -> bool:
+        """Returns whether `answer` may have seen more than `k` of the cell's stations declared,
+        with compromise times before `before_ms`."""
         by_station = (self.history.station_declarations.get(name, []) for name in sensor.stations)
         return self.history.k < sum(
-            any(record.is_possible(answer) for record in records) for records in by_station
+            any(record.is_possible(answer) and record.compromise_ms < before_ms for record in each)
+            for each in by_station
         )
+
+    def may_lose_proof(self, answer: Answer, sensor: SensorHistory, verified_ms: int) -> bool:
+        """Returns whether more than `k` stations are declared from a key period in which the proof
+        of a reading that was verified at `verified_ms` may have been signed or sealed."""
+        signed_until_ms = verified_ms + self.history.seal_interval_ms + 2 * CLOCK_TOLERANCE_MS
+        period_end_ms = (signed_until_ms // STATION_KEY_PERIOD_MS + 1) * STATION_KEY_PERIOD_MS
+        return self.is_cell_declared(answer, sensor, period_end_ms)
 
     def check_answer(self, answer: Answer) -> None:
         sensor = self.history.sensors[answer.sensor]
@@ -194,14 +205,17 @@ class Checker:
             self.report.counts["declarations by a cell"] += declaration.is_by_cell
             if declaration.is_by_cell and declaration.compromise_ms < first_forgery_ms:
                 self.add_violation("false_alarm", answer, f"no forgery precedes {declaration}")
-        if sensor.theft and not sensor.declarations:
+        if sensor.theft:
+            undeclared_ms = max((record.withdrawn_ms for record in sensor.declarations), default=0)
             refuted_indices = {
                 row.reading.sensor_index
                 for row in answer.rows
-                if row.reason == "conflict" and row.reading in sensor.acked
+                if row.reason == "conflict"
+                and row.reading in sensor.acked
+                and sensor.taken.get(row.reading, row.reading.timestamp_ms) >= undeclared_ms
             }
             for index in refuted_indices:
-                if refuted_indices.issuperset(range(index, index + 2 * STOLEN_WINDOW_LENGTH)):
+                if refuted_indices.issuperset(range(index, index + 2 * sensor.window_length)):
                     detail = f"two windows from index {index} are acked and refuted"
                     self.add_violation("missed_alarm", answer, detail)
                     break
@@ -223,7 +237,7 @@ class Checker:
             # Timely evidence can overturn the other reasons. `reading` lacks the clock error, so
             # this can be a forged copy; `time_bounds` forbids `verified` for the row itself.
             may_be_copy = (
-                self.history.allows_copies
+                sensor.copies_from_ms <= answer.end_ms
                 and row.reason == "clock_unknown"
                 and (row.received_at_ms, row.clock_error_ms) == (None, None)
             )
@@ -299,7 +313,7 @@ class Checker:
         """
         readings = [row.reading for row in answer.rows]
         certified = [row.reading for row in answer.rows if row.received_at_ms]
-        distinct = certified if self.history.allows_copies or sensor.theft else readings
+        distinct = certified if sensor.copies_from_ms <= answer.end_ms or sensor.theft else readings
         if len(set(distinct)) != len(distinct):
             self.add_violation("shape", answer, "a reading appears twice")
         if any(not answer.from_ms <= r.timestamp_ms < answer.to_ms for r in readings):
@@ -406,7 +420,7 @@ class Checker:
             )
             stability_count += 1
             row = rows.get(reading)
-            if row and self.is_cell_declared(answer, sensor):
+            if row and self.may_lose_proof(answer, sensor, reports[0].end_ms):
                 # The receive time is then that of the first undeclared signer. The rule
                 # `soundness` requires that it misses the deadline.
                 has_risen = (row.received_at_ms or 0) > received_at_ms
@@ -428,7 +442,7 @@ class Checker:
                 or row.verdict not in ("verified", "tainted")
                 or (
                     (row.received_at_ms or math.inf) >= safe_ms
-                    and not self.is_cell_declared(answer, sensor)
+                    and not self.may_lose_proof(answer, sensor, reports[0].end_ms)
                 )
             ):
                 detail = f"{reading} was verified at {verified_ms}, received at {received_at_ms}"
@@ -449,7 +463,8 @@ class Checker:
         self.report.counts.update(f"finally {row.reason}" for row in answer.rows if row.reason)
         for row in answer.rows:
             seen_ms = self.unsettled.get((answer.sensor, row.reading), math.inf)
-            if row.verdict == "pending" and row.received_at_ms and seen_ms < answer.start_ms:
+            is_certified = row.received_at_ms or answer.end_ms < sensor.certificate_loss_from_ms
+            if row.verdict == "pending" and is_certified and seen_ms < answer.start_ms:
                 self.add_violation("liveness", answer, f"certified, but {row}")
         if not answer.is_complete:
             self.add_violation("liveness", answer, "the final query failed")

@@ -1,5 +1,6 @@
 """Tests of rules that `mutations.py` cannot reach."""
 
+import math
 import unittest
 
 from history import Answer, Declaration, History, Reading, Row, SensorHistory
@@ -36,19 +37,35 @@ class DeclaredStationsTest(unittest.TestCase):
             rules = set(check_history(history).violations) - {"liveness"}
             self.assertEqual(rules, expected, (declared_count, verified_s, reason, received_s))
 
+    def test_proof_of_an_earlier_key_period_stays(self) -> None:
+        for verified_s, compromise_s, expected in [
+            (110, 3599, set()),
+            (110, 3600, {"stability"}),
+            (3550, 3600, set()),
+        ]:
+            sensor = SensorHistory({READING: 100_000}, stations=STATIONS)
+            answers = [create_answer(verified_s, "", 101)]
+            answers.append(create_answer(4010, "notaries_compromised", 101))
+            history = History({"sensor": sensor}, answers.copy, [], seal_interval_ms=60_000, k=1)
+            for station, time_s in zip(STATIONS, [0, compromise_s], strict=True):
+                history.station_declarations[station] = [Declaration(time_s * 1000, 4_000_000)]
+            rules = set(check_history(history).violations) - {"liveness"}
+            self.assertEqual(rules, expected, (verified_s, compromise_s))
+
 
 class UnknownClockTest(unittest.TestCase):
     def test_reading_never_verifies_but_its_original_may(self) -> None:
-        for allows_copies, received_at_ms, clock_error_ms, expected in [
-            (True, None, 1000, set()),
-            (True, None, None, {"time_bounds"}),
-            (True, 119_000, 1000, {"one_verdict"}),
-            (False, None, 1000, {"one_verdict"}),
+        for copies_from_ms, received_at_ms, clock_error_ms, expected in [
+            (0, None, 1000, set()),
+            (0, None, None, {"time_bounds"}),
+            (0, 119_000, 1000, {"one_verdict"}),
+            (135_000, None, 1000, {"one_verdict"}),
+            (math.inf, None, 1000, {"one_verdict"}),
         ]:
             answers = [create_answer(130, "clock_unknown", 119), create_answer(140, "", 119)]
             answers[0].rows[0] = Row(READING, "unverifiable", "clock_unknown", received_at_ms, None)
             answers[1].rows[0] = Row(READING, "verified", "", 119_000, clock_error_ms)
-            sensor = SensorHistory({READING: 100_000}, stations=STATIONS)
-            history = History({"sensor": sensor}, answers.copy, [], allows_copies)
+            sensor = SensorHistory({READING: 100_000}, copies_from_ms=copies_from_ms)
+            history = History({"sensor": sensor}, answers.copy, [])
             rules = set(check_history(history).violations) - {"liveness"}
-            self.assertEqual(rules, expected, (allows_copies, received_at_ms, clock_error_ms))
+            self.assertEqual(rules, expected, (copies_from_ms, received_at_ms, clock_error_ms))

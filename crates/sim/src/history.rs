@@ -110,6 +110,8 @@ pub enum Event {
     },
     /// A reader finished a query.
     Query(Query),
+    /// The driver omitted a scheduled point query, because too many were open.
+    QuerySkipped { at_ms: u64 },
     /// The follower of `cell` reported that it has no quorum.
     SweepFailed { cell: usize, at_ms: u64 },
     /// A station sent a response of `bytes` to a sweep.
@@ -143,9 +145,9 @@ pub struct Setup {
     pub max_sampling_delay_ms: Option<u64>,
     /// Latency is measured for the readings taken from this time on.
     pub warm_up_end_ms: u64,
-    /// Whether a station is captured during the run, and so may add uncertified copies of a reading.
+    /// A seal replaces only testimony that is at most this much older.
     #[serde(default)]
-    pub allows_copies: bool,
+    pub seal_interval_ms: u64,
     pub at_ms: u64,
 }
 
@@ -160,6 +162,12 @@ pub struct SensorFacts {
     pub has_healthy_relay: bool,
     /// Whether faults without an end may keep the sensor from reaching any station.
     pub is_isolated: bool,
+    /// From this time a captured member of the cell may add uncertified copies of a reading.
+    #[serde(default)]
+    pub copies_from_ms: Option<u64>,
+    /// From this time a member of the cell is captured or has lost data, so a certificate may vanish.
+    #[serde(default)]
+    pub certificate_loss_from_ms: Option<u64>,
     pub at_ms: u64,
 }
 
@@ -312,6 +320,7 @@ impl Event {
             | Self::Attested { at_ms, .. }
             | Self::Heard { at_ms, .. }
             | Self::Certified { at_ms, .. }
+            | Self::QuerySkipped { at_ms }
             | Self::SweepFailed { at_ms, .. }
             | Self::SweepTraffic { at_ms, .. }
             | Self::Skipped { at_ms, .. }

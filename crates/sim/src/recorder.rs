@@ -46,20 +46,34 @@ impl Recorder {
                 .map(|(_, limit)| limit.max_delay_ms),
             max_sampling_delay_ms: Some(0),
             warm_up_end_ms: timeline.warm_up_end_ms,
-            allows_copies: (timeline.faults.iter())
-                .any(|fault| matches!(fault.kind, FaultKind::Capture { .. })),
+            seal_interval_ms: parameters.seal_interval_ms,
             at_ms: timeline.start_ms,
         }));
+        let find_first_faults = |predicate: fn(&FaultKind) -> bool| {
+            Vec::from_iter(cells.iter().map(|cell| {
+                let members = Vec::from_iter(topology.list_members(*cell));
+                (timeline.faults.iter())
+                    .filter(|fault| predicate(&fault.kind))
+                    .filter(|fault| members.iter().any(|id| fault.stations.contains(id)))
+                    .map(|fault| fault.start_ms)
+                    .min()
+            }))
+        };
+        let copies_from_ms = find_first_faults(FaultKind::forges_rows);
+        let certificate_loss_from_ms = find_first_faults(FaultKind::may_lose_certificates);
         for sensor in &topology.sensors {
+            let cell = topology.find_cell(sensor.id.cell());
             recorder.record_event(Event::Sensor(SensorFacts {
                 sensor: sensor.name.clone(),
-                cell: topology.find_cell(sensor.id.cell()),
+                cell,
                 window_length: sensor.window_length.into(),
                 has_healthy_relay: sensor
                     .audible_stations
                     .iter()
                     .any(|station| timeline.is_always_healthy(*station)),
                 is_isolated: timeline.is_isolated(sensor),
+                copies_from_ms: copies_from_ms[cell],
+                certificate_loss_from_ms: certificate_loss_from_ms[cell],
                 at_ms: timeline.start_ms,
             }));
         }

@@ -189,6 +189,20 @@ fn delivery_limit_excuses_no_row_without_a_quorum() {
 }
 
 #[test]
+fn usage_limit_is_missed_by_growth_and_by_missing_samples() {
+    for (seal_interval, is_missed) in [("20s", false), ("1h", true)] {
+        let deployment = format!("stations = 7, seal_interval = '{seal_interval}'");
+        let text = (MINIMAL_SCENARIO.replace("30s", "6m")).replace("stations = 7", &deployment);
+        let scenario = Scenario::parse(&format!("{text}expect.max_usage_growth = 1.5")).unwrap();
+        let mut report = simulate_scenario(&scenario, None).unwrap();
+        let misses = scenario.expect.list_misses(&report);
+        assert_eq!(!misses.is_empty(), is_missed, "{misses:?}\n{report}");
+        report.peak_usage.clear();
+        assert_eq!(scenario.expect.list_misses(&report).len(), 1);
+    }
+}
+
+#[test]
 fn losing_every_disk_is_reported() {
     let report = simulate_with_faults(
         r#"{ kind = "empty_disk", at = "15s", duration = "1s", stations = {} }"#,

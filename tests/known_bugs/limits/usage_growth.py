@@ -1,6 +1,6 @@
 """Beside one injecting member, ordinary faults must not make the honest members' resource use grow.
 
-It runs usage-growth.toml on real processes, for about 16 minutes. The simulator measures no usage.
+It runs usage-growth.toml on real processes, for about 16 minutes.
 """
 
 import json

@@ -195,15 +195,27 @@ impl Declarations {
             })
     }
 
-    /// Counts the `stations` that `query` may have seen declared.
-    pub fn count_declared_stations(&self, stations: &[String], query: &Query) -> usize {
-        stations
-            .iter()
-            .filter(|station| {
-                self.list_entries(self.by_station.get(*station))
-                    .any(|declaration| declaration.is_possible(query))
+    /// Returns from when no operator's declaration of `sensor` is in force: 0 if there was none, and
+    /// `None` if one has no acknowledged withdrawal.
+    pub fn get_undeclared_ms(&self, sensor: &str) -> Option<u64> {
+        self.list_entries(self.by_sensor.get(sensor))
+            .filter(|declaration| declaration.stored_ms.is_none())
+            .try_fold(0, |last_ms, declaration| {
+                Some(declaration.withdrawal_acked_ms?.max(last_ms))
             })
-            .count()
+    }
+
+    /// Returns the least compromise time of each of the `stations` that `query` may have seen
+    /// declared, in ascending order.
+    pub fn list_station_compromises(&self, stations: &[String], query: &Query) -> Vec<u64> {
+        let mut times_ms = Vec::from_iter(stations.iter().filter_map(|station| {
+            self.list_entries(self.by_station.get(station))
+                .filter(|declaration| declaration.is_possible(query))
+                .map(|declaration| declaration.compromise_ms)
+                .min()
+        }));
+        times_ms.sort_unstable();
+        times_ms
     }
 
     fn list_entries<'a>(

@@ -49,6 +49,8 @@ pub struct Checker {
     query_counts: QueryCounts,
     /// By cell, the spans in which readers reach a quorum of honest, caught-up stations.
     quorum_spans_ms: Vec<(usize, RangeInclusive<u64>)>,
+    /// The duration of each point query, or `Delay::NEVER` if it failed.
+    point_query_delays: Vec<Delay>,
     usage: Vec<Usage>,
     radio: RadioTraffic,
     last_event_ms: u64,
@@ -171,6 +173,12 @@ impl Checker {
                     &mut self.violations,
                     &mut self.query_counts,
                 );
+                if query.is_point {
+                    self.point_query_delays.push(match query.is_complete {
+                        true => Delay::between(query.started_ms, query.at_ms),
+                        false => Delay::NEVER,
+                    });
+                }
                 // A follower also reports rows before it can claim that their range is complete.
                 let has_failed =
                     query.is_point || query.rows.iter().any(|row| row.reason == "no_quorum");
@@ -179,6 +187,7 @@ impl Checker {
                     self.check_failure(cell, query.started_ms, query.at_ms);
                 }
             }
+            Event::QuerySkipped { .. } => self.query_counts.skipped_points += 1,
             Event::RadioTraffic(traffic) => {
                 self.radio.uplink_count += traffic.uplink_count;
                 self.radio.downlink_count += traffic.downlink_count;
@@ -217,9 +226,10 @@ impl Checker {
     /// other than a `tainted` that a withdrawal may have ended.
     pub fn is_settled(&self, sensor: &str) -> bool {
         let has_withdrawal = self.declarations.has_withdrawal(sensor);
+        let is_undeclared = self.declarations.get_undeclared_ms(sensor).is_some();
         self.sensors.get(sensor).is_none_or(|log| {
             log.unsettled.is_empty()
-                && !log.awaits_alarm(self.last_event_ms)
+                && !(is_undeclared && log.awaits_alarm(self.last_event_ms))
                 && (0..log.taken.len()).rev().all(|offset| {
                     let taken = &log.taken[offset];
                     taken.has_verdict && !(taken.is_tainted && has_withdrawal)
@@ -240,7 +250,7 @@ impl Checker {
                 });
             }
         }
-        Ok(Report::new(
+        let mut report = Report::new(
             &setup,
             self.last_event_ms,
             logs.values(),
@@ -248,7 +258,9 @@ impl Checker {
             self.query_counts,
             &self.usage,
             self.radio,
-        ))
+        );
+        report.point_query_latency = Percentiles::from_samples(self.point_query_delays);
+        Ok(report)
     }
 
     /// Checks that a reader of `cell` may have lacked a quorum between `started_ms` and `at_ms`.

@@ -10,6 +10,8 @@ use crate::history::{Query, Row, Rule, Setup, Verdict};
 
 /// The period of a sensor's time chain.
 const KEY_PERIOD_MS: u64 = 10_000;
+/// The period of a station's signing key.
+const STATION_KEY_PERIOD_MS: u64 = 3_600_000;
 /// `received_at` is rounded down to seconds.
 const RECEIVE_TIME_RESOLUTION_MS: u64 = 1_000;
 
@@ -34,7 +36,9 @@ pub(super) fn check_query(
         compromise.add_certain_time(compromise_ms);
     }
     log.is_declared |= compromise.possible_ms.is_some();
-    let declared_count = declarations.count_declared_stations(&setup.cells[log.facts.cell], query);
+    log.is_declared_by_cell |= query.cell_declarations_ms.iter().any(Option::is_some);
+    let station_compromises_ms =
+        declarations.list_station_compromises(&setup.cells[log.facts.cell], query);
     let mut rows: Vec<_> = query
         .rows
         .iter()
@@ -51,7 +55,7 @@ pub(super) fn check_query(
         query,
         violations,
         compromise,
-        is_cell_declared: declared_count > setup.k,
+        cell_compromise_ms: station_compromises_ms.get(setup.k).copied(),
         records,
         service_ends: declarations.list_service_ends(query),
     };
@@ -71,7 +75,9 @@ pub(super) fn check_query(
     }
     if query.is_final {
         check.check_liveness(&rows);
-        check.check_missed_alarm(&rows);
+        if let Some(undeclared_ms) = declarations.get_undeclared_ms(&query.sensor) {
+            check.check_missed_alarm(&rows, undeclared_ms);
+        }
     }
 }
 
@@ -81,8 +87,8 @@ struct QueryCheck<'a> {
     query: &'a Query,
     violations: &'a mut Violations,
     compromise: CompromiseBounds,
-    /// Whether more than `k` stations of the sensor's cell may be declared.
-    is_cell_declared: bool,
+    /// The compromise time from which more than `k` stations of the sensor's cell may be declared.
+    cell_compromise_ms: Option<u64>,
     /// The declarations that the query saw, if that is certain.
     records: Option<RecordSet>,
     service_ends: Vec<ServiceEnd>,
@@ -109,6 +115,20 @@ impl QueryCheck<'_> {
     /// with an honest peer within the tolerance, and that peer with the observer.
     fn get_clock_slack_ms(&self) -> u64 {
         2 * self.setup.clock_tolerance_ms
+    }
+
+    /// Returns whether more than `k` stations are declared from a key period in which the proof of a
+    /// reading that was verified at `verified_ms` may have been signed or sealed.
+    fn may_lose_proof(&self, verified_ms: u64) -> bool {
+        let signed_until_ms = verified_ms + self.setup.seal_interval_ms + self.get_clock_slack_ms();
+        self.cell_compromise_ms.is_some_and(|compromise_ms| {
+            compromise_ms / STATION_KEY_PERIOD_MS <= signed_until_ms / STATION_KEY_PERIOD_MS
+        })
+    }
+
+    /// Returns whether a fault that starts at `start_ms` can have affected the query.
+    fn has_fault_started(&self, start_ms: Option<u64>) -> bool {
+        start_ms.is_some_and(|start_ms| start_ms <= self.query.at_ms)
     }
 
     fn is_late(&self, row: &Row) -> bool {
@@ -199,8 +219,10 @@ impl QueryCheck<'_> {
             self.log.record_verdict(self.query, key, row);
         } else if self.query.is_complete && row.received_at_ms.is_some() {
             self.log.unsettled.entry(key).or_insert(self.query.at_ms);
-        } else if self.query.is_complete {
-            // Only captured stations held the certificate.
+        } else if self.query.is_complete
+            && self.has_fault_started(self.log.facts.certificate_loss_from_ms)
+        {
+            // Only captured stations or lost disks held the certificate.
             self.log.unsettled.remove(&key);
         }
         match row.verdict {
@@ -229,10 +251,11 @@ impl QueryCheck<'_> {
             self.check_taint(key, row);
         }
         self.check_received_limit(key, row);
-        let (verdicts, allows_copies) = (&mut self.log.verdicts, self.setup.allows_copies);
+        let allows_copies = self.has_fault_started(self.log.facts.copies_from_ms);
+        let verdicts = &mut self.log.verdicts;
         if let Some(records) = &self.records
             && self.query.is_complete
-            && !self.is_cell_declared
+            && self.cell_compromise_ms.is_none()
             && let Some(problem) = verdicts.add_row(self.query, records, key, row, allows_copies)
         {
             self.report_reading(Rule::Stability, key, &problem);
@@ -243,7 +266,7 @@ impl QueryCheck<'_> {
     fn check_pending_row(&mut self, key: ReadingKey) {
         let started_ms = self.query.started_ms;
         if self.query.is_complete
-            && !self.is_cell_declared
+            && self.cell_compromise_ms.is_none()
             && let Some(acked_ms) = self.log.get_genuine(key).and_then(|taken| taken.acked_ms)
             && let Some(refuted_ms) = self.log.get_refutation_ms(key)
             && acked_ms.max(refuted_ms) < started_ms
@@ -317,8 +340,9 @@ impl QueryCheck<'_> {
         let Ok(offset) = self.log.find_verified(key.index) else {
             return;
         };
+        let may_lose_proof = self.may_lose_proof(self.log.verified[offset].first_verified_ms);
         let verified = &mut self.log.verified[offset];
-        if verified.key != key || self.is_cell_declared || !self.query.is_complete {
+        if verified.key != key || may_lose_proof || !self.query.is_complete {
             return;
         }
         let limit_ms = verified.received_limit_ms;
@@ -448,7 +472,7 @@ impl QueryCheck<'_> {
             "late" => self.is_late(row),
             "retired" => self.list_ends(row).next().is_some(),
             "clock_unknown" => row.clock_error_ms.is_none(),
-            "notaries_compromised" => self.is_cell_declared,
+            "notaries_compromised" => self.cell_compromise_ms.is_some(),
             "expired" => {
                 row.timestamp_ms
                     .saturating_add(self.setup.witness_retention_ms)
@@ -493,12 +517,16 @@ impl QueryCheck<'_> {
                 Some(row) => match row.verdict {
                     // `check_tainted_row` tests that the timestamp is declared.
                     Verdict::Verified | Verdict::Tainted => continue,
-                    // `check_unverifiable_row` tests that more than `k` stations are declared.
-                    Verdict::Unverifiable if row.reason == "notaries_compromised" => continue,
+                    Verdict::Unverifiable
+                        if row.reason == "notaries_compromised"
+                            && self.may_lose_proof(first_verified_ms) =>
+                    {
+                        continue;
+                    }
                     // The receive time has risen to that of the first undeclared signer.
                     // `check_unverifiable_row` tests that it misses the deadline.
                     Verdict::Unverifiable
-                        if self.is_cell_declared
+                        if self.may_lose_proof(first_verified_ms)
                             && matches!(
                                 &*row.reason,
                                 "received_after_compromise" | "late" | "retired"
@@ -565,13 +593,15 @@ impl QueryCheck<'_> {
     }
 
     /// Checks that the cell has declared a sensor of which two windows are acked and refuted. They
-    /// hold a valid witness for every slot, as does the verified side of the fork.
-    fn check_missed_alarm(&mut self, rows: &[(ReadingKey, &Row)]) {
-        if self.log.is_declared || self.log.theft.is_none() {
+    /// hold a valid witness for every slot, as does the verified side of the fork. Only readings
+    /// count that were taken from `undeclared_ms` on, when no operator's declaration was in force.
+    fn check_missed_alarm(&mut self, rows: &[(ReadingKey, &Row)], undeclared_ms: u64) {
+        if self.log.is_declared_by_cell || self.log.theft.is_none() {
             return;
         }
         let is_refuted = |taken: &TakenReading| {
             (taken.acked_ms).is_some_and(|time_ms| time_ms + MAX_ALARM_DELAY_MS < self.query.at_ms)
+                && taken.taken_ms >= undeclared_ms
                 && find_row(rows, taken.key).is_some_and(|row| row.reason == "conflict")
         };
         let mut runs = (self.log.taken).windows(2 * self.log.facts.window_length as usize);

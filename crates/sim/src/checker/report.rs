@@ -49,6 +49,8 @@ pub struct QueryCounts {
     pub rows: u64,
     /// Point queries with a complete answer.
     pub answered_points: u64,
+    /// Point queries that the driver omitted, because too many were open.
+    pub skipped_points: u64,
     /// The bytes of the stations' responses to sweeps.
     pub sweep_bytes: u64,
 }
@@ -136,7 +138,10 @@ pub struct Report {
     /// Forged readings that verified legitimately: after the theft and before its declaration.
     pub forged_verified_count: u64,
     pub queries: QueryCounts,
-    /// The peak resource use of one station in each third of the run; empty for a simulation.
+    /// Over the point queries that were started; one that failed counts as never.
+    pub point_query_latency: Percentiles,
+    /// The peak resource use of one station in each third of the run. A simulation samples it
+    /// only for `max_usage_growth`, and has no memory or descriptors.
     pub peak_usage: Vec<Usage>,
     #[serde(skip)]
     pub timeliness: Timeliness,
@@ -170,6 +175,7 @@ impl Report {
             forged_count: 0,
             forged_verified_count: 0,
             queries,
+            point_query_latency: Percentiles::default(),
             peak_usage: usage
                 .chunks(usage.len().div_ceil(3).max(1))
                 .map(find_peak_usage)
@@ -284,6 +290,7 @@ impl fmt::Display for Report {
             cut_off,
             rows,
             answered_points,
+            skipped_points,
             ..
         } = self.queries;
         writeln!(
@@ -331,8 +338,8 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             formatter,
-            "queries               {total}, {incomplete} without a quorum, {cut_off} cut off; {rows} rows; {answered_points} point queries answered; sweeps read {:.1} B per reading",
-            self.read_bytes_per_reading
+            "queries               {total}, {incomplete} without a quorum, {cut_off} cut off; {rows} rows; {answered_points} point queries answered (p99 {}), {skipped_points} skipped; sweeps read {:.1} B per reading",
+            self.point_query_latency.p99_ms, self.read_bytes_per_reading
         )?;
         for usage in &self.peak_usage {
             writeln!(

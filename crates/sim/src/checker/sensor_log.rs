@@ -140,6 +140,8 @@ pub(super) struct SensorLog {
     pub is_final_query_complete: bool,
     /// Whether a declaration may have applied to one of the sensor's queries.
     pub is_declared: bool,
+    /// Whether one of the sensor's queries has shown the cell's own declaration.
+    pub is_declared_by_cell: bool,
 }
 
 impl SensorLog {
@@ -165,6 +167,7 @@ impl SensorLog {
             has_final_query: false,
             is_final_query_complete: false,
             is_declared: false,
+            is_declared_by_cell: false,
         }
     }
 
@@ -343,7 +346,7 @@ impl SensorLog {
     pub fn awaits_alarm(&self, now_ms: u64) -> bool {
         let is_recent = |acked_ms| now_ms <= acked_ms + MAX_ALARM_DELAY_MS;
         self.theft.is_some()
-            && !self.is_declared
+            && !self.is_declared_by_cell
             && self
                 .taken
                 .iter()

@@ -102,7 +102,7 @@ fn start_checker() -> Checker {
         max_delivery_delay_ms: Some(500_000),
         max_sampling_delay_ms: Some(0),
         warm_up_end_ms: 0,
-        allows_copies: false,
+        seal_interval_ms: 60_000,
         at_ms: 0,
     };
     let facts = SensorFacts {
@@ -111,6 +111,8 @@ fn start_checker() -> Checker {
         window_length: 1,
         has_healthy_relay: true,
         is_isolated: false,
+        copies_from_ms: None,
+        certificate_loss_from_ms: None,
         at_ms: 0,
     };
     let ack = Event::Acked {
@@ -662,11 +664,12 @@ fn only_a_verdict_about_time_may_become_verified() {
 
 #[test]
 fn reading_with_an_unknown_clock_never_verifies_but_its_original_may() {
-    for (allows_copies, received_at_ms, clock_error_ms, expected) in [
-        (true, None, Some(1000), &[][..]),
-        (true, None, None, &[Rule::TimeBounds]),
-        (true, Some(100_000), Some(1000), &[Rule::Stability]),
-        (false, None, Some(1000), &[Rule::Stability]),
+    for (copies_from_ms, received_at_ms, clock_error_ms, expected) in [
+        (Some(0), None, Some(1000), &[][..]),
+        (Some(0), None, None, &[Rule::TimeBounds]),
+        (Some(0), Some(100_000), Some(1000), &[Rule::Stability]),
+        (Some(135_000), None, Some(1000), &[Rule::Stability]),
+        (None, None, Some(1000), &[Rule::Stability]),
     ] {
         let unknown = Row {
             reason: "clock_unknown".to_owned(),
@@ -679,7 +682,7 @@ fn reading_with_an_unknown_clock_never_verifies_but_its_original_may() {
             ..create_row(&create_genuine(), Verdict::Verified)
         };
         let mut checker = start_checker();
-        checker.setup.as_mut().unwrap().allows_copies = allows_copies;
+        checker.get_log(SENSOR).unwrap().facts.copies_from_ms = copies_from_ms;
         for (at_s, row) in [(130, unknown), (140, verified)] {
             let answer = Event::Query(create_query(at_s, vec![row]));
             checker.observe_event(&answer).unwrap();
@@ -705,12 +708,27 @@ fn declaration_by_the_cell_must_not_lapse() {
 
 #[test]
 fn cell_must_declare_a_sensor_with_two_refuted_windows() {
-    for (declarations_ms, expected) in [
-        (vec![Some(200_000)], &[][..]),
-        (vec![], &[Rule::MissedAlarm]),
+    for (declarations_ms, withdrawn_ms, expected) in [
+        (vec![Some(200_000)], None, &[][..]),
+        (vec![], None, &[Rule::MissedAlarm]),
+        (vec![], Some(90_000), &[Rule::MissedAlarm]),
+        (vec![], Some(105_000), &[]),
     ] {
         let readings = [create_genuine(), create_reading(6, 110, "2", 110)];
         let mut events = create_theft(105, &[&create_reading(7, 99, "9", 105)]);
+        if let Some(at_ms) = withdrawn_ms {
+            let id = "declaration".to_owned();
+            events.extend(create_declaration(70, 80));
+            events.push(Event::Query(Query {
+                is_point: true,
+                ..create_query(85, Vec::new())
+            }));
+            events.push(Event::Withdrawing {
+                id: id.clone(),
+                at_ms,
+            });
+            events.push(Event::Withdrawn { id, at_ms });
+        }
         events.push(Event::Taken(readings[1].clone()));
         events.push(Event::Acked {
             sensor: SENSOR.to_owned(),
@@ -787,6 +805,56 @@ fn declared_stations_excuse_a_missed_deadline_only_with_a_later_receive_time() {
         events.extend(declare_stations(declared_count).chain(end.clone()));
         let answer = create_single_answer(700, Verdict::Unverifiable, reason, received_s);
         assert_rules(events, [answer], expected);
+    }
+}
+
+#[test]
+fn declared_stations_void_no_proof_of_an_earlier_key_period() {
+    for (verified_s, compromises_s, expected) in [
+        (110, [0, 3599], &[][..]),
+        (110, [0, 3600], &[Rule::Stability]),
+        (3550, [0, 3600], &[]),
+    ] {
+        let mut events = vec![create_single_answer(verified_s, Verdict::Verified, "", 101)];
+        events.extend([0, 1].map(|number| Event::Declaring {
+            id: format!("station-{number}"),
+            subject: Subject::Station(format!("station-{number}")),
+            compromise_ms: compromises_s[number] * 1000,
+            stored_ms: None,
+            at_ms: 4_000_000,
+        }));
+        let answer = create_single_answer(4010, Verdict::Unverifiable, "notaries_compromised", 101);
+        assert_rules(events, [answer], expected);
+    }
+}
+
+#[test]
+fn certificate_may_vanish_only_after_a_capture_or_a_disk_loss() {
+    for (loss_from_ms, expected) in [
+        (Some(0), &[][..]),
+        (Some(600_000), &[Rule::Liveness]),
+        (None, &[Rule::Liveness]),
+    ] {
+        let forged = create_reading(6, 110, "9", 110);
+        let mut checker = start_checker();
+        let facts = &mut checker.get_log(SENSOR).unwrap().facts;
+        facts.certificate_loss_from_ms = loss_from_ms;
+        let answers = [(120, Some(110_000)), (500, None)].map(|(at_s, received_at_ms)| {
+            let pending = Row {
+                received_at_ms,
+                ..create_row(&forged, Verdict::Pending)
+            };
+            let genuine = create_row(&create_genuine(), Verdict::Verified);
+            Event::Query(Query {
+                is_final: at_s == 500,
+                ..create_query(at_s, vec![genuine, pending])
+            })
+        });
+        for event in create_theft(105, &[&forged]).iter().chain(&answers) {
+            checker.observe_event(event).unwrap();
+        }
+        let rules = Vec::from_iter(checker.violations.counts.into_keys());
+        assert_eq!(rules, expected);
     }
 }
 

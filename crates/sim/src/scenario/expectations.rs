@@ -31,6 +31,10 @@ pub struct Expectations {
     pub max_read_bytes_per_reading: Option<f64>,
     /// The least number of point queries with a complete answer.
     pub min_point_queries: Option<u64>,
+    /// The largest share of point queries that the driver skips, among the skipped and the answered.
+    pub max_skipped_query_percent: Option<f64>,
+    /// Over the point queries that were started.
+    pub max_point_query_p99: Option<Interval>,
     /// The longest time between two consecutive readings of an honest sensor.
     pub max_gap: Option<Interval>,
     /// The largest radio packet.
@@ -67,6 +71,7 @@ impl Expectations {
         let to_float = |count: Option<u64>| count.map(|count| count as f64);
         let [uplinks, downlinks, radio_bytes] = report.get_radio_cost();
         let (queries, lost_count) = (&report.queries, all.lost + all.unread + all.skipped);
+        let point_count = (queries.skipped_points + queries.answered_points).max(1);
         #[rustfmt::skip]
         let minimums = [
             ("min_timely_percent", self.min_timely_percent, healthy.to_percent(healthy.verified_within_60s + healthy.retired_within_60s)),
@@ -80,6 +85,7 @@ impl Expectations {
             ("max_lost", to_float(self.max_lost), lost_count as f64),
             ("max_skipped", to_float(self.max_skipped), all.skipped as f64),
             ("max_unverified", to_float(self.max_unverified), (all.taken - all.verified) as f64),
+            ("max_skipped_query_percent", self.max_skipped_query_percent, 100.0 * queries.skipped_points as f64 / point_count as f64),
             ("max_packet_bytes", to_float(self.max_packet_bytes), report.radio.max_packet_bytes as f64),
             ("max_uplinks_per_reading", self.max_uplinks_per_reading, uplinks),
             ("max_downlinks_per_reading", self.max_downlinks_per_reading, downlinks),
@@ -94,6 +100,7 @@ impl Expectations {
             ("max_ack_p99", self.max_ack_p99, ack_p99),
             ("max_certification_p99", self.max_certification_p99, Some(report.certification_latency.p99_ms)),
             ("max_verification_p99", self.max_verification_p99, Some(report.verification_latency.p99_ms)),
+            ("max_point_query_p99", self.max_point_query_p99, Some(report.point_query_latency.p99_ms)),
             ("max_taint_delay", self.max_taint_delay, report.taint_latency.as_ref().map(|latency| latency.max_ms)),
             ("backlog", get_limit(self.backlog), self.get_backlog_delay(report)),
             ("timely_again", get_limit(self.timely_again), self.get_recovery_delay(report)),
@@ -129,9 +136,14 @@ impl Expectations {
     }
 
     fn list_usage_misses(&self, report: &Report) -> Vec<String> {
-        let (Some(maximum), [first, .., last]) = (self.max_usage_growth, &report.peak_usage[..])
-        else {
+        let Some(maximum) = self.max_usage_growth else {
             return Vec::new();
+        };
+        let [first, .., last] = &report.peak_usage[..] else {
+            let sample_count = report.peak_usage.len();
+            return vec![format!(
+                "max_usage_growth: {sample_count} usage samples, expected at least 2"
+            )];
         };
         [
             ("resident_bytes", first.resident_bytes, last.resident_bytes),

@@ -272,6 +272,28 @@ impl FaultKind {
         )
     }
 
+    /// Returns whether the station may show readings that no holder of a sensor's keys produced.
+    pub fn forges_rows(&self) -> bool {
+        use Behaviour::{CorruptMessages, Equivocate, ForgeRows, HostileSeals, InjectCandidates};
+        matches!(self, Self::Capture { behaviours } if behaviours.iter().any(|behaviour| matches!(
+            behaviour,
+            InjectCandidates | ForgeRows | Equivocate | HostileSeals | CorruptMessages
+        )))
+    }
+
+    /// Returns whether the station may hide or lose a certificate that it has shown to a reader.
+    pub fn may_lose_certificates(&self) -> bool {
+        self.is_succession()
+            || matches!(
+                self,
+                Self::Capture { .. }
+                    | Self::CorruptDisk { .. }
+                    | Self::EmptyDisk {}
+                    | Self::DeletedSegments {}
+                    | Self::OldDisk { .. }
+            )
+    }
+
     /// Returns whether the fault gives the stations' slots to new stations.
     pub fn is_succession(&self) -> bool {
         matches!(self, Self::Replace {} | Self::Recover {})

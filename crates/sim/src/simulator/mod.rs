@@ -43,6 +43,8 @@ const MAX_LATENCY_MS: u64 = 3;
 const REQUEST_IDLE_TIMEOUT_MS: u64 = 20_000;
 /// How often the end of the workload is tested for.
 const COMPLETION_CHECK_INTERVAL_MS: u64 = 1_000;
+/// How often the stations' storage use is sampled, if the scenario sets `max_usage_growth`.
+const USAGE_SAMPLE_INTERVAL_MS: u64 = 10_000;
 /// A seal waits this long, plus two testimony intervals, for the missing testimony of a reading.
 const MAX_WITNESS_DELAY_MS: u64 = 60_000;
 /// The workload starts this long after a key period's start at most, so some runs cross into the next.
@@ -58,6 +60,7 @@ enum Event {
     Transition(Transition),
     /// Copies the data directories for the `old_disk` fault at this index.
     Snapshot(usize),
+    SampleUsage,
     CheckCompletion,
 }
 
@@ -130,6 +133,9 @@ impl World {
             events.push(transition.at_ms, Event::Transition(transition));
         }
         events.push(timeline.end_ms, Event::CheckCompletion);
+        if scenario.expect.max_usage_growth.is_some() {
+            events.push(start_ms, Event::SampleUsage);
+        }
         let may_finish = Arc::new(AtomicBool::new(false));
         let hosts = (0..).zip(&deployment.key_directories);
         Ok(Self {
@@ -248,6 +254,10 @@ impl World {
                 for station in &timeline.faults[fault_index].stations {
                     self.hosts[usize::from(station.0)].take_snapshot(fault_index);
                 }
+            }
+            Event::SampleUsage => {
+                probes::record_usage(&self.context, &self.hosts, now_ms);
+                (self.events).push(now_ms + USAGE_SAMPLE_INTERVAL_MS, Event::SampleUsage);
             }
             Event::CheckCompletion
                 if self.field.is_finished()

@@ -10,7 +10,7 @@ use pastnet_storage::FileSystem;
 
 use super::host::Host;
 use crate::forgery::decode_frame;
-use crate::history::{Event, Rule};
+use crate::history::{Event, Rule, Usage};
 use crate::scenario::FaultKind;
 use crate::timeline::{NEVER, ScheduledFault};
 use crate::workload::RunContext;
@@ -21,6 +21,8 @@ const MAX_EVOLUTION_DELAY_MS: u64 = 60_000;
 const MAX_START_UP_MS: u64 = 10_000;
 /// Stations have caught up at most this long after the last fault of their cell.
 const MAX_CATCH_UP_MS: u64 = 60_000;
+/// The same if the links have a limited rate.
+const MAX_LIMITED_RATE_CATCH_UP_MS: u64 = 120_000;
 
 /// Checks that `host` has a proof of misbehaviour only against stations that were captured.
 pub fn check_accusations(context: &RunContext, host: &Host, now_ms: u64) {
@@ -76,9 +78,28 @@ pub fn check_signing_keys(context: &RunContext, host: &Host, now_ms: u64) {
     }
 }
 
+/// Records the largest storage use among the `hosts` that run and are not captured.
+pub fn record_usage(context: &RunContext, hosts: &[Host], now_ms: u64) {
+    let mut usage = Usage {
+        at_ms: now_ms,
+        ..Usage::default()
+    };
+    let is_honest = |host: &&Host| {
+        !(context.timeline.list_station_faults(host.station, now_ms))
+            .any(|kind| matches!(kind, FaultKind::Capture { .. }))
+    };
+    for status in (hosts.iter().filter(is_honest)).filter_map(|host| host.get_status(now_ms)) {
+        let slots = || status.slots.iter();
+        let unsealed_readings = slots().map(|slot| slot.unsealed_readings).sum();
+        usage.unsealed_readings = usage.unsealed_readings.max(unsealed_readings);
+        usage.log_bytes = (usage.log_bytes).max(slots().map(|slot| slot.log_bytes).sum());
+    }
+    context.recorder.record_event(Event::Usage(usage));
+}
+
 /// Records, for each cell, the spans in which a reader has no excuse for lacking a quorum: until fewer
 /// than a quorum of members have never had a fault, and from [`MAX_CATCH_UP_MS`] after the last change.
-/// Links with a limited rate can be congested, so they assure nothing.
+/// With link profiles, [`MAX_LIMITED_RATE_CATCH_UP_MS`] applies instead.
 pub fn record_assured_quorums(context: &RunContext) {
     let RunContext {
         topology, timeline, ..
@@ -86,9 +107,10 @@ pub fn record_assured_quorums(context: &RunContext) {
     let quorum = topology.registry.parameters().quorum;
     let is_declaration = |fault: &ScheduledFault| matches!(fault.kind, FaultKind::Declare { .. });
     let spare_count = usize::from(quorum.f - 1);
-    if !context.scenario.backhaul.profiles.is_empty() {
-        return;
-    }
+    let catch_up_ms = match context.scenario.backhaul.profiles.is_empty() {
+        true => MAX_CATCH_UP_MS,
+        false => MAX_LIMITED_RATE_CATCH_UP_MS,
+    };
     for (cell, cell_id) in topology.registry.list_cells().into_iter().enumerate() {
         let list_faults = |station| {
             (timeline.faults.iter()).filter(move |fault| fault.stations.contains(&station))
@@ -119,7 +141,7 @@ pub fn record_assured_quorums(context: &RunContext) {
             && !has_succession
             && members().filter(is_lost).count() <= spare_count
         {
-            spans_ms.push((last_ms + MAX_CATCH_UP_MS, NEVER));
+            spans_ms.push((last_ms + catch_up_ms, NEVER));
         }
         for (from_ms, to_ms) in spans_ms {
             context.recorder.record_event(Event::QuorumAssured {

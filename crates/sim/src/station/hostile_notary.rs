@@ -140,7 +140,7 @@ impl Adversary {
                     return;
                 }
                 if self.has_behaviour(Behaviour::InvalidShares) {
-                    invalid_shares = invert_share_bits(shares);
+                    invalid_shares = invert_share_bits(shares, self.station);
                     *shares = &invalid_shares;
                 }
                 late_delay_ms = LATE_SHARE_DELAY_MS;
@@ -283,11 +283,13 @@ pub(super) fn rewrite_sync_answer(
     }
 }
 
-/// Inverts the last byte of every share, counted from the end, where an ack has its shares.
-fn invert_share_bits(bytes: &[u8]) -> Vec<u8> {
+/// Inverts bits of every share, counted from the end, where an ack has its shares. The mask depends
+/// on `station`, so the errors of two stations do not cancel in an XOR ack.
+fn invert_share_bits(bytes: &[u8], station: StationId) -> Vec<u8> {
+    let mask = (!station.0).to_le_bytes();
     let mut bytes = bytes.to_vec();
-    bytes
-        .rchunks_exact_mut(pastnet_protocol::SHARE_BYTES)
-        .for_each(|share| share[pastnet_protocol::SHARE_BYTES - 1] ^= 0xff);
+    for share in bytes.rchunks_exact_mut(pastnet_protocol::SHARE_BYTES) {
+        (share.iter_mut().rev().zip(mask)).for_each(|(byte, mask_byte)| *byte ^= mask_byte);
+    }
     bytes
 }

@@ -178,6 +178,8 @@ impl CellReaders {
                 Purpose::Point,
                 Query::new(vec![sensor], from_ms, to_ms),
             );
+        } else {
+            (self.context.recorder).record_event(Event::QuerySkipped { at_ms: now_ms });
         }
         self.schedule_point_query(now_ms);
     }
