@@ -231,15 +231,21 @@ class Levels:
             count = self.count_regular_pairs(step, indices, tolerance)
             trailing_ms = DAY_MS if needs_day or count < len(indices) else 0
             pairs = [self.pairs[index] for index in indices[len(own) - 1 : count]]
+            # Backflow across 0 has the volume of almost a modulus.
+            is_fall = [self.changes[index][0] < 0 for index in indices[len(own) - 1 : count]]
             durations = (min(pair.get_duration_ms(), self.counter.hold_ms) for pair in pairs)
             observed_ms = [0, *accumulate(durations)]
-            volumes = (0 if self.counter.is_long(pair) else pair.volume or 0 for pair in pairs)
+            volumes = (
+                0 if is_fall[index] or self.counter.is_long(pair) else pair.volume or 0
+                for index, pair in enumerate(pairs)
+            )
             sums = [0, *accumulate(volumes)]
             for index, pair in enumerate(pairs):
                 after_ms = observed_ms[index + 1]
                 daily_volume = sums[index + 1] - sums[bisect_left(observed_ms, after_ms - DAY_MS)]
                 if (
                     observed_ms[index] >= MIN_RECURRENCE_MS
+                    and not is_fall[index]
                     and observed_ms[-1] - after_ms >= trailing_ms
                     and step.rate <= 2 * pair.rate
                     and (pair.volume or 0) // 16 <= volume

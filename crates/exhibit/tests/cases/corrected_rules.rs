@@ -262,7 +262,7 @@ fn compute_run_volume(hour: i64, hourly_volume: i64) -> i64 {
 }
 
 #[rustfmt::skip]
-const FIVE_DAY_CASES: [HistoryCase; 19] = [
+const FIVE_DAY_CASES: [HistoryCase; 20] = [
     // Of 120 hours, the silence and the fall are gaps.
     ("four-high-readings-after-silence", "",
      |hour| (!(41..100).contains(&hour)).then(|| 50_000 + 100 * hour + 8000 * i64::from((100..104).contains(&hour))),
@@ -301,6 +301,10 @@ const FIVE_DAY_CASES: [HistoryCase; 19] = [
     ("silence-across-rollover", "10000",
      |hour| (!(40..52).contains(&hour)).then(|| (5000 + 110 * hour) % 10_000),
      " 13200.000000 m3 (coverage 1.000000)"),
+    // Backflow of 1 m3 across 0 is no other run.
+    ("reset-and-backward-rollover", "1000000",
+     |hour| Some(if hour < 40 { 930_000 } else if hour == 70 { 999_999 } else { 0 }),
+     " 0.000000 m3"),
     // Each dropout and its return are a full turn in ten equal steps.
     ("returns-in-nine-steps", "1000000",
      |hour| Some(if (6..15).contains(&(hour % 60)) { 100_000 * (hour % 60 - 6) } else { 900_000 }),

@@ -248,7 +248,9 @@ impl<'a> Levels<'a> {
             };
             let is_other_run = observed_ms >= MIN_RECURRENCE_MS;
             observed_ms += pair.get_duration_ms().min(self.window.hold_ms);
-            let pair_volume = pair.increase.filter(|_| !self.window.is_long(&pair));
+            // Backflow across 0 has the increase of almost a modulus.
+            let pair_volume =
+                (pair.increase).filter(|_| wrapped >= 0 && !self.window.is_long(&pair));
             volume_sum = add_clamped(volume_sum, pair_volume.unwrap_or(0));
             sums.push((observed_ms, volume_sum));
             let compute_daily_volume = || {
@@ -256,6 +258,7 @@ impl<'a> Levels<'a> {
                 volume_sum - sums[day_start].1
             };
             let is_similar = is_other_run
+                && wrapped >= 0
                 && (!self.window.is_long(step) || volume / day_count <= compute_daily_volume())
                 && rate <= MAX_RECURRENCE_RATE_RATIO * self.window.compute_rate(&pair)
                 && pair.increase.unwrap_or(0) / MAX_RECURRENCE_VOLUME_RATIO <= volume;
