@@ -5,14 +5,11 @@ mod common;
 
 use std::fs;
 use std::process::{Output, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use common::{Cluster, is_station_timeout};
+use common::Cluster;
 use pastnet_evidence::{Registry, list_station_cells};
 use pastnet_protocol::SensorId;
-
-/// For all runs of one command together.
-const CASE_TIMEOUT: Duration = Duration::from_secs(900);
 
 /// A command, the error with which a rerun asks for another one, and a check of its effect.
 type Case = (&'static str, Option<&'static str>, fn(&Registry) -> bool);
@@ -29,22 +26,6 @@ fn count_cells(registry: &Registry, station: &str) -> Option<usize> {
     Some(list_station_cells(registry, registry.find_station(station)?).len())
 }
 
-/// Runs `line`, which must take effect exactly once. After a station timeout, `publish` completes a change that it has queued.
-fn apply_change(office: &Cluster, line: &str) {
-    common::wait_for(line, || {
-        let output = office.run_command(&split_words(line));
-        let error = String::from_utf8_lossy(&output.stderr);
-        if !output.status.success() {
-            assert!(is_station_timeout(&error), "{line}: {error}");
-            if !error.contains("is stored locally") {
-                return Err(error.into());
-            }
-            office.run_with_retries(&["publish"]);
-        }
-        Ok(())
-    });
-}
-
 /// Returns a value that changes when a command stages, commits, stores or publishes records.
 fn get_local_state(machine: &Cluster) -> impl PartialEq + use<> {
     let directory = machine.get_path("deployment");
@@ -55,25 +36,14 @@ fn get_local_state(machine: &Cluster) -> impl PartialEq + use<> {
     )
 }
 
-/// Runs `line`, and kills it after `step_count` changes of the local state. Returns `None` if it was killed,
-/// and panics at `deadline`.
-fn run_until_step(
-    machine: &Cluster,
-    line: &str,
-    step_count: usize,
-    deadline: Instant,
-) -> Option<Output> {
+/// Runs `line`, and kills it after `step_count` changes of the local state. Returns `None` if it was killed.
+fn run_until_step(machine: &Cluster, line: &str, step_count: usize) -> Option<Output> {
     let mut command = machine.build_command(&split_words(line));
     let mut state = get_local_state(machine);
     let command = command.stdout(Stdio::null()).stderr(Stdio::piped());
     let mut child = command.spawn().unwrap();
     for _ in 0..step_count {
         while state == get_local_state(machine) {
-            if Instant::now() >= deadline {
-                child.kill().unwrap();
-                child.wait().unwrap();
-                panic!("{line} has not succeeded after {CASE_TIMEOUT:?}");
-            }
             if child.try_wait().unwrap().is_some() {
                 return Some(child.wait_with_output().unwrap());
             }
@@ -99,24 +69,22 @@ fn run_cases(cases: &[Case], step_stride: usize, prepare: impl Fn(&Cluster)) {
         fs::write(machine.get_path("new.csv"), format!("id\nqueued-{index}\n")).unwrap();
         machine.run_ok(&["add", "--sensors-file", "new.csv", "--offline"]);
     }
-    apply_change(&office, "add --sensors 1");
+    office.run_ok(&["add", "--sensors", "1"]);
     prepare(&office);
     for (index, (machine, (line, rerun_message, has_effect))) in
         machines.iter().zip(cases).enumerate()
     {
-        let deadline = Instant::now() + CASE_TIMEOUT;
         let outputs = (1..)
             .step_by(step_stride)
-            .filter_map(|step_count| run_until_step(machine, line, step_count, deadline));
+            .filter_map(|step_count| run_until_step(machine, line, step_count));
         for output in outputs.take_while(|output| !output.status.success()) {
             let error = String::from_utf8_lossy(&output.stderr);
             assert!(
-                is_station_timeout(&error)
-                    || rerun_message.is_some_and(|text| error.contains(text)),
+                rerun_message.is_some_and(|text| error.contains(text)),
                 "{line}: {error}"
             );
         }
-        machine.run_with_retries(&["publish"]);
+        machine.run_ok(&["publish"]);
         assert!(
             machine
                 .open_deployment()
@@ -124,7 +92,7 @@ fn run_cases(cases: &[Case], step_stride: usize, prepare: impl Fn(&Cluster)) {
                 .unwrap()
                 .is_empty()
         );
-        office.run_with_retries(&["log"]);
+        office.run_ok(&["log"]);
         let registry = office.open_deployment().load_registry().unwrap();
         assert!(has_effect(&registry), "{line} has no effect");
         for name in ["sensor-4", &format!("queued-{index}")] {
@@ -195,10 +163,9 @@ fn commands_about_keys_and_settings_complete_after_kills_beside_a_queued_change(
         ),
     ];
     run_cases(&cases, 1, |office| {
-        apply_change(
-            office,
+        office.run_ok(&split_words(
             "key issue --role operator --name field --output field.key",
-        );
+        ));
     });
 }
 
@@ -229,7 +196,7 @@ fn commands_about_stations_complete_after_kills_beside_a_queued_change() {
         ),
     ];
     run_cases(&cases, 1, |office| {
-        apply_change(office, "add --stations 1 --relay-only");
+        office.run_ok(&["add", "--stations", "1", "--relay-only"]);
         office.kill_station("station-0");
         office.kill_station("station-7");
     });

@@ -125,23 +125,6 @@ impl Cluster {
         stdout
     }
 
-    /// Like [`Self::run_ok`] for a command that is safe to repeat. Repeats it after a [station timeout](is_station_timeout).
-    #[track_caller]
-    pub fn run_with_retries(&self, arguments: &[&str]) -> String {
-        wait_for("the stations to answer in time", || {
-            let output = self.run_command(arguments);
-            let stderr = String::from_utf8_lossy(&output.stderr);
-            if output.status.success() {
-                return Ok(String::from_utf8(output.stdout).unwrap());
-            }
-            assert!(
-                is_station_timeout(&stderr),
-                "{arguments:?} failed: {stderr}"
-            );
-            Err(format!("{arguments:?} failed: {stderr}"))
-        })
-    }
-
     /// Runs a command that must fail, and returns its stderr.
     #[track_caller]
     pub fn run_failing(&self, arguments: &[&str]) -> String {
@@ -369,20 +352,6 @@ pub fn parse_json_lines(bytes: &[u8]) -> Vec<Value> {
     lines
         .map(|line| serde_json::from_slice(line).unwrap())
         .collect()
-}
-
-/// Returns whether `stderr` reports that running stations answered too late, as on an overloaded machine.
-pub fn is_station_timeout(stderr: &str) -> bool {
-    let messages = [
-        "has no quorum of",
-        "has attested nothing for",
-        "listed the station's signatures",
-        "a survivor does not answer",
-        "but a survivor failed",
-        "answer, and a quorum is",
-        "the clock check failed",
-    ];
-    messages.iter().any(|message| stderr.contains(message))
 }
 
 /// Polls until `poll` returns `Ok`. After [`TIMEOUT`] it panics with the last error.

@@ -20,7 +20,7 @@ const RECOVERY: &str = "recover-cell --reason flood --yes --trust-local-clock \
 
 #[track_caller]
 fn run_line(machine: &Cluster, line: &str) -> String {
-    machine.run_with_retries(&Vec::from_iter(line.split_whitespace()))
+    machine.run_ok(&Vec::from_iter(line.split_whitespace()))
 }
 
 fn run_shell(machine: &Cluster, script: &str) {
@@ -171,7 +171,7 @@ fn recovery_from_an_outdated_backup_is_amended_from_the_complete_archive() {
     });
     let amendment = format!("{RECOVERY} --archive {}", archive.display());
     run_line(&machine, &amendment);
-    machine.run_with_retries(&restore);
+    machine.run_ok(&restore);
     assert_same_results(read_results(&machine, &to), expected);
 
     let count_recoveries = || {
