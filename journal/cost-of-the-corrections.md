@@ -14,3 +14,20 @@ Every reading of every run was acked and verified.
 
 The syncs double because each commit also syncs its high-water mark (J9, J48). What that does to a field station's flash and latency is unmeasured.
 The slowest of about 310 observed verifications is 3 to 6 s later in every pair; that was not traced.
+
+## At the basin's size
+
+Three alternating runs of 0.4.0 and of 5feb4547 on an idle machine with 32 cores; `docs/performance.md` has the options. All were correct.
+
+| | 0.4.0 | 5feb4547 |
+|---|---|---|
+| 300 stations: cores | 0.77, 0.81, 0.89 | 0.81, 0.82, 0.91 |
+| 300 stations: fsyncs/s | 1.3, 1.4, 1.4 | 2.4, 2.4, 2.3 |
+| 300 stations: resident MB | 24.4, 24.7, 24.7 | 25.9, 26.1, 26.2 |
+| 300 stations: verification p99, s | 35.1, 35.0, 35.8 | 35.8, 35.6, 35.3 |
+| One saturated cell: thousand readings per CPU-second | 53.7, 49.9, 45.3 | 51.1, 42.8, 44.7 |
+| One saturated cell: thousand readings/s | 153, 157, 148 | 149, 140, 90 |
+
+The run with 90,000 readings/s took 10 s longer than the others, at the same cost per reading. That was not traced.
+
+The receive time now includes the wait for witnesses (L23). With that wait in its model, `segment_size` gives 0.58 instead of 0.53 bytes per reading for the sample series.

@@ -47,7 +47,14 @@ fn create_leaves(all_series: &[Vec<Option<Decimal>>]) -> Result<Vec<Vec<u8>>, Bo
             } else {
                 0
             };
-            let received_ms = timestamp_ms + random.random_range(0..100) + retry_ms;
+            // With windows of 3, the third of 7 slots gets its witness in this block or in the next.
+            let witness_delay_ms = if (first_index + offset) % 3 == 0 {
+                0
+            } else {
+                10_000
+            };
+            let received_ms =
+                timestamp_ms + witness_delay_ms + random.random_range(0..100) + retry_ms;
             let payload = Payload::encode(ClockError::from_ms(4100), 0, &[*value])?;
             let reading = ReadingRef {
                 index: first_index + offset,
