@@ -8,4 +8,4 @@
   unchanged: an exhibit encloses the merged excerpt.
 - **Test.** `seal_signatures_are_merged_across_the_copies_of_all_stations` in `crates/client/tests/seal_copies.rs`.
 - **Cost.** Not measured. A page with a void seal was already fetched from every slot.
-- **Not changed.** The follower, which reads a gateway's open ranges, keeps the copies apart.
+- **The follower** had the same fault: [bug-readers6-1.md](bug-readers6-1.md).

@@ -398,6 +398,83 @@ fn a_record_of_a_minority_is_written_back_before_it_counts() {
     }
 }
 
+/// Returns a cell with four declared stations. A copy of its one seal has one undeclared signer, and
+/// `k + 1 = 3` are needed. Only the last two stations have the second and the third.
+fn create_cell_with_seal_copies(reading_count: u32) -> MockCell {
+    let (mut cell, readings) = (MockCell::new(0), create_readings(0..reading_count));
+    cell.keys.declare_stations(0..4, 0, None);
+    cell.initial_registry = cell.keys.registry.clone().into();
+    (cell.unsealed, cell.testimony) = Default::default();
+    cell.seals = vec![cell.keys.sign_seal(0..5, &readings)];
+    for signer in [5, 6] {
+        let seal = cell.keys.sign_seal([0, 1, 2, 3, signer], &readings);
+        cell.stations[usize::from(signer)].seals = Some(vec![seal]);
+    }
+    for station in &mut cell.stations {
+        station.registry = cell.keys.registry.clone();
+    }
+    cell
+}
+
+fn run_rounds(replica: &mut Replica, cell: &mut MockCell, round_count: usize) {
+    for _ in 0..round_count {
+        replica.catch_up(cell);
+    }
+}
+
+#[test]
+fn seal_signatures_are_merged_across_the_copies_of_all_stations() {
+    // A copy of 5,000 readings evicts the previous one. With a delay of 1,500 ms the fetches take several rounds.
+    for (reading_count, evidence_delay_ms) in [(300, 0), (5000, 0), (300, 1500)] {
+        let mut cell = create_cell_with_seal_copies(reading_count);
+        cell.evidence_delay_ms = evidence_delay_ms;
+        let mut replica = Replica::new(&mut cell);
+        cell.now_ms += u64::from(reading_count) * 10_000;
+        run_rounds(&mut replica, &mut cell, 20);
+        assert!(
+            replica.list_verdicts() == vec![Verdict::Verified; reading_count as usize],
+            "reading_count = {reading_count}, evidence_delay_ms = {evidence_delay_ms}"
+        );
+    }
+}
+
+#[test]
+fn a_seal_copy_is_fetched_from_a_station_that_recovers() {
+    for behavior in [Behavior::Down, Behavior::WithholdEvidence] {
+        let mut cell = create_cell_with_seal_copies(300);
+        cell.stations[6].behavior = behavior;
+        let mut replica = Replica::new(&mut cell);
+        run_rounds(&mut replica, &mut cell, 20);
+        assert_eq!(replica.list_verdicts(), [Verdict::NotariesCompromised; 300]);
+        cell.stations[6].behavior = Behavior::Honest;
+        run_rounds(&mut replica, &mut cell, 40);
+        assert!(
+            replica.list_verdicts() == [Verdict::Verified; 300],
+            "{behavior:?}"
+        );
+    }
+}
+
+#[test]
+fn copies_of_a_void_seal_are_fetched_again_only_for_a_later_seal() {
+    let mut cell = create_cell_with_seal_copies(300);
+    let copies = [5, 6].map(|station| cell.stations[station].seals.take().unwrap());
+    let mut replica = Replica::new(&mut cell);
+    run_rounds(&mut replica, &mut cell, 10);
+    let request_count = cell.evidence_request_count;
+    run_rounds(&mut replica, &mut cell, 10);
+    assert_eq!(cell.evidence_request_count, request_count);
+    assert_eq!(replica.list_verdicts(), [Verdict::NotariesCompromised; 300]);
+    let readings = create_readings(300..310);
+    cell.seals.push(cell.keys.sign_seal(0..5, &readings));
+    for (signer, mut seals) in [5, 6].into_iter().zip(copies) {
+        seals.push(cell.keys.sign_seal([0, 1, 2, 3, signer], &readings));
+        cell.stations[usize::from(signer)].seals = Some(seals);
+    }
+    run_rounds(&mut replica, &mut cell, 10);
+    assert!(replica.list_verdicts() == [Verdict::Verified; 310]);
+}
+
 #[test]
 fn a_sealed_reading_stays_open_while_testimony_can_lower_its_receive_time() {
     let mut cell = MockCell::new(0);

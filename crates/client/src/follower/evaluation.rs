@@ -117,9 +117,21 @@ impl Evaluator<'_> {
         let open = &mut ranges[index];
         (open.is_changed, open.counted_slots, open.undelivered_slots) = (false, 0, 0);
         let mut buffers = std::mem::take(&mut self.listings);
-        let prefix = self.evaluate_best_prefix(open, &self.list_covering(open.range, &mut buffers));
+        let covering = self.list_covering(open.range, &mut buffers);
+        for listed in &covering {
+            let (index, seal_count) = (listed.slot.index, listed.listing.sealed.len() as u8);
+            if std::mem::replace(&mut open.seal_counts[usize::from(index)], seal_count)
+                != seal_count
+            {
+                open.fetched_slots &= !listed.slot.get_bit();
+            }
+        }
+        let prefix = self.evaluate_best_prefix(open, &covering);
+        drop(covering);
         self.listings = buffers;
         let Some(prefix) = prefix else {
+            // The pool may have evicted the merged signatures.
+            open.fetched_slots = 0;
             return index + 1;
         };
         let is_whole = prefix.to_ms == open.range.to_ms;
@@ -401,8 +413,12 @@ impl Evaluator<'_> {
         self.restore_listed_times(open, &mut readings, &mut unstable_readings);
         unstable_readings.retain(|unstable| !unstable.is_new);
         (open.counted_slots, open.weight) = (prefix.counted_slots, prefix.weight);
-        if lacks_evidence && (has_new_records || !open.is_reported) {
-            open.undelivered_slots |= prefix.counted_slots;
+        if has_new_records || !open.is_reported {
+            open.fetched_slots = 0;
+        }
+        open.lacks_evidence = lacks_evidence;
+        if lacks_evidence {
+            open.undelivered_slots |= prefix.counted_slots & !open.fetched_slots;
         }
         open.update_proof(prefix.proof, &readings, &unstable_readings);
         let retention_ms = self.registry.parameters().witness_retention_ms;

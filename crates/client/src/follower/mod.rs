@@ -326,7 +326,11 @@ impl CellFollower {
             if has_restarted {
                 (slot.failure, slot.polled_round) = (None, 0);
             }
-            (self.ranges.iter_mut()).for_each(|open| open.counted_slots &= !slot.get_bit());
+            for open in self.ranges.iter_mut() {
+                open.counted_slots &= !slot.get_bit();
+                // The response to a pending request of the failed session is ignored.
+                open.clear_fetched_slots(slot.get_bit());
+            }
             self.report_failure();
         }
     }

@@ -199,7 +199,10 @@ impl Pool {
                 .then(|| key_proofs.share_key_proof(&excerpt.signatures[0]));
             match key_proof {
                 Some(_) => excerpt.remove_key_proofs(),
-                None => excerpt.remove_proofs(),
+                None => {
+                    excerpt.remove_proofs();
+                    self.merge_signatures(registry, &mut excerpt);
+                }
             }
             PooledExcerpt::new(Evidence::Excerpt(Box::new((excerpt, key_proof))))
         };
@@ -214,6 +217,17 @@ impl Pool {
         }
         for (sensor, added) in excerpts {
             self.insert_excerpt(ranges, sensor, added);
+        }
+    }
+
+    /// Adds the signatures of the pooled copies of its seal to `excerpt`, which may evict them. Each station
+    /// stores only `q` or `q + 1` of a seal's signatures, so declarations can void every single copy.
+    fn merge_signatures(&self, registry: &Registry, excerpt: &mut VerifiedExcerpt) {
+        let held = (excerpt.get_sensor()).and_then(|sensor| self.excerpts.get(sensor));
+        for pooled in held.into_iter().flatten() {
+            if let Evidence::Excerpt(copy) = &pooled.evidence {
+                excerpt.merge_signatures(registry, &copy.0);
+            }
         }
     }
 
@@ -277,7 +291,7 @@ impl Pool {
                 || matches!(added.evidence, Evidence::Excerpt(_))
             {
                 is_needed = true;
-                open.is_changed |= open.undelivered_slots != 0;
+                open.is_changed |= open.undelivered_slots != 0 || open.lacks_evidence;
             }
         }
         if !is_needed {

@@ -7,7 +7,7 @@
 
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, UnstableReading};
-use pastnet_protocol::SensorId;
+use pastnet_protocol::{MAX_SLOTS, SensorId};
 use smallvec::SmallVec;
 
 use super::Proof;
@@ -50,6 +50,13 @@ pub(super) struct OpenRange {
     pub counted_slots: u16,
     /// The bitmap of the slots whose listings name evidence that the pool lacks.
     pub undelivered_slots: u16,
+    /// Whether a slot may hold evidence that changes a verdict, although no listing names it.
+    pub lacks_evidence: bool,
+    /// The bitmap of the slots that have sent or are sending their evidence of the whole range. A slot is
+    /// removed if the registry or its entry in `seal_counts` changes.
+    pub fetched_slots: u16,
+    /// By slot, the number of sealed leaves in its latest evaluated listing, modulo 256.
+    pub seal_counts: [u8; MAX_SLOTS],
     /// Whether an input has changed since the latest evaluation.
     pub is_changed: bool,
     /// Whether the caller has had an update of the whole range.
@@ -77,6 +84,9 @@ impl OpenRange {
             proof: None,
             counted_slots: 0,
             undelivered_slots: 0,
+            lacks_evidence: false,
+            fetched_slots: 0,
+            seal_counts: [0; MAX_SLOTS],
             is_changed: true,
             is_reported: false,
             reported_at_ms: 0,
@@ -94,6 +104,12 @@ impl OpenRange {
             from_ms: self.evidence_from_ms,
             ..self.range
         }
+    }
+
+    /// Removes the bitmap `slots` from `fetched_slots`, because their evidence may not have arrived.
+    pub fn clear_fetched_slots(&mut self, slots: u16) {
+        self.is_changed |= self.lacks_evidence && self.fetched_slots & slots != 0;
+        self.fetched_slots &= !slots;
     }
 
     /// Returns the latest evaluation of the same reading as `reading`.
@@ -373,6 +389,7 @@ pub(super) fn merge_ranges(ranges: &mut SensorRanges) {
                 .sort_by(|left, right| left.as_reading_ref().cmp(&right.as_reading_ref()));
             left.record_count = left.record_count.min(right.record_count);
             left.weight += right.weight;
+            left.fetched_slots &= right.fetched_slots;
             let get_time = |proof: &Option<Proof>| proof.map(|proof| proof.requested_at_ms);
             left.proof = std::cmp::min_by_key(left.proof, right.proof, get_time);
             left.is_reported &= right.is_reported;

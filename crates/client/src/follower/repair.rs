@@ -174,6 +174,9 @@ impl CellFollower {
             let mut sensors = Vec::new();
             for ((to_ms, _), open) in selected {
                 open.asked_slots |= bit;
+                if to_ms == open.range.to_ms {
+                    open.fetched_slots |= bit;
+                }
                 if slot.avoided_until_ms <= now_ms {
                     open.hedge_at_ms = due_ms;
                 }
@@ -235,6 +238,10 @@ impl CellFollower {
         slot.evidence_due_ms[usize::from(request.is_recent)] = None;
         if !is_complete {
             slot.avoided_until_ms = self.now_ms + AVOIDANCE_MS;
+            for &range in &request.transfer.remainder.sensors {
+                (self.ranges.list_overlapping(range))
+                    .for_each(|open| open.clear_fetched_slots(slot.get_bit()));
+            }
         }
     }
 

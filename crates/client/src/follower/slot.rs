@@ -35,7 +35,7 @@ pub(super) struct Session {
 }
 
 pub(super) struct Slot {
-    index: u8,
+    pub index: u8,
     pub station: StationId,
     pub session_id: u64,
     /// Counts the sessions, so that a response for an earlier one is ignored.
