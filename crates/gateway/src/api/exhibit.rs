@@ -18,7 +18,7 @@ use pastnet_exhibit::{
     export_listed_records, export_records, resolve_time_zone,
 };
 use pastnet_verify::Header;
-use pastnet_verify::totals::{Interval, TotalKind, VolumeUnit};
+use pastnet_verify::totals::{Interval, OverlappingMeters, TotalKind, VolumeUnit};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zip::write::SimpleFileOptions;
@@ -72,6 +72,9 @@ struct RecordsParameters {
 pub(super) fn convert_error(error: anyhow::Error) -> ApiError {
     if error.is::<UnmigratedRegistry>() {
         return ApiError::new(StatusCode::CONFLICT, "unmigrated", error.to_string());
+    }
+    if error.is::<OverlappingMeters>() {
+        return ApiError::invalid(format!("{error:#}"));
     }
     (error.downcast::<ClientError>()).map_or_else(ApiError::internal, ApiError::from)
 }

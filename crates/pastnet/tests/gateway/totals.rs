@@ -443,3 +443,22 @@ fn a_total_starts_again_when_a_page_brings_a_record() {
     assert_ne!(second, original);
     assert_eq!(first, second);
 }
+
+#[test]
+fn a_total_of_overlapping_meters_is_refused_with_status_400() {
+    let cluster = start_cluster_with("id,site,variables,units\na,weir,flow,l/s\nb,weir,flow,l/s\n");
+    for target in [
+        "/api/v1/totals?site=weir&variable=flow",
+        "/api/v1/exhibit?site=weir&total=flow",
+    ] {
+        let response = common::wait_for("a quorum", || {
+            let response = send_request(&cluster, target);
+            match response.status {
+                503 => Err(response.body),
+                _ => Ok(response),
+            }
+        });
+        assert_eq!(response.status, 400, "{target}: {}", response.body);
+        assert!(response.body.contains("both measure"), "{}", response.body);
+    }
+}

@@ -32,6 +32,7 @@ pub use explanation::{CounterStep, Explanation};
 pub use pastnet_rows::ROLLOVER_ATTRIBUTE;
 pub use pastnet_rows::VolumeUnit;
 pub use site::SiteIntegrator;
+pub use sums::OverlappingMeters;
 
 use self::volume::Volume;
 use crate::UtcOffsets;

@@ -10,6 +10,11 @@ use rangemap::RangeSet;
 use super::device::{Device, PARALLEL_ATTRIBUTE, collect_ranges, subtract_ranges};
 use super::volume::{Flow, Volume};
 
+/// The error of a total in which two meters count at one time, and the registry does not say how they combine.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct OverlappingMeters(String);
+
 #[derive(Clone, Default)]
 pub(super) struct IntervalSum {
     pub volume: Volume,
@@ -173,7 +178,7 @@ impl FlowSums {
                 if other.meter == device.meter {
                     silent_ms = subtract_ranges(&silent_ms, other_ms);
                 } else if let Some(shared_ms) = exclusive_ms.intersection(other_ms).next() {
-                    bail!(
+                    bail!(OverlappingMeters(format!(
                         "sensors {:?} and {:?} both measure {variable:?} at site {site:?} at {}, and neither \
                          replaced the other. If their flows add up, give both the value `yes` in a \
                          column `{PARALLEL_ATTRIBUTE}` of the sensor table; otherwise give one another \
@@ -182,7 +187,7 @@ impl FlowSums {
                         device.name,
                         other.name,
                         format_timestamp(shared_ms.start)
-                    );
+                    )));
                 }
             }
             silent_sensors.extend((!silent_ms.is_empty()).then(|| device.name.clone()));
