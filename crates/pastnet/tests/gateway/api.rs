@@ -1,6 +1,8 @@
 //! Declarations, lost quorums, paging and the change feed.
 
 use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 
@@ -323,6 +325,56 @@ fn a_cell_without_a_quorum_does_not_hide_another_cells_declarations() {
     assert_eq!(response.status, 421, "{}", response.body);
 }
 
+/// The gateway's timeout for a client that does not read.
+const SEND_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_STREAM_COUNT: usize = 3;
+
+/// Returns the next line without its line break, or an empty one at the end of the connection.
+fn read_line(stream: &mut BufReader<TcpStream>) -> String {
+    let mut line = String::new();
+    drop(stream.read_line(&mut line));
+    line.strip_suffix("\r\n").unwrap_or_default().to_owned()
+}
+
+/// Returns the unread body of a response with status 200 that is as of `min_as_of` or later, and the
+/// time of its request. A 503, or an answer as of an earlier time, can lack rows.
+fn open_stream(
+    cluster: &Cluster,
+    target: &str,
+    min_as_of: jiff::Timestamp,
+) -> (BufReader<TcpStream>, Instant) {
+    let address = cluster.open_deployment().get_gateway_address();
+    common::wait_for("an answer as of min_as_of", || {
+        let requested_at = Instant::now();
+        let mut stream = BufReader::new(TcpStream::connect(address).unwrap());
+        write!(
+            stream.get_mut(),
+            "GET {target} HTTP/1.1\r\nHost: {address}\r\n\r\n"
+        )
+        .unwrap();
+        let lines = std::iter::repeat_with(|| read_line(&mut stream));
+        let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        let as_of =
+            (head.iter()).find_map(|line| line.strip_prefix("pastnet-as-of: ")?.parse().ok());
+        match as_of >= Some(min_as_of) && head[0].contains("200") {
+            true => Ok((stream, requested_at)),
+            false => Err(head.join("; ")),
+        }
+    })
+}
+
+/// Returns the data of the chunks, and whether the final chunk has arrived.
+fn read_chunked_body(stream: &mut BufReader<TcpStream>) -> (Vec<u8>, bool) {
+    let mut body = Vec::new();
+    loop {
+        match u64::from_str_radix(&read_line(stream), 16) {
+            Ok(size_bytes @ 1..) => drop(stream.by_ref().take(size_bytes).read_to_end(&mut body)),
+            result => return (body, result.is_ok()),
+        }
+        read_line(stream);
+    }
+}
+
 #[test]
 fn streamed_rows_show_a_declaration_within_a_page() {
     let cluster = Cluster::initialize(
@@ -347,46 +399,50 @@ fn streamed_rows_show_a_declaration_within_a_page() {
         cluster.fetch_report("station-0").status.slots[0].sealed_readings >= 50_000
     });
     let rows = common::wait_for("a quorum", || super::replica::query_all_rows(&cluster, &[]));
-    let address = cluster.open_deployment().get_gateway_address();
+    let (indices, at) = (
+        list_members(&rows, "/index"),
+        rows[0]["timestamp"].as_str().unwrap(),
+    );
     let target = "/api/v1/readings?sensor=sensor-0&format=jsonl";
-    let read_line = |stream: &mut std::io::BufReader<TcpStream>| {
-        let mut line = String::new();
-        std::io::BufRead::read_line(stream, &mut line).unwrap();
-        line.trim().to_owned()
+    let wait_for_taint = |is_tainted| {
+        wait_until("the gateway has the record", || {
+            let response = send_request(&cluster, &format!("{target}&limit=1"));
+            response.status == 200 && response.body.contains("tainted") == is_tainted
+        })
     };
-    // A 503, or an answer as of an earlier time, rightly has other rows.
-    let mut stream = common::wait_for("an answer as of the replay's end", || {
-        let mut stream = std::io::BufReader::new(TcpStream::connect(address).unwrap());
-        write!(
-            stream.get_mut(),
-            "GET {target} HTTP/1.1\r\nHost: {address}\r\n\r\n"
-        )
-        .unwrap();
-        let lines = std::iter::repeat_with(|| read_line(&mut stream));
-        let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
-        let as_of =
-            (head.iter()).find_map(|line| line.strip_prefix("pastnet-as-of: ")?.parse().ok());
-        match head[0].contains("200") && as_of >= Some(end_time) {
-            true => Ok(stream),
-            false => Err(head.join("; ")),
+    let log_path = pastnet_supervisor::Service::for_gateway(&cluster.open_deployment()).log_path;
+    let count_quorum_aborts = || {
+        let log = std::fs::read_to_string(&log_path).unwrap();
+        log.matches("response aborted: a cell has no quorum")
+            .count()
+    };
+    for _ in 0..MAX_STREAM_COUNT {
+        let abort_count = count_quorum_aborts();
+        let (mut stream, requested_at) = open_stream(&cluster, target, end_time);
+        let output = cluster.run_ok(&[
+            "declare", "--sensor", "sensor-0", "--at", at, "--reason", "opened", "--yes",
+        ]);
+        wait_for_taint(true);
+        let stall_duration = requested_at.elapsed();
+        let (body, is_complete) = read_chunked_body(&mut stream);
+        let end_index = body.iter().rposition(|byte| *byte == b'\n').unwrap();
+        let actual = parse_json_lines(&body[..=end_index]);
+        assert!(indices.starts_with(&list_members(&actual, "/index")));
+        assert_ne!(actual[0]["verdict"], "tainted");
+        // The buffers between the gateway and this test hold under half of the rows.
+        assert!((actual.iter().skip(45_000)).all(|row| row["verdict"] == "tainted"));
+        if is_complete {
+            return assert_eq!((actual.len(), end_index + 1), (rows.len(), body.len()));
         }
-    });
-    let at = rows[0]["timestamp"].as_str().unwrap();
-    cluster.run_ok(&[
-        "declare", "--sensor", "sensor-0", "--at", at, "--reason", "opened", "--yes",
-    ]);
-    wait_until("the gateway has the declaration", || {
-        (send_request(&cluster, &format!("{target}&limit=1")).body).contains("tainted")
-    });
-
-    let mut body = Vec::new();
-    while let size_bytes @ 1.. = u64::from_str_radix(&read_line(&mut stream), 16).unwrap() {
-        (stream.by_ref().take(size_bytes).read_to_end(&mut body)).unwrap();
-        read_line(&mut stream);
+        // `docs/api.md` specifies an abort in these two cases, which an overloaded machine can cause.
+        assert!(
+            count_quorum_aborts() > abort_count || stall_duration >= SEND_TIMEOUT,
+            "the stream was aborted after {} rows without a lost quorum or a timeout",
+            actual.len()
+        );
+        let id = output.split_whitespace().last().unwrap();
+        cluster.run_ok(&["withdraw", id, "--reason", "test", "--yes"]);
+        wait_for_taint(false);
     }
-    let actual = parse_json_lines(&body);
-    assert_eq!(actual.len(), rows.len());
-    assert!(list_members(&actual, "/index") == list_members(&rows, "/index"));
-    // The buffers between the gateway and this test hold under half of the rows.
-    assert_eq!(actual[45_000]["verdict"], "tainted");
+    panic!("each of {MAX_STREAM_COUNT} streams was aborted");
 }
