@@ -501,3 +501,20 @@ fn a_sealed_reading_stays_open_while_testimony_can_lower_its_receive_time() {
         Some(early[8].received_s)
     );
 }
+
+#[test]
+fn two_stations_with_early_clocks_lower_only_the_first_proof() {
+    let mut cell = MockCell::new(1);
+    for station in &mut cell.stations[..2] {
+        (station.clock_lag_ms, station.latency_ms) = (365 * 86_400_000, 1);
+    }
+    // The first quorum of each round includes both.
+    (cell.stations[5..].iter_mut()).for_each(|station| station.latency_ms = 500);
+    let mut replica = Replica::new(&mut cell);
+    replica.close_history(&mut cell);
+    for _ in 0..10 {
+        replica.receive_update(&mut cell);
+        let update = replica.latest.as_ref().unwrap().as_ref().unwrap();
+        assert!(update.proof.as_of_ms + 2 * INTERVAL_MS >= START_MS + cell.now_ms);
+    }
+}

@@ -17,13 +17,30 @@ pub const CELLS_HEADER: HeaderName = HeaderName::from_static("pastnet-cells");
 
 /// The as-of time of each cell of an answer, or `None` if some part of it had no quorum.
 #[derive(Clone, Debug, Default)]
-pub struct Attestation(BTreeMap<CellId, Option<u64>>);
+pub struct Attestation {
+    times_ms: BTreeMap<CellId, Option<u64>>,
+    /// Whether a header has stated the times, so that each further part must be complete as of them.
+    is_sent: bool,
+}
 
 impl Attestation {
     /// Adds a part of the answer with its as-of time, or with `None` if it has no quorum.
     pub fn add_time(&mut self, cell: CellId, as_of_ms: Option<u64>) {
-        let earliest_ms = self.0.entry(cell).or_insert(as_of_ms);
-        *earliest_ms = as_of_ms.min(*earliest_ms);
+        let earliest_ms = self.times_ms.entry(cell).or_insert(as_of_ms);
+        // A quorum that is asked after the header knows all that the header's did, whatever its clocks.
+        if !self.is_sent || as_of_ms.is_none() {
+            *earliest_ms = as_of_ms.min(*earliest_ms);
+        }
+    }
+
+    pub fn mark_sent(&mut self) {
+        self.is_sent = true;
+    }
+
+    /// Returns the time as of which each further part of `cell` must be complete, or 0.
+    pub fn get_min_as_of_ms(&self, cell: CellId) -> u64 {
+        let sent_ms = self.times_ms.get(&cell).filter(|_| self.is_sent);
+        sent_ms.copied().flatten().unwrap_or(0)
     }
 
     pub fn add_page(&mut self, page: &Page) {
@@ -35,16 +52,18 @@ impl Attestation {
     }
 
     pub fn list_times(&self) -> impl Iterator<Item = (CellId, Option<u64>)> {
-        self.0.iter().map(|(cell, as_of_ms)| (*cell, *as_of_ms))
+        self.times_ms
+            .iter()
+            .map(|(cell, as_of_ms)| (*cell, *as_of_ms))
     }
 
     pub fn has_quorum(&self) -> bool {
-        self.0.values().all(Option::is_some)
+        self.times_ms.values().all(Option::is_some)
     }
 
     /// Returns the earliest as-of time of the cells that have a quorum.
     pub fn format_as_of(&self) -> Option<String> {
-        (self.0.values().flatten().min().copied()).map(format_timestamp)
+        (self.times_ms.values().flatten().min().copied()).map(format_timestamp)
     }
 
     /// Returns `body` with status 200, or with 503 if it holds only pending results for some cell.

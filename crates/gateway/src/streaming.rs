@@ -4,6 +4,8 @@
 //! one ends the connection without the final chunk, which HTTP clients report as an incomplete read.
 
 use std::io::{self, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use axum::body::{Body, Bytes};
 use axum::http::request::Parts;
@@ -34,11 +36,14 @@ enum Message {
 
 /// The producer's end of a response body. Writes fail once the client disconnects or stalls.
 #[derive(Clone)]
-pub struct BodyWriter(mpsc::Sender<Message>);
+pub struct BodyWriter {
+    sender: mpsc::Sender<Message>,
+    written_bytes: Arc<AtomicU64>,
+}
 
 impl BodyWriter {
     fn send_message(&self, message: Message) -> io::Result<()> {
-        (Handle::current().block_on(self.0.send_timeout(message, limits::SEND_TIMEOUT)))
+        (Handle::current().block_on(self.sender.send_timeout(message, limits::SEND_TIMEOUT)))
             .map_err(|_| io::Error::new(io::ErrorKind::BrokenPipe, "the client stopped reading"))
     }
 
@@ -48,12 +53,20 @@ impl BodyWriter {
         self.send_message(Message::Attestation(attestation.clone()))
     }
 
+    /// Marks `attestation`, which has been reported, as sent if later reports cannot reach the headers.
+    /// The producer calls this before it reads each part.
+    pub fn mark_if_sent(&self, attestation: &mut Attestation) {
+        if self.written_bytes.load(Ordering::Relaxed) >= BUFFERED_BYTES as u64 {
+            attestation.mark_sent();
+        }
+    }
+
     /// Runs `future` on the producer's thread, unless the client goes first.
     pub fn wait_for<T>(&self, future: impl Future<Output = T>) -> io::Result<T> {
         Handle::current().block_on(async {
             tokio::select! {
                 output = future => Ok(output),
-                () = self.0.closed() => Err(io::ErrorKind::BrokenPipe.into()),
+                () = self.sender.closed() => Err(io::ErrorKind::BrokenPipe.into()),
             }
         })
     }
@@ -63,6 +76,7 @@ impl Write for BodyWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let chunk = &bytes[..bytes.len().min(CHUNK_BYTES)];
         self.send_message(Message::Chunk(Bytes::copy_from_slice(chunk)))?;
+        (self.written_bytes).fetch_add(chunk.len() as u64, Ordering::Relaxed);
         Ok(chunk.len())
     }
 
@@ -104,7 +118,10 @@ pub async fn stream_body(
     }
     let (sender, mut receiver) = mpsc::channel(QUEUE_LENGTH);
     tokio::task::spawn_blocking(move || {
-        let writer = BodyWriter(sender);
+        let writer = BodyWriter {
+            sender,
+            written_bytes: Arc::default(),
+        };
         let result = produce(writer.clone());
         // If this fails, the receiver sees a closed channel without `End` and aborts.
         let _ = writer.send_message(Message::End(result));
@@ -183,6 +200,28 @@ mod tests {
                 .ok()
                 .map(|body| body.len()),
         )
+    }
+
+    #[tokio::test]
+    async fn an_attestation_is_marked_as_sent_once_the_header_states_it() {
+        let cell = pastnet_protocol::CellId(0);
+        let (request, ()) = axum::http::Request::new(()).into_parts();
+        let produce = move |mut writer: BodyWriter| {
+            let (mut attestation, mut min_times_ms) = (Attestation::default(), Vec::new());
+            for (as_of_ms, size_bytes) in [(9, BUFFERED_BYTES - 1), (8, 1), (7, 1), (6, 0)] {
+                writer.mark_if_sent(&mut attestation);
+                min_times_ms.push(attestation.get_min_as_of_ms(cell) as u8);
+                attestation.add_time(cell, Some(as_of_ms));
+                writer.report_attestation(&attestation)?;
+                writer.write_all(&vec![0; size_bytes])?;
+            }
+            writer.write_all(&min_times_ms)?;
+            Ok(HeaderMap::new())
+        };
+        let response = stream_body(&request, produce).await.unwrap();
+        assert_eq!(response.headers()[crate::attestation::CELLS_HEADER], "0=8");
+        let body = axum::body::to_bytes(response.into_body(), usize::MAX).await;
+        assert_eq!(body.unwrap()[BUFFERED_BYTES + 1..], [0, 0, 8, 8]);
     }
 
     #[tokio::test]

@@ -258,6 +258,7 @@ async fn stream_rows(
             if chunk.ends_page {
                 writer.flush()?;
             }
+            body.mark_if_sent(&mut attestation);
         }
         body.report_attestation(&attestation)?;
         let (fields, mut output) = finish_rows(&gateway, writer, &attestation)?;

@@ -156,9 +156,13 @@ impl Summarizer {
 
     /// Returns the statistics of each interval of `sensors`, which ascend and are of one cell. Whole
     /// days and hours of raw values come from the rollups, and the rest from the readings.
-    async fn summarize_cell(mut self, sensors: Vec<SensorId>) -> ApiResult<(Parts, Attestation)> {
+    async fn summarize_cell(
+        mut self,
+        sensors: Vec<SensorId>,
+        mut attestation: Attestation,
+    ) -> ApiResult<(Parts, Attestation)> {
         let cell = self.gateway.replica.get_cell(sensors[0].cell())?;
-        let (mut attestation, range_ms) = (Attestation::default(), self.selection.range_ms.clone());
+        let range_ms = self.selection.range_ms.clone();
         let snapshot = cell.take_snapshot(&mut attestation).await;
         let (mut parts, mut ranges) = (Parts::new(), Vec::new());
         let lengths_ms: Vec<u64> = (ROLLUP_LENGTHS_MS.into_iter())
@@ -303,7 +307,10 @@ impl Summarizer {
         // Dropping the set cancels the tasks if the client disconnects.
         let cells = sensors.chunk_by(|first, second| first.cell() == second.cell());
         let tasks: JoinSet<_> = cells
-            .map(|sensors| self.clone().summarize_cell(sensors.to_vec()))
+            .map(|sensors| {
+                self.clone()
+                    .summarize_cell(sensors.to_vec(), attestation.clone())
+            })
             .collect();
         let mut parts = BTreeMap::new();
         for result in tasks.join_all().await {
@@ -511,6 +518,7 @@ pub async fn get_summaries(
         }
         body.report_attestation(&attestation)?;
         for groups in groups.chunks(summarizer.get_batch_size()) {
+            body.mark_if_sent(&mut attestation);
             let parts = body.wait_for(summarizer.summarize_batch(groups, &mut attestation))??;
             body.report_attestation(&attestation)?;
             for group in groups {

@@ -118,7 +118,12 @@ impl PageReader {
             };
             let cell = self.replica.get_cell(first.sensor.cell())?;
             let (proof, mut status) = (cell.wait_for_proof().await, cell.status.subscribe());
-            let page = block_in_place(|| self.read_local_page(&cell.create_snapshot(proof)));
+            let page = block_in_place(|| {
+                self.read_local_page(&Snapshot {
+                    min_as_of_ms: attestation.get_min_as_of_ms(cell.id),
+                    ..cell.create_snapshot(proof)
+                })
+            });
             if !page.series.is_empty() {
                 attestation.add_page(&page);
                 return Ok(Some(page));
@@ -146,7 +151,8 @@ impl PageReader {
                 Detail::Values => None,
                 _ => (snapshot.cell.lock_state().fork_checks_ms.get(&range.sensor)).copied(),
             };
-            let needs_stations = fork_check_ms == Some(0)
+            let needs_stations = fork_check_ms
+                .is_some_and(|checked_ms| checked_ms == 0 || checked_ms < snapshot.min_as_of_ms)
                 || self.detail.needs_stations(&snapshot.registry, range.sensor);
             if has_quorum && needs_stations {
                 self.start_remote_read(snapshot, range, range.to_ms);
@@ -212,7 +218,8 @@ impl PageReader {
             let awaited_ms = (state.series.get(range.sensor).into_iter())
                 .flat_map(|series| series.list_awaited_ranges());
             let lagging = state.lagging.get(&range.sensor).into_iter().flatten();
-            let expired = lagging.filter(|(_, proof)| proof.is_none_or(|proof| !proof.is_recent()));
+            let expired = lagging
+                .filter(|(_, proof)| proof.is_none_or(|proof| !snapshot.accepts_proof(&proof)));
             // The stations should not send again what the replica has of a long range.
             awaited_ms
                 .chain(expired.map(|(range_ms, _)| range_ms))
@@ -239,5 +246,91 @@ impl PageReader {
         ranges.insert(missing.sensor, missing.from_ms..end_ms);
         self.remote = Some(snapshot.cell.client.read(Query::from_ranges(ranges)));
         end_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use pastnet_client::{Client, ReaderOptions};
+    use pastnet_evidence::VerdictContext;
+    use pastnet_evidence::test_support::{CELL, SENSOR, START_MS, TestCell};
+    use pastnet_transport::{RequestClient, TransportKey};
+
+    use super::super::database::Database;
+    use super::super::{Cell, Proof};
+    use super::*;
+
+    const HEADER_MS: u64 = START_MS + 10_000;
+
+    /// Returns the as-of time of the first page of [`SENSOR`] that the replica serves, or `None` if it
+    /// starts a read from the stations. The cell's proof is as of [`HEADER_MS`].
+    async fn read_as_of_ms(is_sent: bool, lagging_ms: u64, fork_check_ms: u64) -> Option<u64> {
+        let directory = tempfile::tempdir().unwrap();
+        let transport = RequestClient::new(TransportKey::from_seed(&[1; 32]));
+        // A read from the stations fails before it sends a request.
+        let client =
+            Client::new(TestCell::new(1).registry, transport).with_options(ReaderOptions {
+                page_timeout_ms: 0,
+                ..ReaderOptions::default()
+            });
+        let database = Database::open(directory.path().join("cell.sqlite"), b"key").unwrap();
+        let cell = Arc::new(Cell::new(CELL, client.clone(), database));
+        let create_proof = |as_of_ms| Proof {
+            requested_at: Instant::now(),
+            expires_at: Instant::now() + Duration::from_secs(86_400),
+            as_of_ms,
+        };
+        (cell.status).send_modify(|status| status.proof = Some(create_proof(HEADER_MS)));
+        let context = VerdictContext::new(&cell.apply_records(), SENSOR, HEADER_MS);
+        let range_ms = 0..u64::MAX;
+        {
+            let mut state = cell.lock_state();
+            let series = state.edit_series(SENSOR).unwrap();
+            series.acknowledge_basis(HEADER_MS, false);
+            let open_ranges_ms = std::slice::from_ref(&range_ms);
+            series.apply_update((HEADER_MS, &context), &range_ms, &[], open_ranges_ms);
+            let lagging = vec![(range_ms.clone(), Some(create_proof(lagging_ms)))];
+            state.lagging.insert(SENSOR, lagging);
+            state.fork_checks_ms.insert(SENSOR, fork_check_ms);
+        }
+        let replica = Arc::new(Replica {
+            client,
+            directory: directory.path().into(),
+            key: Default::default(),
+            served_cells: Vec::new(),
+            cells: Mutex::new([(CELL, cell)].into()),
+            archive: None,
+            imports: Arc::new(tokio::sync::Semaphore::new(1)),
+            followers: tokio::runtime::Handle::current(),
+        });
+        let mut attestation = Attestation::default();
+        attestation.add_time(CELL, Some(HEADER_MS));
+        if is_sent {
+            attestation.mark_sent();
+        }
+        let mut reader = replica.read_sensors(&[SENSOR], &range_ms, Detail::DefaultRows);
+        reader.renewal_timeout = Duration::ZERO;
+        let page = reader.read_page(&mut attestation).await.unwrap();
+        assert_eq!(reader.remote.is_none(), attestation.has_quorum());
+        page.filter(|page| page.has_quorum)
+            .map(|page| page.as_of_ms)
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn no_page_is_older_than_a_header_that_has_been_sent() {
+        let earlier_ms = HEADER_MS - 1;
+        for (lagging_ms, fork_check_ms) in [(earlier_ms, HEADER_MS), (HEADER_MS, earlier_ms)] {
+            assert_eq!(
+                read_as_of_ms(false, lagging_ms, fork_check_ms).await,
+                Some(earlier_ms)
+            );
+            assert_eq!(read_as_of_ms(true, lagging_ms, fork_check_ms).await, None);
+        }
+        assert_eq!(
+            read_as_of_ms(true, HEADER_MS, HEADER_MS).await,
+            Some(HEADER_MS)
+        );
     }
 }

@@ -30,6 +30,8 @@ pub struct Snapshot<'a> {
     pub(super) proof: Option<Proof>,
     /// The time of the last change before the snapshot. `registry` has every record logged by then.
     pub(super) logged_until_ms: u64,
+    /// A lagging range that is complete only as of an earlier time counts as expired.
+    pub(super) min_as_of_ms: u64,
 }
 
 /// What the replica has of a range.
@@ -68,6 +70,7 @@ impl Cell {
                     registry,
                     proof,
                     logged_until_ms: state.logged_until_ms,
+                    min_as_of_ms: 0,
                 };
             }
         }
@@ -81,6 +84,11 @@ impl Snapshot<'_> {
             sensor,
             self.proof.map_or(0, |proof| proof.as_of_ms),
         )
+    }
+
+    /// Returns whether a lagging range that is complete as of `proof` may be served.
+    pub(super) fn accepts_proof(&self, proof: &Proof) -> bool {
+        proof.is_recent() && proof.as_of_ms >= self.min_as_of_ms
     }
 
     /// Returns what the replica has of `range`, up to an hour's end after about `max_count` readings.
@@ -120,7 +128,7 @@ impl Snapshot<'_> {
         }
         for (range_ms, proof) in state.lagging.get(&sensor).into_iter().flatten() {
             let range_ms = intersect_ranges(range_ms, &coverage.range_ms);
-            match proof.filter(Proof::is_recent) {
+            match proof.filter(|proof| self.accepts_proof(proof)) {
                 _ if range_ms.is_empty() => {}
                 Some(proof) => loaded.as_of_ms = loaded.as_of_ms.min(proof.as_of_ms),
                 None => loaded.expired_ms.insert(range_ms),
