@@ -518,3 +518,29 @@ fn two_stations_with_early_clocks_lower_only_the_first_proof() {
         assert!(update.proof.as_of_ms + 2 * INTERVAL_MS >= START_MS + cell.now_ms);
     }
 }
+
+/// An expected failure for J33: the follower closes the range of a seal whose testimony it has not seen.
+#[test]
+#[should_panic(expected = "received_at_s is that of the seal")]
+fn testimony_lowers_the_receive_time_of_a_reading_that_was_read_from_a_seal() {
+    let mut cell = MockCell::new(0);
+    let early = std::mem::take(&mut cell.unsealed);
+    let mut sealed = early.clone();
+    (sealed.iter_mut()).for_each(|reading| reading.received_s += 3);
+    cell.seals = vec![cell.keys.sign_seal(0..5, &sealed)];
+    let mut replica = Replica::new(&mut cell);
+    // The last reading is 10 s old.
+    cell.now_ms = 100_000;
+    replica.close_history(&mut cell);
+    assert_eq!(
+        replica.readings[&8].received_at_s,
+        Some(sealed[8].received_s)
+    );
+    cell.unsealed.clone_from(&early);
+    replica.close_history(&mut cell);
+    assert_eq!(
+        replica.readings[&8].received_at_s,
+        Some(early[8].received_s),
+        "received_at_s is that of the seal"
+    );
+}
