@@ -5,6 +5,7 @@
 mod asn1;
 mod batch;
 mod ecdsa_sha512;
+mod policies;
 mod request;
 mod token;
 mod verification;

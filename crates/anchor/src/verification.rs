@@ -10,7 +10,7 @@ use der::oid::db::rfc5911::{ID_CONTENT_TYPE, ID_MESSAGE_DIGEST};
 use der::oid::db::rfc5912 as oid;
 use der::{Any, Encode};
 use rustls_pki_types::pem::PemObject;
-use rustls_pki_types::{CertificateDer, TrustAnchor, UnixTime};
+use rustls_pki_types::{CertificateDer, SignatureVerificationAlgorithm, TrustAnchor, UnixTime};
 use sha1::Sha1;
 use sha2::{Digest, Sha256, Sha384, Sha512};
 use webpki::ring as algorithm;
@@ -19,6 +19,7 @@ use crate::asn1::{
     ID_SIGNING_CERTIFICATE, ID_SIGNING_CERTIFICATE_V2, ID_TST_INFO, SigningCertificate,
 };
 use crate::ecdsa_sha512::{ECDSA_P256_SHA512, ECDSA_P384_SHA512};
+use crate::policies::{OriginalCertificates, OriginalVerifier};
 use crate::{AnchorError, Token};
 
 /// The root certificates of the timestamp authorities that a verifier trusts.
@@ -50,31 +51,38 @@ impl Token {
     /// the token's own time. Revocation is not checked.
     pub fn verify(&self, roots: &TrustedRoots) -> Result<(), AnchorError> {
         let untrusted = |error: webpki::Error| AnchorError::UntrustedCertificate(error.to_string());
-        let encoded = CertificateDer::from(self.signer_certificate.to_der()?);
+        let mut originals = OriginalCertificates::default();
+        let encoded = originals.encode_certificate(&self.signer_certificate)?;
         let certificate = webpki::EndEntityCert::try_from(&encoded).map_err(untrusted)?;
         let attributes =
             (self.signer.signed_attrs.as_ref()).ok_or(AnchorError::InvalidSignature)?;
         self.verify_signature(attributes, &certificate)?;
-        check_certificate_id(attributes, &encoded)?;
+        check_certificate_id(attributes, &self.signer_certificate.to_der()?)?;
         self.check_key_usage()?;
 
         let intermediates = (self
             .certificates
             .iter()
             .filter(|other| **other != self.signer_certificate))
-        .map(|other| other.to_der().map(CertificateDer::from))
+        .map(|other| originals.encode_certificate(other))
         .collect::<Result<Vec<_>, _>>()?;
         // Intermediates often have no extended key usage.
         static TIME_STAMPING: ObjectIdentifier = ID_KP_TIME_STAMPING;
         let usage = webpki::KeyUsage::required_if_present(TIME_STAMPING.as_bytes());
         let time = UnixTime::since_unix_epoch(Duration::from_millis(self.time_ms()));
+        let algorithms = (webpki::ALL_VERIFICATION_ALGS.iter().copied())
+            .chain([ECDSA_P256_SHA512, ECDSA_P384_SHA512]);
+        let verifiers = Vec::from_iter(algorithms.map(|algorithm| OriginalVerifier {
+            algorithm,
+            originals: &originals,
+        }));
         certificate
             .verify_for_usage(
-                &[
-                    webpki::ALL_VERIFICATION_ALGS,
-                    &[ECDSA_P256_SHA512, ECDSA_P384_SHA512],
-                ]
-                .concat(),
+                &Vec::from_iter(
+                    verifiers
+                        .iter()
+                        .map(|it| it as &dyn SignatureVerificationAlgorithm),
+                ),
                 &roots.0,
                 &intermediates,
                 time,

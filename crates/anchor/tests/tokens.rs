@@ -1,5 +1,5 @@
 //! `data/` holds the responses of OpenSSL 3.0 (`tests/gateway/timestamp_authority.py`) to `request.tsq`.
-//! `data/profiles/generate.sh` writes the files beside it.
+//! `data/profiles/generate.sh` and `data/policies/generate.sh` write the files beside them.
 //! `data/forms/` holds the responses of `create_reply` in `tests/known_bugs/files/timestamp_mock.py`.
 
 use pastnet_anchor::{AnchorError, DigestBatch, TimestampRequest, Token, TrustedRoots};
@@ -92,9 +92,13 @@ fn no_single_byte_change_yields_a_valid_token_with_other_claims() {
 }
 
 fn verify_fixture(name: &str) -> Result<(), AnchorError> {
+    verify_fixture_in("profiles", name)
+}
+
+fn verify_fixture_in(directory: &str, name: &str) -> Result<(), AnchorError> {
     let read_file = |name: &str| {
         std::fs::read(format!(
-            "{}/tests/data/profiles/{name}",
+            "{}/tests/data/{directory}/{name}",
             env!("CARGO_MANIFEST_DIR")
         ))
         .unwrap()
@@ -158,5 +162,26 @@ fn unused_certificates_and_a_short_policy_do_not_invalidate_a_token() {
     ] {
         let token = REQUEST.parse_response(response).unwrap();
         assert_eq!(token.verify(&roots), Ok(()));
+    }
+}
+
+#[test]
+fn critical_certificate_policies_with_known_qualifiers_are_accepted() {
+    for name in ["signer", "intermediate", "known-qualifiers"] {
+        assert_eq!(verify_fixture_in("policies", name), Ok(()), "{name}");
+    }
+}
+
+#[test]
+fn critical_certificate_policies_skip_no_other_check() {
+    for (name, expected) in [
+        ("unknown-qualifier", "UnsupportedCriticalExtension"),
+        ("no-policy", "UnsupportedCriticalExtension"),
+        ("unknown-extension", "UnsupportedCriticalExtension"),
+        ("policy-constraints", "UnsupportedCriticalExtension"),
+        ("forged-intermediate", "InvalidSignatureForPublicKey"),
+    ] {
+        let message = verify_fixture_in("policies", name).unwrap_err().to_string();
+        assert!(message.contains(expected), "{name}: {message}");
     }
 }
