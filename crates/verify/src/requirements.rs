@@ -150,14 +150,15 @@ impl Requirements {
             || (self.sites.iter()).any(|site| registry.list_site_devices(site).contains(&sensor.id))
     }
 
-    /// Describes a gap that readings could have filled after the exhibit's as-of time and before
-    /// `as_of_ms`. Newer records say nothing about readings.
+    /// Describes a gap that readings could have filled after the exhibit's proven as-of time and
+    /// before `as_of_ms`. Newer records say nothing about readings.
     pub(crate) fn describe_open_gap(
         &self,
         registry: &Registry,
         findings: &Findings,
     ) -> Option<String> {
-        (self.as_of_ms).filter(|as_of_ms| *as_of_ms > findings.as_of_ms)?;
+        let proven_as_of_ms = findings.get_proven_as_of_ms();
+        (self.as_of_ms).filter(|as_of_ms| *as_of_ms > proven_as_of_ms)?;
         let from_ms = self.from_ms.unwrap_or(0);
         let required_ms = from_ms..self.to_ms.unwrap_or(u64::MAX).max(from_ms + 1);
         let mut sensors =
@@ -168,18 +169,18 @@ impl Requirements {
             // A limit that was stored later does not apply to every receipt since the as-of time.
             let is_enforced = registry.list_delivery_limits().any(|(record, _)| {
                 (registry.get_stored_time_ms(record, sensor.id.cell()))
-                    .is_some_and(|stored_ms| stored_ms <= findings.as_of_ms)
+                    .is_some_and(|stored_ms| stored_ms <= proven_as_of_ms)
             });
             let max_delay_ms = (limits.map(|(_, limit)| limit.max_delay_ms).max())
                 .filter(|_| is_enforced)
                 .unwrap_or(u64::MAX);
-            (gap_ms.end.saturating_add(max_delay_ms) > findings.as_of_ms).then(|| {
+            (gap_ms.end.saturating_add(max_delay_ms) > proven_as_of_ms).then(|| {
                 format!(
                     "sensor {:?} has a gap from {} that delayed readings may have filled before --as-of, \
                      because the readings are known only as of {}; use a new exhibit from the stations",
                     sensor.sensor,
                     format_timestamp(gap_ms.start),
-                    format_timestamp(findings.as_of_ms)
+                    format_timestamp(proven_as_of_ms)
                 )
             })
         })

@@ -19,7 +19,7 @@ pub mod random_register;
 pub mod random_series;
 mod random_totals;
 mod recovery;
-mod renewed;
+pub mod renewed;
 pub mod sites;
 mod tampered;
 mod unpublished;

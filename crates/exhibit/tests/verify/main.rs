@@ -92,6 +92,29 @@ fn every_case_gets_its_expected_result() {
     assert!(report.contains("&lt;script&gt;") && !report.contains("<script>"));
 }
 
+/// The exhibit lacks a reading of 60 s before its as-of time, which its renewal has.
+#[test]
+fn required_as_of_time_is_compared_with_the_proven_time_of_a_renewed_exhibit() {
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, cell) = (directory.path(), History::new(1).cell);
+    let root = cell.registry.fingerprint();
+    let records = cases::renewed::write_renewed_exhibit(directory, cell, "reading-in-flight");
+    let proven_ms = END_MS - pastnet_verify::CERTIFICATION_DELAY_MS;
+    for (as_of_ms, expected_count) in [(proven_ms, 0), (proven_ms + 1, 1), (END_MS, 1)] {
+        let options = VerifyOptions {
+            records_files: vec![RecordsFile::decode(&records).unwrap()],
+            requirements: Requirements {
+                as_of_ms: Some(as_of_ms),
+                ..Requirements::default()
+            },
+            ..VerifyOptions::default()
+        };
+        let objections = (verify_exhibit(directory, root, options).unwrap()).list_objections();
+        assert_eq!(objections.len(), expected_count, "as_of_ms {as_of_ms}");
+        assert!(objections.iter().all(|text| text.contains("--as-of")));
+    }
+}
+
 #[test]
 fn outage_is_a_gap_and_findings_match_the_writer() {
     let directory = tempfile::tempdir().unwrap();
