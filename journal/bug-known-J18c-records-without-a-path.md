@@ -15,5 +15,7 @@ Such a request names no time range, and the void summaries can be of any range o
 - Accepting the exhibit without current evidence admits `renewed-omitted-reading`: the holder of the retired keys signs summaries without a reading, dates them before the
   replacements, and gets "Accepted" for a lower total.
 - Adding the evidence of all time, or of every listed exhibit of the site, gives the recipient readings that were disclosed to somebody else, or to nobody.
+- Adding only current summaries, without excerpts, confirms nothing about rows that were unsealed in the exhibit. They are now in a leaf with later readings, and a summary has only
+  that leaf's hash. It also lists the sensor's unsealed readings in the clear.
 
 The verifier's objection names the remedy, which is the exhibit's path or id.

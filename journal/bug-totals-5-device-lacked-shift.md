@@ -14,5 +14,14 @@ That case accepted only a lower coverage. It now accepts a refusal, and requires
 
 **Rejected on paper.** A lower coverage: with a negative shift the total would not even be a lower bound. Applying one device's records to another: rows and totals would disagree.
 
-**Cost.** A total of a site with several devices can be refused for the seconds between two attestations. The check was not timed. The verifiers do not repeat it, so they accept such
-an exhibit from an earlier release or an altered program. `query` shows each row under its own device's records.
+**Cost.** A total of a site with several devices can be refused for the seconds between two attestations. The check was not timed. `query` shows each row under its own device's records.
+
+## The verifiers
+
+They did not repeat the check, so they accepted such an exhibit from an altered program. Both now exit with 3, and `exhibit` fails if the records became unequal during its export.
+The check also runs at each device's installation, so its result does not depend on which times an implementation samples.
+
+**Test.** The cases `site-*` in `crates/exhibit/tests/cases/sites.rs`. The six with unequal records exited with 0 without the fix, and seven with equivalent records must be accepted.
+Twelve of the 32 random cases with series records give their devices unequal ones, and now expect 3 from both verifiers. Their rows and totals must still match.
+
+**Open.** An exhibit of version 4 keeps its exit code and gets a notice, and a maker can choose that version. Once `publish` has made the copy, `--records` gives 3 for it.

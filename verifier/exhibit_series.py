@@ -158,6 +158,7 @@ class Rating:
     def __init__(self, value: JsonValue) -> None:
         *texts, curve = get_members(value, "variable", "unit", "stage_unit", "source", "curve")
         self.variable, self.unit, self.stage_unit, _ = map(get_text, texts)
+        self.definition = value
         ((kind, curve),) = curve.items()
         require(kind in ("linear", "logarithmic", "power"), f"the curve {kind!r} is unknown")
         self.curve = PowerCurve(curve) if kind == "power" else TableCurve(curve, kind != "linear")
@@ -267,6 +268,18 @@ class Channel:
         conditions = self.is_excluded, self.has_offset, self.shift, is_either_outside, has_overflow
         qualifier = ";".join([*compress(QUALIFIER_WORDS, conditions), *self.flags])
         return RowValues(number, corrected, qualifier, is_outside)
+
+    def has_same_effect(self, other: "Channel") -> bool:
+        """Returns whether other has equal adjustments, whichever records they are from."""
+        if self.is_excluded or other.is_excluded:
+            return self.is_excluded == other.is_excluded
+        return self.list_adjustments() == other.list_adjustments()
+
+    def list_adjustments(self) -> list[JsonValue]:
+        """Returns the rating, and the sorted nonzero shift, stage offsets and offsets."""
+        groups = [self.shift] if self.shift else [], self.stage_offsets, self.offsets
+        numbers = (sorted(item.rescale(38) for item in group if item.mantissa) for group in groups)
+        return [self.rating.effect.definition if self.rating else None, *numbers]
 
     def derive_number(self, measured: Number | None) -> Number | None:
         if not (measured and self.rating):

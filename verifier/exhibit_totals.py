@@ -7,7 +7,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from fractions import Fraction
 from functools import cache
-from itertools import pairwise
+from itertools import pairwise, permutations
 from typing import NamedTuple
 
 from exhibit_counter import (
@@ -313,6 +313,27 @@ class SiteTotals:
         self.unannotated = self
         if is_annotated and any(map(registry.list_series, sensors)):
             self.unannotated = SiteTotals(registry, site, request, version, is_annotated=False)
+
+    def describe_unequal_adjustments(self) -> str | None:
+        """Describes a device in service whose series records differ from another device's."""
+        for device, other in permutations(self.devices, 2):
+            installed = [(max(self.boundaries[0], other.installed_at_ms), self.boundaries[-1])]
+            compared = intersect_intervals(device.service, installed)
+            times = {span.from_ms for span in device.spans + other.spans}
+            for time_ms in sorted(times.union(start for start, _ in compared)):
+                first, second = device.find_span(time_ms), other.find_span(time_ms)
+                if not (first and second and measure_intervals(compared, time_ms, time_ms + 1)):
+                    continue
+                stages = {
+                    span.channel.rating.variable if span.channel.rating else None
+                    for span in (first, second)
+                }
+                if len(stages) == 1 and not first.channel.has_same_effect(second.channel):
+                    return (
+                        f"the sensors {device.name!r} and {other.name!r} of site {self.site!r} "
+                        f"have different ratings, shifts or annotations at {format_time(time_ms)}"
+                    )
+        return None
 
     def parse_unit(self, unit: str) -> Fraction:
         return VOLUMES[find_spellings(VOLUMES, unit)] if self.is_counter else parse_rate(unit)

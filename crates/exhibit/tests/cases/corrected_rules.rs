@@ -364,6 +364,35 @@ fn add_short_margin_cases(cases: &mut CaseWriter<'_>) {
             None
         });
     }
+    // Two registers agree until hour 100, after the end of a version 4 margin, and have different totals.
+    for (name, later_value, total) in [
+        ("batch", 81_300, " 300.000000 m3"),
+        ("jump", 81_000, " 0.000000 m3"),
+    ] {
+        let create_gauge = |history| {
+            let mut gauge = create_five_day_gauge(history, "", |hour| match hour {
+                ..=70 => Some(81_000),
+                71..94 => Some(81_300),
+                94..100 => None,
+                _ => Some(later_value),
+            });
+            gauge.totals.boundaries_ms = vec![START_MS + 48 * HOUR_MS, END_MS];
+            gauge
+        };
+        let name = format!("counter-{name}-before-silent-margin");
+        cases.add_case(&name, (0, total), |directory, history| {
+            create_gauge(history).write(directory);
+            None
+        });
+        let name = format!("{name}-version-4");
+        cases.add_case(&name, (3, UNCONFIRMED), |directory, history| {
+            let mut gauge = create_gauge(history);
+            gauge.values.truncate(98);
+            gauge.to_ms = START_MS + 98 * HOUR_MS;
+            convert_to_version_4(directory, gauge.write(directory).root_fingerprint);
+            None
+        });
+    }
     let expected = "under the newer records, the total of site \"weir\", 100.000000 m3 (coverage 1.000000), cannot be confirmed";
     cases.add_case(
         "counter-short-margin-with-newer-records",

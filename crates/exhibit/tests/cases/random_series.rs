@@ -32,10 +32,18 @@ pub fn write_random_exhibit(directory: &Path, history: History, seed: u64, is_co
 }
 
 pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
-    for (kind, is_counter) in [("ratings", false), ("counters", true)] {
+    // Records name random devices. With `unequal_seeds`, that gives two devices different adjustments.
+    for (kind, is_counter, unequal_seeds) in [
+        ("ratings", false, &[0, 2, 4, 8, 10, 13, 15][..]),
+        ("counters", true, &[2, 8, 11, 13, 14]),
+    ] {
         for seed in 0..CASE_COUNT {
             let name = format!("random-{kind}-{seed}");
-            cases.add_case(&name, (0, "Totals of"), |directory, history| {
+            let expected = match unequal_seeds.contains(&seed) {
+                true => (3, "have different ratings, shifts or annotations"),
+                false => (0, "Totals of"),
+            };
+            cases.add_case(&name, expected, |directory, history| {
                 write_random_exhibit(directory, history, seed, is_counter);
                 None
             });

@@ -1,5 +1,6 @@
 //! Exhibits of a site with two devices, and its totals.
 
+use std::ops::Range;
 use std::path::Path;
 
 use jiff::tz::TimeZone;
@@ -18,7 +19,7 @@ use serde_json::json;
 use super::CaseWriter;
 use super::builder::*;
 use super::forged_series::create_series_body;
-use super::gauge::{create_points, create_rating};
+use super::gauge::{create_points, create_rating, parse_decimal};
 
 pub const HOUR_MS: u64 = 3_600_000;
 pub const NEW_SENSOR: SensorId = SENSOR;
@@ -120,7 +121,82 @@ fn edit_header(directory: &Path, edit: impl FnOnce(&mut Header)) {
     });
 }
 
+/// A series record: its sensors, its variable, its range in hours, and its effect.
+type SiteRecord = (&'static [SensorId], &'static str, Range<u64>, SeriesEffect);
+
+/// Writes the exhibit of a season whose devices measure a stage, with `records`. Returns its cell.
+fn write_rated_season(directory: &Path, history: History, records: &[SiteRecord]) -> TestCell {
+    let mut season = Season::new(history);
+    let cell = &mut season.cell;
+    for sensor in [OLD_SENSOR, NEW_SENSOR] {
+        for value in [
+            FieldValue::Variable(0, "stage".to_owned()),
+            FieldValue::Unit(0, "ft".to_owned()),
+        ] {
+            amend_sensor(cell, sensor, Some(0), value);
+        }
+    }
+    for (sensors, variable, hours, effect) in records {
+        let [from_ms, to_ms] = [hours.start, hours.end].map(|hour| START_MS + hour * HOUR_MS);
+        let entry = json!({"site": "weir", "variable": variable, "from_ms": from_ms,
+            "to_ms": to_ms, "effect": effect, "reason": ""});
+        let record = cell.add_operator_record(create_series_body(sensors, entry));
+        cell.attest_record(&record, END_MS);
+    }
+    season.header.record_pages = create_records_file(cell, &[OLD_SENSOR, NEW_SENSOR]).pages;
+    let cell = season.cell.clone();
+    season.write(directory).unwrap();
+    cell
+}
+
+/// Both devices have one rating. `new` is in service from hour 28, and `old` until then.
+fn add_adjustment_cases(cases: &mut CaseWriter<'_>) {
+    use SeriesEffect::{Exclude, Flag, Offset, Shift};
+    const OLD: &[SensorId] = &[OLD_SENSOR];
+    const NEW: &[SensorId] = &[NEW_SENSOR];
+    const BOTH: &[SensorId] = &[OLD_SENSOR, NEW_SENSOR];
+    const UNEQUAL: (u8, &str) = (3, "have different ratings, shifts or annotations");
+    const EQUAL: (u8, &str) = (0, "Totals of");
+    let create_effect = |discharge| {
+        let points = create_points(&[("0", "0"), ("2000", discharge)]);
+        SeriesEffect::Rating(create_rating(Curve::Linear { points }))
+    };
+    let rating: SiteRecord = (BOTH, "stage", 0..72, create_effect("2000"));
+    let [zero, one, scaled_one, two] = ["0", "1", "1.0", "2"].map(parse_decimal);
+    #[rustfmt::skip]
+    let variants: [(_, _, &[SiteRecord]); 13] = [
+        ("missing-shift", UNEQUAL, &[(OLD, "stage", 20..29, Shift(one))]),
+        ("missing-offset", UNEQUAL, &[(OLD, "discharge", 40..41, Offset(one))]),
+        ("missing-stage-offset", UNEQUAL, &[(OLD, "stage", 40..41, Offset(one))]),
+        ("missing-exclusion", UNEQUAL, &[(OLD, "stage", 40..41, Exclude)]),
+        ("missing-rating", UNEQUAL, &[(OLD, "stage", 40..72, create_effect("4000"))]),
+        ("additional-shift", UNEQUAL, &[(NEW, "stage", 40..41, Shift(one))]),
+        ("shift-before-installation", EQUAL, &[(OLD, "stage", 20..28, Shift(one))]),
+        ("shift-after-period", EQUAL, &[(OLD, "stage", 71..72, Shift(one))]),
+        ("zero-shift", EQUAL, &[(OLD, "stage", 40..41, Shift(zero))]),
+        ("missing-flag", EQUAL, &[(OLD, "stage", 40..41, Flag("ice".to_owned()))]),
+        ("shift-during-exclusion", EQUAL, &[(OLD, "stage", 40..41, Shift(one)), (BOTH, "stage", 40..41, Exclude)]),
+        ("copied-rating", EQUAL, &[(OLD, "stage", 40..72, create_effect("4000")), (NEW, "stage", 40..72, create_effect("4000"))]),
+        ("reordered-offsets", EQUAL, &[(OLD, "stage", 40..41, Offset(one)), (BOTH, "stage", 40..41, Offset(two)), (NEW, "stage", 40..41, Offset(scaled_one))]),
+    ];
+    for (name, expected, records) in variants {
+        let records = [std::slice::from_ref(&rating), records].concat();
+        cases.add_case(&format!("site-{name}"), expected, |directory, history| {
+            write_rated_season(directory, history, &records);
+            None
+        });
+    }
+    let name = "site-missing-shift-version-4";
+    cases.add_case(name, (0, UNEQUAL.1), |directory, history| {
+        let records = [rating, (OLD, "stage", 20..72, Shift(one))];
+        let cell = write_rated_season(directory, history, &records);
+        convert_to_version_4(directory, cell.registry.fingerprint());
+        Some(create_records_file(&cell, BOTH).encode())
+    });
+}
+
 pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
+    add_adjustment_cases(cases);
     cases.add_case(
         "device-voided-since",
         (3, "\"new\""),

@@ -99,18 +99,25 @@ impl<'a> SiteIntegrator<'a> {
         request: &TotalsRequest,
     ) -> Result<Self> {
         let mut integrator = Self::new(registry, site, request)?;
-        if integrator.devices.len() > 1 {
-            let mut times_ms = integrator.segment_boundaries_ms.clone();
-            for device in &integrator.devices {
+        integrator.check_adjustments(registry)?;
+        Ok(integrator)
+    }
+
+    /// The additional check of [`Self::new_checked`]. `registry` must be the integrator's own.
+    pub(crate) fn check_adjustments(&mut self, registry: &Registry) -> Result<()> {
+        if self.devices.len() > 1 {
+            let mut times_ms = self.segment_boundaries_ms.clone();
+            for device in &self.devices {
+                times_ms.extend(registry.get_sensor(device.id).map(|it| it.installed_at_ms));
                 times_ms.extend(device.spans.iter().map(|span| span.range_ms.start));
                 times_ms.extend(device.service_ms.iter().map(|range_ms| range_ms.start));
             }
-            times_ms.retain(|time_ms| request.get_range_ms().contains(time_ms));
+            times_ms.retain(|time_ms| self.request.get_range_ms().contains(time_ms));
             for time_ms in sort_times(times_ms) {
-                integrator.require_equal_adjustments(registry, time_ms)?;
+                self.require_equal_adjustments(registry, time_ms)?;
             }
         }
-        Ok(integrator)
+        Ok(())
     }
 
     /// Compares each device that is in service at `time_ms` with those that are installed by then.
