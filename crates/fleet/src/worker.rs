@@ -436,7 +436,11 @@ impl<'a, W: Workload> Worker<'a, W> {
         let schedule = &mut self.schedules[device_index];
         if schedule.phase == Phase::Synchronizing && !sensor.is_synchronizing() {
             let duration = self.context.options.duration;
-            let end_at = duration.map_or(u64::MAX, |duration| add_duration(now, duration));
+            let start_at = match schedule.pace {
+                Pace::Grid => now + sensor.get_key_proof_delay_ms(),
+                _ => now,
+            };
+            let end_at = duration.map_or(u64::MAX, |duration| add_duration(start_at, duration));
             schedule.start_measuring(&self.devices[device_index], now, end_at);
         }
         if schedule.phase == Phase::Closing && sensor.is_drained() {

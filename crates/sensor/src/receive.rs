@@ -195,6 +195,7 @@ impl Sensor {
             self.link
                 .cancel_attempts_before(self.buffer.front.next_index);
         }
+        self.finish_key_proof(now);
         self.emit_key_proof_blocks(now, was_synchronizing);
         self.emit_closing_blocks(now);
         Some(ReplyOutcome::Acked)

@@ -6,14 +6,18 @@ use pastnet_protocol::{
     TAMPER_MARK, compute_slot_tags, get_time_period,
 };
 
+use crate::buffer::FLAG_ACKED;
+use crate::stream::AWAITS_KEY_PROOF;
 use crate::thinning::SampleRate;
 use crate::{Error, Result, Sensor};
 
 /// A sample taken later than this after its grid point carries the present time instead.
 const MAX_SAMPLE_DELAY_MS: u64 = 1_000;
-/// The time from sending the blocks of a key proof until the successors' recorded second has begun: a
-/// batch window, a trip over a slow backhaul and the rounding.
+/// The time from the ack of a key proof's blocks until the successors' recorded second has passed on
+/// the sensor's clock, which may be ahead.
 const KEY_PROOF_DELAY_MS: u64 = 3_000;
+/// Without that ack, the first sample is postponed by this time.
+const KEY_PROOF_TIMEOUT_MS: u64 = 30_000;
 /// The indices after this one are reserved for the blocks that close the last windows.
 const LAST_VALUE_INDEX: u32 = u32::MAX - 2 * MAX_WINDOW_LENGTH as u32;
 
@@ -153,6 +157,7 @@ impl Sensor {
         if values.is_empty() {
             return Err(Error::NoChannels);
         }
+        self.stream.set_flag(AWAITS_KEY_PROOF, false);
         let result = self.append_block(now, timestamp_ms, values);
         match result {
             Ok(_) => {
@@ -180,35 +185,64 @@ impl Sensor {
         self.append_closing_blocks(now, estimate_ms);
     }
 
-    /// A successor vouches for readings before its first valid witness only after `k + 1` other slots.
-    /// If the ack that ends the synchronization follows the rekeying of all but `k` slots, this gives
-    /// each slot a window of closing blocks, and postpones the first sample until those count.
+    /// Makes the first sample verifiable by the quorum whose ack ends the synchronization, since the
+    /// keys of the other slots may still be missing. After a rekey message, closing blocks end the windows
+    /// that hold tags of retired keys, and give each successor a valid witness. A successor vouches for
+    /// earlier readings only after `k + 1` other slots, so after `f` messages the sample waits for that.
     pub(crate) fn emit_key_proof_blocks(&mut self, now: u64, was_synchronizing: bool) {
         if !self.clock.is_known {
             return;
         }
         let applied_count = self.stream.take_rekey_count();
+        let is_unused = self.next_index() == 0;
         // A state that was issued after a replacement has its keys, but the successor still has a message.
-        let rekey_count = match self.next_index() {
-            0 => usize::from(self.key_epoch()),
-            _ => applied_count.into(),
+        let rekey_count = match is_unused {
+            true => self.key_epoch(),
+            false => applied_count.into(),
         };
-        let quorum = self.config.quorum;
+        let needs_delay = rekey_count >= self.config.quorum.f.into();
+        let has_mixed_windows = rekey_count > 0 && !is_unused;
+        let estimate_ms = self.clock.get_estimate_ms(now);
         if !was_synchronizing
-            || rekey_count + usize::from(quorum.k) < quorum.slot_count()
+            || !(needs_delay || has_mixed_windows)
             || self.is_closing
+            || self.config.emulates_release_0_2
+            || (self.config.erases_keys_ahead && estimate_ms < self.get_earliest_timestamp_ms())
             || self.check_can_measure().is_err()
         {
             return;
         }
-        // The open windows can hold tags of the retired keys.
         self.open_block_count = 2 * self.config.window_length - 1;
-        let estimate_ms = self.clock.get_estimate_ms(now);
         self.append_closing_blocks(now, estimate_ms);
         self.open_block_count = self.open_block_count.min(self.config.window_length);
         self.is_ack_urgent = true;
-        let delay_ms = u64::from(self.config.clock_tolerance_ms) + KEY_PROOF_DELAY_MS;
-        self.schedule_sample(estimate_ms + delay_ms);
+        if needs_delay {
+            self.stream.set_flag(AWAITS_KEY_PROOF, true);
+            self.schedule_sample(estimate_ms + KEY_PROOF_TIMEOUT_MS);
+        }
+    }
+
+    /// The least time by which the first sample will follow the awaited ack of a key proof, or 0 if the
+    /// sensor awaits none.
+    pub fn get_key_proof_delay_ms(&self) -> u64 {
+        match self.stream.has_flag(AWAITS_KEY_PROOF) {
+            true => u64::from(self.config.clock_tolerance_ms) + KEY_PROOF_DELAY_MS,
+            false => 0,
+        }
+    }
+
+    /// Schedules the first sample once the blocks of [`Self::emit_key_proof_blocks`] are acked.
+    pub(crate) fn finish_key_proof(&mut self, now: u64) {
+        if !self.stream.has_flag(AWAITS_KEY_PROOF) {
+            return;
+        }
+        let block_count = 2 * u32::from(self.config.window_length) - 1;
+        let first_index = self.next_index().saturating_sub(block_count);
+        if (self.iter_buffer()).all(|entry| entry.index < first_index || entry.has_flag(FLAG_ACKED))
+        {
+            self.schedule_sample(self.clock.get_estimate_ms(now) + self.get_key_proof_delay_ms());
+            self.stream.set_flag(AWAITS_KEY_PROOF, false);
+        }
     }
 
     pub(crate) fn append_closing_blocks(&mut self, now: u64, timestamp_ms: u64) {

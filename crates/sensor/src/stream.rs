@@ -15,8 +15,10 @@ const RECORDED_ORIGINS: u32 = u32::BITS / 4;
 pub(crate) const HAS_ACKED_BLOCK: u8 = 1;
 /// A custody receipt, authentic or not, has arrived since the buffer was last empty.
 pub(crate) const HAS_RECEIPT: u8 = 2;
+/// The first sample waits for the ack of the closing blocks that prove new keys.
+pub(crate) const AWAITS_KEY_PROOF: u8 = 4;
 /// The bits of `Stream::flags` from this one upwards count the rekey messages that await a key proof.
-const REKEY_COUNT_SHIFT: u32 = 2;
+const REKEY_COUNT_SHIFT: u32 = 3;
 
 /// What a repetition needs besides the sensor's other state.
 #[derive(Clone, Copy)]
@@ -44,7 +46,7 @@ pub(crate) struct Stream {
     pub newest_frame: NewestFrame,
     /// The local time of the last reading off the grid, in seconds modulo 2^16.
     burst_reading_s: u16,
-    /// One byte for both flags and the rekey count, because the sensor's state is at its size limit.
+    /// One byte for the flags and the rekey count, because the sensor's state is at its size limit.
     flags: u8,
 }
 
@@ -71,7 +73,7 @@ impl Stream {
         self.flags = (self.flags.checked_add(1 << REKEY_COUNT_SHIFT)).unwrap_or(self.flags);
     }
 
-    /// Returns the number of [`Self::record_rekey`] calls, at most 63, and resets it.
+    /// Returns the number of [`Self::record_rekey`] calls, at most 31, and resets it.
     pub fn take_rekey_count(&mut self) -> u8 {
         let rekey_count = self.flags >> REKEY_COUNT_SHIFT;
         self.flags &= (1 << REKEY_COUNT_SHIFT) - 1;

@@ -255,3 +255,58 @@ fn sensor_that_missed_five_replacements_gives_each_successor_a_witness_before_it
         }
     }
 }
+
+/// Runs `harness` for two minutes. As in a working cell, each frame gets the one of `messages` for its
+/// key epoch, and a successor gives no share before that. `jam_ms` without a radio follow the first ack.
+fn run_with_rekey_per_frame(harness: &mut Harness, messages: &[Vec<u8>], jam_ms: u64) {
+    let (end_ms, mut jam_end_ms) = (harness.wall_ms + 120_000, None);
+    while harness.wall_ms < end_ms {
+        let (frame_count, key_epoch) = (harness.frames.len(), harness.sensor.key_epoch());
+        harness.cell.dead_slots = (1 << messages.len()) - (1 << key_epoch);
+        harness.run_for(10);
+        if harness.frames.len() > frame_count
+            && harness.loss == 0.0
+            && let Some(message) = messages.get(usize::from(key_epoch))
+        {
+            assert_eq!(harness.deliver_datagram(message), ReplyOutcome::Rekeyed);
+        }
+        // The jam starts while the first ack is in flight.
+        let is_acked = harness.frames.len() > frame_count && !harness.reply_lengths.is_empty();
+        if is_acked && jam_end_ms.is_none() {
+            jam_end_ms = Some(harness.wall_ms + jam_ms);
+        }
+        harness.loss = f64::from(jam_end_ms.is_some_and(|end_ms| harness.wall_ms < end_ms));
+    }
+}
+
+#[test]
+fn first_sample_after_one_rekey_message_per_frame_has_a_quorum_of_usable_witnesses() {
+    for replacement_count in 1..=7 {
+        for (earlier_ms, jam_ms) in [(0, 0), (25_000, 0), (45_000, 0), (35_000, 12_000)] {
+            let mut harness = Harness::new();
+            harness.run_for(earlier_ms);
+            harness.restart(86_400_000);
+            harness.reply_lengths.clear();
+            let (since_ms, first_index) = (harness.wall_ms, harness.sensor.next_index());
+            let messages = Vec::from_iter(
+                (0..replacement_count)
+                    .map(|slot| replace_slot(&mut harness, slot, slot.into(), since_ms)),
+            );
+            run_with_rekey_per_frame(&mut harness, &messages, jam_ms);
+            let (index, reading) = harness.taken.range(first_index..).next().unwrap();
+            // For each slot with a valid witness, whether it vouches without other slots' testimony.
+            let witnesses = Vec::from_iter((0..7).filter_map(|slot| {
+                let vouch_times_ms = harness.cell.list_vouch_times(slot, 0);
+                let proof_ms = vouch_times_ms.values().min()?;
+                (vouch_times_ms.contains_key(index)).then_some(
+                    slot >= replacement_count || proof_ms + 3_000 <= reading.timestamp_ms,
+                )
+            }));
+            let independent_count = witnesses.iter().filter(|it| **it).count();
+            assert!(
+                witnesses.len() >= 5 && independent_count >= 3,
+                "{replacement_count} replacements after {earlier_ms} ms, jam of {jam_ms} ms: {witnesses:?}"
+            );
+        }
+    }
+}
