@@ -218,6 +218,12 @@ impl<'a> Frame<'a> {
         }
     }
 
+    /// The encoded blocks. With [`Self::first_index`] and [`Self::first_timestamp_ms`] they identify the
+    /// frame's blocks without a [`WindowLayout`].
+    pub fn block_bytes(&self) -> &'a [u8] {
+        self.body
+    }
+
     /// Whether the frame has no block and only synchronizes the sensor's clock.
     pub fn is_empty(&self) -> bool {
         self.compact_block.is_none() && self.body.is_empty()

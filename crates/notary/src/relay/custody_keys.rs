@@ -1,5 +1,6 @@
 //! The keys with which a relay authenticates its custody receipts. A member of a sensor's cell derives
 //! them. Any other relay fetches and stores them while it has a backhaul, because it needs them without one.
+//! It cannot check them, so it fetches them from `k + 1` members and uses them in turn.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,14 +8,16 @@ use std::sync::Arc;
 
 use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
 use pastnet_evidence::hash_leaf;
-use pastnet_protocol::{CellId, CustodyKey, Key, SensorId, SlotSecret, StationId};
+use pastnet_protocol::{
+    CellId, CustodyKey, Frame, Key, SensorId, SlotSecret, StationId, get_custody_period,
+};
 use pastnet_storage::FileSystem;
 use serde::{Deserialize, Serialize};
 
 use super::RelayIo;
 use crate::message::PeerMessage;
 
-/// A version byte, the map of [`FetchedKey`]s in postcard encoding, and the hash of both.
+/// A version byte, the map of [`FetchedKeys`] in postcard encoding, and the hash of both.
 const FILE_NAME: &str = "custody-keys";
 const FILE_VERSION: u8 = 1;
 /// The interval between two requests for one cell, and between two writes of the file.
@@ -22,29 +25,49 @@ const FETCH_INTERVAL_MS: u64 = 10_000;
 /// The most sensors in one request. The others are requested after their next frames.
 const MAX_REQUEST_SENSORS: usize = 1024;
 /// A relay lacks the records of other cells' sensors, so a captured member can answer for any number.
-const MAX_FETCHED_KEYS: usize = 1 << 18;
+const MAX_FETCHED_SENSORS: usize = 1 << 18;
+/// Keys are renewed this long after the start of a period, so that the members' clocks have reached it.
+const RENEWAL_DELAY_MS: u64 = 60_000;
 
 #[derive(Serialize, Deserialize)]
 struct FetchedKey {
     /// The member that derived `key`, which is obsolete once that member is replaced.
     member: StationId,
     slot: u8,
+    period: u32,
     key: Key,
 }
 
-/// The sensors of one cell whose keys are requested from `member`.
-struct KeyRequest {
-    member: StationId,
+/// The keys of one sensor, at most one per member.
+#[derive(Default, Serialize, Deserialize)]
+struct FetchedKeys {
+    /// The result of [`get_renewal_period`] at their request. A captured member could state any period.
+    renewal_period: u32,
+    keys: Vec<FetchedKey>,
+}
+
+/// The sensors of one cell whose keys are needed.
+#[derive(Default)]
+struct NextRequest {
+    /// The slot of the first member to ask.
+    origin: u8,
+    sensors: BTreeSet<SensorId>,
+}
+
+struct SentRequest {
+    /// The members that have not answered yet.
+    members: Vec<StationId>,
+    renewal_period: u32,
     sensors: BTreeSet<SensorId>,
 }
 
 pub struct CustodyKeys {
     data: Arc<dyn FileSystem>,
     slot_secrets: BTreeMap<CellId, SlotSecret>,
-    fetched_keys: BTreeMap<SensorId, FetchedKey>,
+    fetched_keys: BTreeMap<SensorId, FetchedKeys>,
     is_dirty: bool,
-    next_requests: BTreeMap<CellId, KeyRequest>,
-    sent_requests: BTreeMap<CellId, KeyRequest>,
+    next_requests: BTreeMap<CellId, NextRequest>,
+    sent_requests: BTreeMap<CellId, SentRequest>,
     fetch_ms: u64,
 }
 
@@ -66,10 +89,16 @@ impl CustodyKeys {
         }
     }
 
-    pub fn find_key(&mut self, io: &RelayIo<'_>, sensor: SensorId) -> Option<CustodyKey> {
-        self.derive_key(io, sensor).or_else(|| {
-            let &FetchedKey { slot, key, .. } = self.fetched_keys.get(&sensor)?;
-            Some(CustodyKey { slot, key })
+    /// Returns the key for the receipt of `frame`. The link tag selects among fetched keys, so a wrong
+    /// one costs only retransmissions.
+    pub fn find_key(&mut self, io: &RelayIo<'_>, frame: &Frame<'_>) -> Option<CustodyKey> {
+        self.derive_key(io, frame.sensor()).or_else(|| {
+            let keys = &self.fetched_keys.get(&frame.sensor())?.keys;
+            let key_index = usize::from(frame.link_tag()[2]).checked_rem(keys.len())?;
+            let FetchedKey {
+                slot, period, key, ..
+            } = keys[key_index];
+            Some(CustodyKey { slot, period, key })
         })
     }
 
@@ -83,24 +112,24 @@ impl CustodyKeys {
             Entry::Vacant(entry) => entry.insert(io.keys.read_slot_secret(cell, tenure).ok()??),
         };
         let link_key = secret.derive_link_key(sensor);
-        Some(CustodyKey::derive(tenure.slot.0, &link_key))
+        let period = get_custody_period(io.now.wall_ms);
+        Some(CustodyKey::derive(tenure.slot.0, &link_key, period))
     }
 
-    /// Adds `sensor`, whose frame addresses `origin`, to the next request if its key is missing or obsolete.
-    pub fn record_frame(&mut self, io: &RelayIo<'_>, sensor: SensorId, origin: StationId) {
-        let cell = sensor.cell();
+    /// Adds the sensor of `frame` to the next request if its keys are missing, obsolete or due for renewal.
+    pub fn record_frame(&mut self, io: &RelayIo<'_>, frame: &Frame<'_>) {
+        let (sensor, cell) = (frame.sensor(), frame.sensor().cell());
         let is_member = |station| io.registry.get_slot(cell, station).is_some();
-        if is_member(io.station)
-            || (self.fetched_keys.get(&sensor)).is_some_and(|key| is_member(key.member))
-        {
+        let is_current = |fetched: &FetchedKeys| {
+            fetched.renewal_period == get_renewal_period(io)
+                && fetched.keys.iter().all(|key| is_member(key.member))
+        };
+        if is_member(io.station) || self.fetched_keys.get(&sensor).is_some_and(is_current) {
             return;
         }
-        let request = self.next_requests.entry(cell).or_insert(KeyRequest {
-            member: origin,
-            sensors: BTreeSet::new(),
-        });
+        let request = self.next_requests.entry(cell).or_default();
         // The latest origin is the likeliest to be live.
-        request.member = origin;
+        request.origin = frame.origin();
         if request.sensors.len() < MAX_REQUEST_SENSORS {
             request.sensors.insert(sensor);
         }
@@ -108,32 +137,61 @@ impl CustodyKeys {
 
     /// Answers `relay` with the keys of those `sensors` that are registered in a cell of this station.
     pub fn handle_request(&mut self, io: &mut RelayIo<'_>, relay: StationId, sensors: &[SensorId]) {
+        if !io.registry.is_station_in_service(relay) {
+            return;
+        }
         let keys: Vec<_> = (sensors.iter().take(MAX_REQUEST_SENSORS))
             .filter(|sensor| io.registry.get_sensor(**sensor).is_some())
             .filter_map(|&sensor| Some((sensor, self.derive_key(io, sensor)?.key)))
             .collect();
         if !keys.is_empty() {
-            io.outbox.send(relay, &PeerMessage::CustodyKeys(keys));
+            let period = get_custody_period(io.now.wall_ms);
+            io.outbox
+                .send(relay, &PeerMessage::CustodyKeys(period, keys));
         }
     }
 
     /// Takes those of `keys` that the last request for their cell asked `member` for.
-    pub fn handle_keys(&mut self, io: &RelayIo<'_>, member: StationId, keys: &[(SensorId, Key)]) {
+    pub fn handle_keys(
+        &mut self,
+        io: &RelayIo<'_>,
+        member: StationId,
+        period: u32,
+        keys: &[(SensorId, Key)],
+    ) {
+        let Some(cell) = keys.first().map(|(sensor, _)| sensor.cell()) else {
+            return;
+        };
+        let request = (self.sent_requests.get_mut(&cell)).filter(|it| it.members.contains(&member));
+        let (Some(request), Some(slot)) = (request, io.registry.get_slot(cell, member)) else {
+            return;
+        };
+        request.members.retain(|station| *station != member);
         for &(sensor, key) in keys {
-            let cell = sensor.cell();
-            if let Some(request) = self.sent_requests.get_mut(&cell)
-                && request.member == member
-                && self.fetched_keys.len() < MAX_FETCHED_KEYS
-                && request.sensors.remove(&sensor)
-                && let Some(slot) = io.registry.get_slot(cell, member)
-            {
-                let slot = slot.0;
-                (self.fetched_keys).insert(sensor, FetchedKey { member, slot, key });
-                (self.next_requests.entry(cell)).and_modify(|next| {
-                    next.sensors.remove(&sensor);
-                });
-                self.is_dirty = true;
+            let has_space = self.fetched_keys.len() < MAX_FETCHED_SENSORS
+                || self.fetched_keys.contains_key(&sensor);
+            if !(has_space && request.sensors.contains(&sensor)) {
+                continue;
             }
+            let fetched = self.fetched_keys.entry(sensor).or_default();
+            let is_same_period = fetched.renewal_period == request.renewal_period;
+            fetched.keys.retain(|it| {
+                is_same_period
+                    && it.member != member
+                    && io.registry.get_slot(cell, it.member).is_some()
+            });
+            fetched.renewal_period = request.renewal_period;
+            let slot = slot.0;
+            fetched.keys.push(FetchedKey {
+                member,
+                slot,
+                period,
+                key,
+            });
+            (self.next_requests.entry(cell)).and_modify(|next| {
+                next.sensors.remove(&sensor);
+            });
+            self.is_dirty = true;
         }
     }
 
@@ -150,12 +208,31 @@ impl CustodyKeys {
                 .inspect_err(|error| tracing::warn!(%error, "cannot store the custody keys"));
             self.is_dirty = result.is_err();
         }
-        for (cell, request) in std::mem::take(&mut self.next_requests) {
-            if !request.sensors.is_empty() {
-                let sensors = Vec::from_iter(request.sensors.iter().copied());
-                (io.outbox).send(request.member, &PeerMessage::CustodyKeyRequest(sensors));
-                self.sent_requests.insert(cell, request);
+        for (cell, NextRequest { origin, sensors }) in std::mem::take(&mut self.next_requests) {
+            if sensors.is_empty() {
+                continue;
             }
+            let all_members = io.registry.get_members(cell).unwrap_or_default();
+            let member_count = usize::from(io.registry.parameters().quorum.k) + 1;
+            let members = (all_members.iter().cycle().skip(origin.into())).take(member_count);
+            let members = Vec::from_iter(members.map(|member| member.station));
+            let message = PeerMessage::CustodyKeyRequest(Vec::from_iter(sensors.iter().copied()));
+            members
+                .iter()
+                .for_each(|member| io.outbox.send(*member, &message));
+            let renewal_period = get_renewal_period(io);
+            self.sent_requests.insert(
+                cell,
+                SentRequest {
+                    members,
+                    renewal_period,
+                    sensors,
+                },
+            );
         }
     }
+}
+
+fn get_renewal_period(io: &RelayIo<'_>) -> u32 {
+    get_custody_period(io.now.wall_ms.saturating_sub(RENEWAL_DELAY_MS))
 }

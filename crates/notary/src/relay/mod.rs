@@ -183,7 +183,7 @@ impl Relay {
         let Some((frame, origin)) = Frame::parse(datagram).ok().and_then(add_origin) else {
             return self.status.invalid_frames += 1;
         };
-        self.custody_keys.record_frame(io, frame.sensor(), origin);
+        self.custody_keys.record_frame(io, &frame);
         let sender = Sender {
             address,
             sensor: frame.sensor(),
@@ -271,8 +271,8 @@ impl Relay {
             PeerMessage::CustodyKeyRequest(ref sensors) => {
                 return self.custody_keys.handle_request(io, origin, sensors);
             }
-            PeerMessage::CustodyKeys(ref keys) => {
-                return self.custody_keys.handle_keys(io, origin, keys);
+            PeerMessage::CustodyKeys(period, ref keys) => {
+                return self.custody_keys.handle_keys(io, origin, period, keys);
             }
             PeerMessage::Saved { token, .. }
             | PeerMessage::Downlink { token, .. }
@@ -490,7 +490,7 @@ impl Relay {
         if custody == Custody::Confirmed {
             let mut receipt = [0; MAX_REPLY_BYTES];
             let key = (frame.ack_request().needs_receipt_tag)
-                .then(|| self.custody_keys.find_key(io, frame.sensor()));
+                .then(|| self.custody_keys.find_key(io, frame));
             let length = match key.flatten() {
                 Some(key) => encode_tagged_receipt(frame, &key, &mut receipt),
                 None => encode_custody_receipt(frame, &mut receipt),

@@ -98,17 +98,23 @@ impl Spool {
         is_reassembled: bool,
         retry_s: u32,
     ) -> Option<Custody> {
-        let mut hashes = Vec::new();
-        let result = layout.map(|layout| {
-            frame.decode_blocks(&layout, |block| {
-                let source = (frame.sensor(), frame.key_epoch());
+        let (mut hashes, source) = (Vec::new(), (frame.sensor(), frame.key_epoch()));
+        let is_hashed = match layout {
+            Some(layout) => (frame.decode_blocks(&layout, |block| {
                 hashes.push(compute_hash((source, block.reading, block.witnesses)));
-            })
-        });
+            }))
+            .is_ok(),
+            // A fragmented frame has one block, which its retransmissions encode alike.
+            None if is_reassembled => {
+                let first_block = (frame.first_index(), frame.first_timestamp_ms());
+                hashes.push(compute_hash((source, first_block, frame.block_bytes())));
+                true
+            }
+            None => false,
+        };
         let mut get_custody = |hash: &u64| self.block_hashes.get_mut(*hash).copied();
         // The least custody of the blocks, or `None` if one is new.
-        let previous = (hashes.iter().map(&mut get_custody).min().flatten())
-            .filter(|_| result == Some(Ok(())));
+        let previous = (hashes.iter().map(&mut get_custody).min().flatten()).filter(|_| is_hashed);
         if previous == Some(Custody::Confirmed) {
             return previous;
         }
@@ -254,7 +260,9 @@ pub fn get_destination(frame: &Frame<'_>) -> Destination {
 
 #[cfg(test)]
 mod tests {
-    use pastnet_protocol::{FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, SensorId};
+    use pastnet_protocol::{
+        BlockRef, FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, ReadingRef, SensorId,
+    };
     use pastnet_storage::MemoryFileSystem;
 
     use super::*;
@@ -309,6 +317,47 @@ mod tests {
                 iterate_items(&frames).map(|bytes| Frame::parse(bytes).unwrap().sensor().0),
             )
         })
+    }
+
+    #[test]
+    fn second_reassembly_of_a_block_confirms_its_custody_without_a_layout() {
+        let mut spool = fill_spool(0);
+        // The index and the witness byte of each attempt, its custody, and the frames that it adds.
+        let attempts = [
+            (7, 1, Custody::Tentative, 1),
+            (7, 2, Custody::Tentative, 1),
+            (8, 1, Custody::Tentative, 1),
+            (7, 1, Custody::Confirmed, 1),
+            (7, 1, Custody::Confirmed, 0),
+        ];
+        for (attempt, (index, witness_byte, expected_custody, added_count)) in (1..).zip(attempts) {
+            let header = FrameHeader {
+                origin: attempt as u8,
+                attempt,
+                ..FrameHeader::default()
+            };
+            let mut buffer = [0; MAX_FRAME_BYTES];
+            let mut writer = FrameWriter::new(&mut buffer, header);
+            assert!(writer.push(BlockRef {
+                reading: ReadingRef {
+                    index,
+                    timestamp_ms: 1_800_000_000_000,
+                    payload: &[0x52, 0xa4, 0x09],
+                },
+                witnesses: &[witness_byte; 56],
+            }));
+            let length = writer.finish(&LinkKey([0; 16])).length;
+            let (frame, frame_count) = (
+                Frame::parse(&buffer[..length]).unwrap(),
+                spool.frame_count(),
+            );
+            let custody = spool.append(&frame, None, true, 0);
+            assert_eq!(
+                (custody, spool.frame_count() - frame_count),
+                (Some(expected_custody), added_count),
+                "attempt {attempt}"
+            );
+        }
     }
 
     #[test]

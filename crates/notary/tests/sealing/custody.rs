@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use pastnet_deployment::{DeploymentSpec, SensorClass, provision};
+use pastnet_deployment::{DeploymentSpec, Provisioned, SensorClass, provision};
 use pastnet_notary::frame_list::Receiver;
 use pastnet_notary::message::{CellMessage, PeerMessage, compress_backlog};
 use pastnet_notary::packed::push_item;
@@ -13,7 +13,7 @@ use pastnet_protocol::{
     BlockRef, Decimal, FrameHeader, FrameWriter, LinkKey, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES,
     ReadingRef, Reply, ReplyBody, SensorId, StationId, split_datagram,
 };
-use pastnet_sensor::ReplyOutcome;
+use pastnet_sensor::{ReplyOutcome, Sensor};
 use pastnet_storage::MemoryFileSystem;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -49,7 +49,7 @@ fn assert_every_reading_sealed(cell: &mut TestCell) {
     cell.is_sampling = false;
     cell.run_for(120_000);
     let sealed = cell.read_segments(RELAY, true);
-    let list_readings = |(sensor, number): (&pastnet_sensor::Sensor, u32)| {
+    let list_readings = |(sensor, number): (&Sensor, u32)| {
         (0..sensor.next_index()).map(move |index| (SensorId::new(CELL, number), index))
     };
     let taken = cell.sensors.iter().zip(0..).flat_map(list_readings);
@@ -256,36 +256,86 @@ fn run_node(node: &mut Node, now: &mut Now, input: Input<'_>, duration_ms: u64) 
     Vec::from_iter(std::iter::from_fn(|| node.poll_output()))
 }
 
-#[test]
-fn relay_outside_the_cell_tags_its_receipts_after_a_restart_without_a_backhaul() {
-    let class = SensorClass {
-        count: 2,
-        ..SensorClass::default()
+/// A sensor with a known clock, and a relay outside its cell whose messages reach nobody by themselves.
+struct OutsideRelay {
+    provisioned: Provisioned,
+    id: StationId,
+    data: MemoryFileSystem,
+    node: Node,
+    sensor: Sensor,
+    now: Now,
+}
+
+fn open_node(
+    provisioned: &Provisioned,
+    station: StationId,
+    data: &MemoryFileSystem,
+    now: Now,
+) -> Node {
+    let keys = MemoryFileSystem::new(0);
+    provisioned.write_station_keys(station, &keys).unwrap();
+    let config = NodeConfig {
+        station,
+        root: provisioned.registry.fingerprint(),
+        tuning: Tuning::default(),
+        seed: 0,
     };
-    let spec = DeploymentSpec::generate_with_classes(2 * STATION_COUNT, &[class]);
-    let start_ms = 1_800_000_000_000;
-    let provisioned = provision(&spec, &mut ChaCha8Rng::seed_from_u64(0), start_ms).unwrap();
-    let registry = &provisioned.registry;
-    let (id, _) = registry.list_sensors().next().unwrap();
-    let mut stations = registry.list_stations().map(|station| station.id);
-    let relay_id = (stations.find(|it| registry.get_slot(id.cell(), *it).is_none())).unwrap();
-    let open_node = |station, data: &MemoryFileSystem, now| {
-        let keys = MemoryFileSystem::new(0);
-        provisioned.write_station_keys(station, &keys).unwrap();
-        let config = NodeConfig {
-            station,
-            root: registry.fingerprint(),
-            tuning: Tuning::default(),
-            seed: 0,
+    Node::open(config, Arc::new(keys), Arc::new(data.clone()), now).unwrap()
+}
+
+impl OutsideRelay {
+    fn start() -> Self {
+        let class = SensorClass {
+            count: 2,
+            ..SensorClass::default()
         };
-        Node::open(config, Arc::new(keys), Arc::new(data.clone()), now).unwrap()
-    };
-    let mut sensor = (provisioned.issuer.issue_state(registry, id, start_ms)).unwrap();
-    sensor.set_clock(start_ms, start_ms, 1);
-    // Runs the sensor and `relay` for `duration_s`, and returns the messages for other stations and
-    // the number of receipts that the sensor accepted.
-    let mut run_radio = |relay: &mut Node, now: &mut Now, duration_s| {
-        let (mut messages, mut receipt_count) = (Vec::new(), 0);
+        let spec = DeploymentSpec::generate_with_classes(2 * STATION_COUNT, &[class]);
+        // Ten minutes into a custody period.
+        let start_ms = 1_800_000_600_000;
+        let provisioned = provision(&spec, &mut ChaCha8Rng::seed_from_u64(0), start_ms).unwrap();
+        let registry = &provisioned.registry;
+        let (sensor_id, _) = registry.list_sensors().next().unwrap();
+        let id = (registry.list_stations().map(|station| station.id))
+            .find(|it| registry.get_slot(sensor_id.cell(), *it).is_none())
+            .unwrap();
+        let mut sensor = (provisioned
+            .issuer
+            .issue_state(registry, sensor_id, start_ms))
+        .unwrap();
+        sensor.set_clock(start_ms, start_ms, 1);
+        let (data, now) = (
+            MemoryFileSystem::new(0),
+            Now {
+                monotonic_ms: start_ms,
+                wall_ms: start_ms,
+            },
+        );
+        let node = open_node(&provisioned, id, &data, now);
+        Self {
+            provisioned,
+            id,
+            data,
+            node,
+            sensor,
+            now,
+        }
+    }
+
+    fn restart(self) -> Self {
+        drop(self.node);
+        Self {
+            node: open_node(&self.provisioned, self.id, &self.data, self.now),
+            ..self
+        }
+    }
+
+    /// Runs the sensor and the relay for `duration_s`. Returns the requests for custody keys with their
+    /// receivers, and the number of receipts that the sensor accepted.
+    fn run_radio(&mut self, duration_s: u32) -> (Vec<(StationId, Vec<u8>)>, usize) {
+        let Self {
+            node, sensor, now, ..
+        } = self;
+        let (mut requests, mut receipt_count) = (Vec::new(), 0);
         let (source, mut frame) = (SocketAddr::from(([127, 0, 0, 1], 0)), [0; MAX_FRAME_BYTES]);
         for _ in 0..duration_s {
             (sensor.take_reading(now.wall_ms, &[Some(Decimal::new(1, 0))])).ok();
@@ -298,9 +348,15 @@ fn relay_outside_the_cell_tags_its_receipts_after_a_restart_without_a_backhaul()
                 },
                 None => Input::Timeout,
             };
-            for output in run_node(relay, now, input, 1000) {
+            for output in run_node(node, now, input, 1000) {
                 match output {
-                    Output::Peer { station, message } => messages.push((station, message)),
+                    Output::Peer { station, message } => {
+                        if let Some(PeerMessage::CustodyKeyRequest(_)) =
+                            PeerMessage::decode(&message)
+                        {
+                            requests.push((station, message));
+                        }
+                    }
                     Output::Radio { datagram, .. } => {
                         let outcome = sensor.handle_datagram(now.wall_ms, &datagram, |_| {});
                         receipt_count += usize::from(outcome == ReplyOutcome::CustodyReceipt);
@@ -309,41 +365,71 @@ fn relay_outside_the_cell_tags_its_receipts_after_a_restart_without_a_backhaul()
                 }
             }
         }
-        (messages, receipt_count)
-    };
-    let data = MemoryFileSystem::new(0);
-    let mut now = Now {
-        monotonic_ms: start_ms,
-        wall_ms: start_ms,
-    };
-    let mut relay = open_node(relay_id, &data, now);
-    let is_key_request = |(_, message): &(StationId, Vec<u8>)| {
-        matches!(
-            PeerMessage::decode(message),
-            Some(PeerMessage::CustodyKeyRequest(_))
-        )
-    };
-    let (messages, receipt_count) = run_radio(&mut relay, &mut now, 60);
+        (requests, receipt_count)
+    }
+
+    /// Has `member` answer the request `message`, with wrong keys for the last period if `is_captured`.
+    fn answer_request(&mut self, (member, message): &(StationId, Vec<u8>), is_captured: bool) {
+        let mut node = open_node(
+            &self.provisioned,
+            *member,
+            &MemoryFileSystem::new(1),
+            self.now,
+        );
+        let station = self.id;
+        for output in run_node(
+            &mut node,
+            &mut self.now,
+            Input::Peer { station, message },
+            0,
+        ) {
+            if let Output::Peer { message, .. } = &output
+                && let Some(PeerMessage::CustodyKeys(mut period, mut keys)) =
+                    PeerMessage::decode(message)
+            {
+                if is_captured {
+                    period = u32::MAX;
+                    keys.iter_mut().for_each(|(_, key)| key[0] ^= 1);
+                }
+                let (station, message) =
+                    (*member, &PeerMessage::CustodyKeys(period, keys).encode());
+                run_node(
+                    &mut self.node,
+                    &mut self.now,
+                    Input::Peer { station, message },
+                    0,
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn relay_outside_the_cell_tags_its_receipts_after_a_restart_without_a_backhaul() {
+    let mut relay = OutsideRelay::start();
+    let (requests, receipt_count) = relay.run_radio(60);
     assert_eq!(receipt_count, 0);
 
     // A member answers the last request, and no other message.
-    let (member_id, message) = &messages.into_iter().rfind(is_key_request).unwrap();
-    let mut member = open_node(*member_id, &MemoryFileSystem::new(1), now);
-    let station = relay_id;
-    for output in run_node(&mut member, &mut now, Input::Peer { station, message }, 0) {
-        if let Output::Peer { message, .. } = &output
-            && let Some(PeerMessage::CustodyKeys(_)) = PeerMessage::decode(message)
-        {
-            let station = *member_id;
-            run_node(
-                &mut relay,
-                &mut now,
-                Input::Peer { station, message },
-                11_000,
-            );
-        }
+    relay.answer_request(requests.last().unwrap(), false);
+    run_node(&mut relay.node, &mut relay.now, Input::Timeout, 11_000);
+    let (requests, receipt_count) = relay.restart().run_radio(90);
+    assert!(receipt_count > 0 && requests.is_empty());
+}
+
+#[test]
+fn wrong_custody_keys_of_k_members_do_not_void_all_receipts_or_prevent_the_renewal() {
+    let mut relay = OutsideRelay::start();
+    let (requests, _) = relay.run_radio(60);
+    let requests = &requests[requests.len() - 3..];
+    assert_eq!(BTreeSet::from_iter(requests.iter().map(|it| it.0)).len(), 3);
+    for (request, is_captured) in requests.iter().zip([true, false, true]) {
+        relay.answer_request(request, is_captured);
     }
-    drop(relay);
-    let (messages, receipt_count) = run_radio(&mut open_node(relay_id, &data, now), &mut now, 90);
-    assert!(receipt_count > 0 && !messages.iter().any(is_key_request));
+    let (requests, receipt_count) = relay.run_radio(2_900);
+    assert!(
+        receipt_count > 50 && requests.is_empty(),
+        "{receipt_count} receipts"
+    );
+    assert!(!relay.run_radio(150).0.is_empty());
 }
