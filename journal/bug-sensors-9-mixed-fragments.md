@@ -16,5 +16,5 @@ What remains needs a join within those 4 s and a second coincidence: both copies
 
 **Test.** `fragments_of_two_frames_get_no_receipt_and_do_not_displace_the_intact_frame`.
 
-**Cost.** In an outage a fragmented frame is sent and spooled twice, so its sensor can skip more samples. A relay that lacks the sensor's definition gives no receipt for such a
-frame. Frames of one packet are unaffected.
+**Cost.** In an outage a fragmented frame is sent and spooled twice, so its sensor can skip more samples. [A relay without the sensor's definition](bug-sensors6-3-receipts-and-backlogs.md) compares whole
+encodings. Frames of one packet are unaffected.

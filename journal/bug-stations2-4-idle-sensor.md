@@ -21,5 +21,4 @@ case, whose states are issued after the replacements.
 
 **Cost.** Those blocks are never certified, and the first sample is 5 s later. A new sensor of a cell with five earlier replacements waits too, although it need not.
 
-**What remains.** Released firmware. New firmware still loses first readings if it restarts between the messages and the time, if its closing blocks are delayed by over 2 s, or if it takes
-readings off the grid at once. So does one that missed three or four replacements, while fewer than `k + 1` of the other members work.
+**What remains.** Released firmware. This fix missed [a sensor that has run before](bug-sensors6-1-used-sensor-after-replacements.md), whose entry has the present rule.
