@@ -105,6 +105,15 @@ fn list_record_copies(registry: &Registry, record: &Record) -> Vec<(Record, Vec<
                 let is_needed = still_applies && additions.len() == 1;
                 let addition = additions.into_iter().nth_back(later_count);
                 additions = Vec::from_iter(addition.filter(|_| !is_needed));
+            } else {
+                // `record` is no copy of an addition that was replaced before its issue time.
+                let replacement = (list_device_records(registry, sensor).into_iter())
+                    .filter(|item| item.record.get_issued_at_ms() < record.get_issued_at_ms())
+                    .rfind(|item| item.entry != entry && are_competing(item.entry, entry));
+                let replaced_count = additions.partition_point(|group| {
+                    replacement.is_some_and(|item| group[0].get_order() < item.get_order())
+                });
+                additions.drain(..replaced_count.min(additions.len().saturating_sub(1)));
             }
             (additions.into_iter().flatten().filter(is_copy)).map(move |item| (item, sensor))
         });

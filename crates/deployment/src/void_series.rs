@@ -1,14 +1,14 @@
 //! Finds the series records that are copies of a record which a revocation has voided.
 //!
-//! A copy does not name its original, so its device and its issue time distinguish it from an entry
+//! A copy does not name its original, so its devices and its issue time distinguish it from an entry
 //! that an operator has added again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_evidence::{Hash, Record, RecordBody, Registry, SeriesEffect, SeriesEntry};
-use pastnet_protocol::SensorId;
+use pastnet_protocol::{CellId, SensorId};
 
-use crate::site_series::{DeviceRecord, list_device_records};
+use crate::site_series::{DeviceRecord, are_tied, list_device_records};
 
 /// A change signs the copies for a new device within this time of the device's `installed_at_ms`.
 const JOIN_DURATION_MS: u64 = 1000;
@@ -42,6 +42,41 @@ fn find_renamed_record<'a>(
         })
 }
 
+/// The inverse of [`find_renamed_record`]: returns the record in whose place `record` was signed.
+fn find_rename_source<'a>(
+    registry: &'a Registry,
+    sensor: SensorId,
+    record: &Record,
+) -> Option<DeviceRecord<'a>> {
+    if !registry.is_root_key(record.get_signer()) {
+        return None;
+    }
+    let withdrawals = (registry.list_all_series_records(sensor).iter())
+        .filter(|other| get_command_key(other) == get_command_key(record));
+    let mut sources = withdrawals.filter_map(|other| match other.get_series_entry()?.effect {
+        SeriesEffect::Withdrawal(id) => registry.get_record(&id),
+        _ => None,
+    });
+    let source = sources.find(|source| {
+        get_command_key(source) != get_command_key(record)
+            && find_renamed_record(registry, sensor, source).is_some_and(|it| it.record == record)
+    })?;
+    (list_device_records(registry, sensor).into_iter()).find(|item| item.record == source)
+}
+
+/// Returns the signer and the issue time, which are equal in the records that one command signs for an entry.
+fn get_command_key(record: &Record) -> (&[u8; 32], u64) {
+    (record.get_signer(), record.get_issued_at_ms())
+}
+
+/// Returns the time of the first attestation or activation of `record` in the cell of `sensor`, or
+/// `u64::MAX`. Unlike the stored time, it does not depend on the issue time that the signer chose.
+fn get_attested_time_ms(registry: &Registry, record: &Record, sensor: SensorId) -> u64 {
+    let times = (registry.list_stored_times(&record.id(), sensor.cell()))
+        .filter(|(attestation, _)| registry.is_record_effective(attestation));
+    times.map(|(_, at_ms)| at_ms).min().unwrap_or(u64::MAX)
+}
+
 fn encode_entry(entry: &SeriesEntry) -> Vec<u8> {
     serde_json::to_vec(entry).expect("an entry has only strings and integers")
 }
@@ -58,7 +93,7 @@ struct EntryIndex<'a> {
     registry: &'a Registry,
     /// The registry before the revocation that is being signed.
     previous: Option<&'a Registry>,
-    /// In stored order, by [`encode_entry`].
+    /// Ascending by [`get_attested_time_ms`], by [`encode_entry`].
     records: BTreeMap<Vec<u8>, Vec<SensorRecord<'a>>>,
 }
 
@@ -86,13 +121,57 @@ impl<'a> EntryIndex<'a> {
         })
     }
 
-    /// Returns the records in force of the entry of `records`, under its latest names, if all are copies.
+    /// Returns whether `item` is a rating or shift of an effective command that cannot have copied an
+    /// equal record. A copy is signed only while the entry applies to one device, and does not name that
+    /// device. So a command that names every device with an earlier record has added the entry again.
+    /// The devices of `exempt_cells` can have a record that the registry lacks.
+    fn is_separate_addition(
+        &self,
+        (item, sensor): SensorRecord<'a>,
+        exempt_cells: &[CellId],
+    ) -> bool {
+        let registry = self.registry;
+        if !are_tied(item.entry, item.entry) {
+            return false;
+        }
+        if let Some(source) = find_rename_source(registry, sensor, item.record) {
+            return self.is_separate_addition((source, sensor), exempt_cells);
+        }
+        let records = &self.records[&encode_entry(item.entry)];
+        let issued_at_ms = item.record.get_issued_at_ms();
+        let (mut own_sensors, mut source_sensors) = (BTreeSet::new(), BTreeSet::new());
+        for (other, other_sensor) in records {
+            let is_effective = registry.is_record_effective(other.record);
+            if get_command_key(other.record) == get_command_key(item.record) {
+                if !is_effective {
+                    return false;
+                }
+                own_sensors.insert(*other_sensor);
+            } else if own_sensors.is_empty()
+                || other.record.get_issued_at_ms() <= issued_at_ms
+                || !is_effective && other.stored_ms == u64::MAX
+            {
+                source_sensors.insert(*other_sensor);
+            }
+        }
+        // Release 0.4.0 repeated a site's tied entries for a device that an amendment returned to it.
+        let is_signed_with_amendment = (own_sensors.iter())
+            .flat_map(|id| registry.list_amendments(*id))
+            .filter(|amendment| amendment.get_signer() == item.record.get_signer())
+            .filter_map(|amendment| issued_at_ms.checked_sub(amendment.get_issued_at_ms()))
+            .any(|delay_ms| delay_ms < JOIN_DURATION_MS);
+        !source_sensors.is_empty()
+            && source_sensors.is_subset(&own_sensors)
+            && !is_signed_with_amendment
+            && (registry.list_site_devices(&item.entry.site).iter())
+                .all(|id| !exempt_cells.contains(&id.cell()) || own_sensors.contains(id))
+    }
+
+    /// Returns the copies in force of the entry of `records`, under its latest names, if its original is void.
     fn list_copies(&self, records: &[SensorRecord<'a>]) -> Vec<SensorRecord<'a>> {
         let registry = self.registry;
         let is_effective = |(item, _): &SensorRecord<'_>| registry.is_record_effective(item.record);
-        let get_command = |(item, _): &SensorRecord<'a>| {
-            (item.record.get_signer(), item.record.get_issued_at_ms())
-        };
+        let get_command = |(item, _): &SensorRecord<'a>| get_command_key(item.record);
         let mut records = records.to_vec();
         records.retain(|(item, sensor)| {
             !item.is_withdrawn || find_renamed_record(registry, *sensor, item.record).is_some()
@@ -122,6 +201,13 @@ impl<'a> EntryIndex<'a> {
         }
         let mut copies = self.records[&encode_entry(latest.entry)].clone();
         copies.retain(|copy| !copy.0.is_withdrawn && is_effective(copy));
+        let revocation = registry.get_revocation_body(originals[0].0.record.get_signer());
+        let exempt_cells = revocation.map_or(&[][..], |it| &it.exempt_cells);
+        if let Some(index) =
+            (copies.iter()).position(|copy| self.is_separate_addition(*copy, exempt_cells))
+        {
+            copies.truncate(index);
+        }
         let is_renamed = latest.entry != originals[0].0.entry;
         let is_added_again = |(item, _): &SensorRecord<'_>| {
             item.record != latest.record && self.is_added_again(item.record, originals)
@@ -152,7 +238,13 @@ pub(crate) fn list_void_copies<'a>(
             (records.entry(encode_entry(item.entry)).or_default()).push((item, sensor));
         }
     }
-    (records.values_mut()).for_each(|records| records.sort_by_key(|(item, _)| item.get_order()));
+    for records in records.values_mut() {
+        // A record that is dated in the future is stored after its copies, but attested before them.
+        records.sort_by_cached_key(|(item, sensor)| {
+            let attested_ms = get_attested_time_ms(registry, item.record, *sensor);
+            (attested_ms, item.get_order())
+        });
+    }
     let index = EntryIndex {
         registry,
         previous,

@@ -903,3 +903,145 @@ fn operator_withdraws_its_tied_rating_within_a_later_one_of_the_root_key() {
     fixture.withdraw_entry(&ratings[1]).unwrap();
     assert!(fixture.list_entries(successor).contains(&ratings[0]));
 }
+
+/// Returns the entry that applies to each of `devices`, which have only tied entries.
+fn list_applied_entries(fixture: &Fixture, devices: &[SensorId]) -> Vec<Option<SeriesEntry>> {
+    Vec::from_iter(devices.iter().map(|id| fixture.list_entries(*id).pop()))
+}
+
+#[test]
+fn withdrawal_by_a_copy_keeps_an_equal_rating_that_was_added_earlier() {
+    let ratings = ["1", "2", "1"].map(|text| create_rating(text, "m"));
+    let mut fixture = Fixture::new();
+    fixture.add_entries(&ratings);
+    let successor = fixture.replace_sensor(DEVICE, "new");
+    let copy = fixture.cell.registry.list_all_series_records(successor)[0].clone();
+    fixture.withdraw_record(&copy).unwrap();
+    assert_eq!(fixture.list_entries(DEVICE), ratings[..2]);
+    assert_eq!(fixture.list_entries(successor), ratings[1..2]);
+}
+
+#[test]
+fn withdrawal_by_a_copy_that_two_additions_need_is_refused() {
+    let ratings = ["1", "2", "1"].map(|text| create_rating(text, "m"));
+    let mut fixture = Fixture::new();
+    fixture.add_entries(&ratings);
+    let successor = fixture.replace_sensor(DEVICE, "new");
+    fixture.withdraw_entry(&ratings[1]).unwrap();
+    let copy = fixture.cell.registry.list_all_series_records(successor)[0].clone();
+    assert_refused(fixture.withdraw_record(&copy), "`pastnet withdraw` it");
+    let first = fixture.cell.registry.list_all_series_records(DEVICE)[0].clone();
+    fixture.withdraw_record(&first).unwrap();
+    fixture.withdraw_record(&copy).unwrap();
+    let applied = list_applied_entries(&fixture, &[DEVICE, successor]);
+    assert_eq!(applied, [None, None]);
+}
+
+/// Gives a second device the ratings 2, 1 and 2. It gets 1 as a late copy, and the last is the repair
+/// of that tie. `key` signs the original of 2. Returns that device.
+fn create_repaired_tie(fixture: &mut Fixture, key: &RecordKey) -> SensorId {
+    let [first, second] = ["1", "2"].map(|text| [create_rating(text, "m")]);
+    let without_ratings = fixture.cell.registry.clone();
+    fixture.add_entries(&first);
+    let successor = fixture.replace_stale_sensor(&without_ratings);
+    let stale = fixture.cell.registry.clone();
+    (fixture.apply_change_with_key(key, |builder| builder.add_series_entries(&second))).unwrap();
+    fixture.apply_stale_change(&stale, |it| it.complete_series(&[SITE.to_owned()].into()));
+    fixture.complete_series();
+    let expected = [second.clone(), first, second].concat();
+    assert_eq!(fixture.list_entries(successor), expected);
+    successor
+}
+
+#[test]
+fn repair_of_a_tie_is_withdrawn_and_voided_with_its_original() {
+    for is_voided in [false, true] {
+        let mut fixture = Fixture::new();
+        let key = fixture.issue_operator_key();
+        let successor = create_repaired_tie(&mut fixture, &key);
+        match is_voided {
+            true => fixture.void_key(&key),
+            false => fixture.withdraw_entry(&create_rating("2", "m")).unwrap(),
+        }
+        for device in [DEVICE, successor] {
+            assert_eq!(fixture.list_entries(device), [create_rating("1", "m")]);
+        }
+    }
+}
+
+#[test]
+fn revocation_keeps_an_equal_rating_that_was_added_after_a_tied_one() {
+    // The index of the rating after which the variable is renamed, or 3 for none.
+    for rename_index in 0..4 {
+        for void_count in [1, 2] {
+            let mut fixture = Fixture::new();
+            let key = fixture.issue_operator_key();
+            let (mut devices, mut variable) = (vec![DEVICE], create_rating("1", "m").variable);
+            let create_named_rating = |text, variable: &str| SeriesEntry {
+                variable: variable.to_owned(),
+                ..create_rating(text, "m")
+            };
+            for (index, (text, name)) in [("1", "b"), ("2", "c"), ("1", "d")].iter().enumerate() {
+                let entries = [create_named_rating(text, &variable)];
+                let signer = match index < void_count {
+                    true => key.clone(),
+                    false => fixture.cell.operator_key.clone(),
+                };
+                (fixture.apply_change_with_key(&signer, |it| it.add_series_entries(&entries)))
+                    .unwrap();
+                if index == rename_index {
+                    variable = "level".to_owned();
+                    let value = FieldValue::Variable(0, variable.clone());
+                    (fixture.amend_sensor(DEVICE, value, Some(0), false)).unwrap();
+                }
+                // A rename needs an amendment of every device.
+                if index >= rename_index || rename_index == 3 {
+                    devices.push(fixture.replace_sensor(devices[devices.len() - 1], name));
+                }
+            }
+            let expected = ["2", "1"].map(|text| create_named_rating(text, &variable));
+            for _ in 0..2 {
+                fixture.void_key(&key);
+                let context = format!("rename_index {rename_index}, void_count {void_count}");
+                let entries = fixture.list_entries(DEVICE);
+                assert_eq!(entries, expected[void_count - 1..], "{context}");
+                for device in &devices {
+                    let mut entries = fixture.list_entries(*device);
+                    assert_eq!(entries.pop().as_ref(), Some(&expected[1]), "{context}");
+                    assert!(!entries.contains(&expected[1]), "{context}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn void_rating_does_not_survive_a_correction_that_restores_its_name() {
+    let mut fixture = Fixture::new();
+    let key = fixture.issue_operator_key();
+    let ratings = ["1", "2", "1"].map(|text| create_rating(text, "m"));
+    (fixture.apply_change_with_key(&key, |builder| builder.add_series_entries(&ratings))).unwrap();
+    for variable in ["level", &ratings[0].variable] {
+        let value = FieldValue::Variable(0, variable.to_owned());
+        (fixture.amend_sensor(DEVICE, value, Some(0), false)).unwrap();
+    }
+    fixture.void_key(&key);
+    assert_eq!(fixture.list_entries(DEVICE), []);
+}
+
+#[test]
+fn revocation_withdraws_the_copy_of_a_rating_that_is_dated_in_the_future() {
+    let mut fixture = Fixture::new();
+    let (entries, key) = ([create_rating("100", "m")], fixture.issue_operator_key());
+    let result = fixture.apply_change_with_key(&key, |builder| {
+        let (registry, now_ms) = (builder.get_registry().clone(), START_MS + 100 * HOUR_MS);
+        *builder = ChangeBuilder::new(registry, Coverage::default(), key.clone(), now_ms);
+        builder.add_series_entries(&entries)
+    });
+    result.unwrap();
+    let successor = fixture.replace_sensor(DEVICE, "new");
+    assert_eq!(fixture.list_entries(successor), entries);
+    fixture.void_key(&key);
+    let applied = list_applied_entries(&fixture, &[DEVICE, successor]);
+    assert_eq!(applied, [None, None]);
+}
