@@ -129,6 +129,12 @@ impl ChangeBuilder {
         self.insert_records(records)
     }
 
+    /// Returns whether the issue time of `record` is ahead of this change by more than two valid clocks can differ.
+    pub(crate) fn is_dated_in_future(&self, record: &Record) -> bool {
+        let tolerance_ms = self.change.registry.parameters().clock_tolerance_ms;
+        record.get_issued_at_ms() > self.now_ms + 2 * tolerance_ms
+    }
+
     pub(crate) fn insert_records(&mut self, records: Vec<Record>) -> Result<()> {
         self.change.registry.insert_all(records.clone())?;
         self.change.records.extend(records);

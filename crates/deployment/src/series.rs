@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pastnet_evidence::{Record, RecordBody, Registry, SeriesEffect, SeriesEntry, SeriesRecord};
 use pastnet_protocol::SensorId;
 
 use crate::change::ChangeBuilder;
 use crate::site_series::{
     AmendedSensors, DeviceRecord, SeriesConflict, SiteSeries, are_equivalent, are_tied,
-    list_active_records, list_device_records, require_no_conflicts,
+    describe_record, list_active_records, list_device_records, require_no_conflicts,
 };
 use crate::void_series::{list_series_sensors, list_void_copies};
 
@@ -328,6 +328,16 @@ impl ChangeBuilder {
             existing = existing.or(latest);
             latest.is_none()
         });
+        let mut records = (sensors.iter()).flat_map(|id| list_active_records(registry, *id));
+        if let Some(item) =
+            records.find(|it| are_competing(it.entry, entry) && self.is_dated_in_future(it.record))
+        {
+            bail!(
+                "the {} is dated in the future, and would apply instead of the new record; \
+                 `pastnet withdraw` it first",
+                describe_record(&item)
+            );
+        }
         let entry = existing.unwrap_or(entry).clone();
         self.sign_entry(&entry, sensors)
     }

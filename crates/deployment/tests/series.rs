@@ -1029,19 +1029,64 @@ fn void_rating_does_not_survive_a_correction_that_restores_its_name() {
     assert_eq!(fixture.list_entries(DEVICE), []);
 }
 
+/// Adds `entries` with a clock that is days ahead of the cell's.
+fn add_future_entries(fixture: &mut Fixture, key: &RecordKey, entries: &[SeriesEntry]) {
+    let result = fixture.apply_change_with_key(key, |builder| {
+        let (registry, now_ms) = (builder.get_registry().clone(), START_MS + 100 * HOUR_MS);
+        *builder = ChangeBuilder::new(registry, Coverage::default(), key.clone(), now_ms);
+        builder.add_series_entries(entries)
+    });
+    result.unwrap();
+}
+
 #[test]
 fn revocation_withdraws_the_copy_of_a_rating_that_is_dated_in_the_future() {
     let mut fixture = Fixture::new();
     let (entries, key) = ([create_rating("100", "m")], fixture.issue_operator_key());
-    let result = fixture.apply_change_with_key(&key, |builder| {
-        let (registry, now_ms) = (builder.get_registry().clone(), START_MS + 100 * HOUR_MS);
-        *builder = ChangeBuilder::new(registry, Coverage::default(), key.clone(), now_ms);
-        builder.add_series_entries(&entries)
-    });
-    result.unwrap();
+    add_future_entries(&mut fixture, &key, &entries);
     let successor = fixture.replace_sensor(DEVICE, "new");
     assert_eq!(fixture.list_entries(successor), entries);
     fixture.void_key(&key);
     let applied = list_applied_entries(&fixture, &[DEVICE, successor]);
     assert_eq!(applied, [None, None]);
+}
+
+#[test]
+fn rating_that_would_lose_its_tie_with_a_future_one_is_refused() {
+    let mut fixture = Fixture::new();
+    let [future, present] = ["100", "1"].map(|text| [create_rating(text, "m")]);
+    let key = fixture.cell.operator_key.clone();
+    add_future_entries(&mut fixture, &key, &future);
+    let result = fixture.apply_change(|builder| builder.add_series_entries(&present));
+    assert_refused(result, "is dated in the future");
+    fixture.add_entries(&future);
+    fixture.withdraw_entry(&future[0]).unwrap();
+    fixture.add_entries(&present);
+    assert_eq!(fixture.list_entries(DEVICE), present);
+}
+
+#[test]
+fn amendment_that_a_future_one_would_override_is_refused() {
+    let mut fixture = Fixture::new();
+    let key = fixture.issue_operator_key();
+    let body = RecordBody::Amendment(pastnet_evidence::Amendment {
+        sensors: vec![pastnet_evidence::SensorAmendment {
+            sensor: DEVICE,
+            changes: vec![create_unit("ft")],
+        }],
+        corrected_from_ms: None,
+        reason: "relabelled".to_owned(),
+    });
+    let fingerprint = fixture.cell.registry.fingerprint();
+    let record = key.sign_record(&fingerprint, START_MS + 100 * HOUR_MS, body);
+    fixture.publish_records(vec![record.unwrap()]);
+    for corrected_from_ms in [None, Some(0)] {
+        let result = fixture.amend_sensor(DEVICE, create_unit("cm"), corrected_from_ms, false);
+        assert_refused(result, "is dated in the future");
+    }
+    (fixture.amend_sensor(DEVICE, create_site("weir"), None, false)).unwrap();
+    fixture.void_key(&key);
+    (fixture.amend_sensor(DEVICE, create_unit("cm"), None, false)).unwrap();
+    let sensor = fixture.cell.registry.get_sensor(DEVICE).unwrap();
+    assert_eq!(sensor.variables[0].unit, "cm");
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use pastnet_archive::Archive;
 use pastnet_deployment::{SigningHistory, Succession};
-use pastnet_evidence::{Record, RecordBody, Registry, Scope, Station};
+use pastnet_evidence::{Hash, Record, RecordBody, Registry, Scope, Station};
 use pastnet_protocol::{CellId, StationId};
 
 use super::procedure::find_successor_name;
@@ -51,13 +51,8 @@ impl Session {
         let survivor_roots = self.collect_archived_statements(archive, cell, &mut successions)?;
         let lost_ids = Vec::from_iter(lost.iter().map(|station| station.id));
         let archived = self.runtime.block_on(archive.load_registry())?;
-        // The archive hides those records itself if it has the recovery.
-        let hidden = archived.list_records_voided_by(cell, &lost_ids);
-        let endorsed = archived.list_endorsed_records(cell).chain(hidden);
         let mut registry = Registry::clone(&self.get_registry());
-        registry.insert_valid(endorsed.cloned().collect());
-        let voided = Vec::from_iter(registry.list_records_voided_by(cell, &lost_ids).cloned());
-        let voided_ids = Vec::from_iter(voided.iter().map(Record::id));
+        let voided_ids = import_voided_records(&mut registry, &archived, cell, &lost_ids);
         let mut builder = self.start_change_from(registry, self.deployment.load_root_key()?)?;
         builder.amend_recovery(recovery, &successions, &voided_ids)?;
         // The archive can have sensors that the recovery did not know.
@@ -65,10 +60,28 @@ impl Session {
         for (survivor, roots) in survivor_roots {
             builder.add_survivor_roots(cell, survivor, roots)?;
         }
-        // This also stores `voided` locally, from where `restore` sends them to the stations.
+        // This also stores the voided records locally, from where `restore` sends them to the stations.
         self.commit_change(builder.finish())?;
         self.block_on(OperatorEnvironment::publish_changes(self, &[cell]))
     }
+}
+
+/// Inserts the records that `cell` has made from `archived` into `registry`, and returns the ids of those
+/// that the retirement of `lost` voids.
+fn import_voided_records(
+    registry: &mut Registry,
+    archived: &Registry,
+    cell: CellId,
+    lost: &[StationId],
+) -> Vec<Hash> {
+    // The archive hides those records itself if it has the recovery.
+    let hidden = archived.list_records_voided_by(cell, lost);
+    let endorsed = Vec::from_iter(archived.list_endorsed_records(cell).chain(hidden).cloned());
+    let archived_ids = BTreeSet::from_iter(endorsed.iter().map(Record::id));
+    registry.insert_valid(endorsed);
+    // `registry` also holds any forgery by the retired keys that a station has sent to this machine.
+    let voided_ids = registry.list_records_voided_by(cell, lost).map(Record::id);
+    voided_ids.filter(|id| archived_ids.contains(id)).collect()
 }
 
 /// Returns the latest record of the recovery that retired exactly `lost`, and its cell.
@@ -90,4 +103,35 @@ fn find_recovery<'a>(registry: &'a Registry, lost: &[StationId]) -> Option<(Cell
             (changed == expected).then_some((recovery.cell, record))
         });
     recoveries.max_by_key(|(_, record)| (record.get_issued_at_ms(), record.id()))
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::Replacement;
+    use pastnet_evidence::test_support::{CELL, START_MS, TestCell};
+
+    use super::*;
+
+    #[test]
+    fn amendment_lists_no_void_record_that_the_archive_lacks() {
+        let mut local = TestCell::new(1);
+        local.migrate_registry(&[]);
+        let mut archived = local.clone();
+        let genuine = archived.add_fork_declaration(0..3, 0, START_MS + 60_000);
+        let forged = (local.clone()).add_fork_declaration(0..3, 0, START_MS + 1000);
+        let retirement = local.add_root_record(RecordBody::Replacement(Replacement {
+            cell: CELL,
+            change: local.create_change(0, 7, START_MS + 120_000, &[]),
+            reason: "lost".to_owned(),
+        }));
+        local.registry.insert_all(vec![forged]).unwrap();
+        // An archive from before the retirement, and one from after it.
+        for records in [Vec::new(), vec![retirement]] {
+            archived.registry.insert_all(records).unwrap();
+            let mut registry = local.registry.clone();
+            let ids =
+                import_voided_records(&mut registry, &archived.registry, CELL, &[StationId(0)]);
+            assert_eq!(ids, [genuine.id()]);
+        }
+    }
 }
