@@ -10,10 +10,10 @@ use anyhow::{Context, Result, ensure};
 use pastnet_client::Client;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{
-    Change, ChangeBuilder, QueuedSensors, UnpublishedChange, has_outdated_key_epoch,
+    Change, ChangeBuilder, QueuedSensors, UnpublishedChange, has_outdated_key_epoch, joins_site,
     list_defined_sensors, list_new_cells,
 };
-use pastnet_evidence::{Device, Record, RecordBody, Registry, Scope, Sensor, Station, Subject};
+use pastnet_evidence::{Device, Record, RecordBody, Registry, Scope, Station, Subject};
 use pastnet_protocol::{CellId, SensorId, StationId};
 
 use crate::Session;
@@ -264,29 +264,28 @@ impl Session {
     fn renumber_sensors(&self, published: &Registry) -> Result<Vec<String>> {
         let changes = self.deployment.list_unpublished_changes()?;
         let records = changes.iter().flat_map(|change| &change.records);
+        let topology = Vec::from_iter(records.filter(|record| is_topology_record(record)).cloned());
+        let has_queued_stations = !topology.is_empty();
         let mut registry = published.clone();
-        registry.insert_all(Vec::from_iter(
-            records.filter(|record| is_topology_record(record)).cloned(),
-        ))?;
+        registry.insert_all(topology)?;
         let additions = list_addition_records(&changes);
         // `add --offline` could not check the clock that dated them.
         if !additions.is_empty() {
             self.runtime.block_on(self.client.check_clock())?;
         }
         let sensors = QueuedSensors::new(&registry, &additions, get_wall_time_ms());
-        let joins_site = |(id, sensor): &(SensorId, &Sensor)| {
-            (registry.list_site_devices(&sensor.site).iter()).any(|device| device != id)
-        };
+        let has_joining_sensor =
+            (sensors.kept.iter()).any(|(id, sensor)| joins_site(&registry, *id, sensor));
         let is_outdated =
             (additions.iter()).any(|record| has_outdated_key_epoch(&registry, record));
-        if sensors.displaced.is_empty() && !is_outdated && !sensors.kept.iter().any(joins_site) {
+        if sensors.displaced.is_empty() && !is_outdated && !has_joining_sensor {
             return Ok(Vec::new());
         }
         let discarded_ids = DiscardedIds {
             sensors: sensors.displaced.iter().map(|(id, _)| *id).collect(),
             ..DiscardedIds::default()
         };
-        let mut revision = Revision::default();
+        let (mut revision, mut revised_registry) = (Revision::default(), registry.clone());
         for change in &changes {
             let is_orphan = |record: &Record| {
                 published.get_record(&record.id()).is_none() && discarded_ids.is_named_by(record)
@@ -297,13 +296,18 @@ impl Session {
             }
             let records =
                 revision.discard_records(&records, is_orphan, "their sensors have new ids");
-            registry.insert_all(records.clone())?;
+            revised_registry.insert_all(records.clone())?;
             revision.remaining.push(records);
         }
         let repeat_sensors = || -> Result<ChangeBuilder> {
             let key = self.deployment.load_operator_key()?;
-            let mut builder = self.start_change_from(registry.clone(), key)?;
-            builder.repeat_sensors(&sensors.kept)?;
+            let mut builder = self.start_change_from(revised_registry.clone(), key)?;
+            let mut kept = Vec::from_iter(sensors.kept.iter().map(|&(id, it)| (id, it.clone())));
+            // The bundles of queued stations hold the queued definitions, and cannot be asked for them.
+            if !has_queued_stations {
+                builder.update_installation_times(&mut kept);
+            }
+            builder.repeat_sensors(kept)?;
             Ok(builder)
         };
         let mut builder = repeat_sensors().context("cannot sign the queued sensors again")?;

@@ -46,7 +46,7 @@ pub use pastnet_storage::{ListenAddresses, LoraSettings, StationDirectory};
 pub use planner::{CaptureRisk, MAX_CELLS_PER_RELAY, PlanReport, RadioPlan, RadioSettings};
 pub use provision::{Provisioned, create_placement_rng, provision};
 pub use rekeys::{has_outdated_key_epoch, list_sensors_without_rekeys};
-pub use renumbering::{QueuedSensors, list_defined_sensors};
+pub use renumbering::{QueuedSensors, joins_site, list_defined_sensors};
 pub use series::{has_root_record, list_series_conflicts};
 pub use site_series::{
     SeriesConflict, SiteSeries, describe_unused_records, list_series_sites, require_no_conflicts,

@@ -9,10 +9,14 @@ use pastnet_protocol::SensorId;
 use crate::change::{ChangeBuilder, split_entries};
 use crate::spec::SensorSpec;
 
+/// A definition that is at most this old keeps its installation time. It can be on its way to the
+/// stations, after an interrupted write.
+const MAX_INSTALLATION_AGE_MS: u64 = 60_000;
+
 /// The sensors of some queued records, each with its provisional id, in the order of the records.
 #[derive(Default)]
 pub struct QueuedSensors<'a> {
-    /// Those that keep their ids.
+    /// Those that keep their ids, with the published definition if that differs only in its installation time.
     pub kept: Vec<(SensorId, &'a Sensor)>,
     /// Those whose number, name or predecessor is taken, whose cell does not exist, or whose
     /// installation time is in the future.
@@ -29,10 +33,28 @@ pub fn list_defined_sensors(record: &Record) -> impl Iterator<Item = (SensorId, 
     entries.filter_map(|(id, sensor)| Some((id, sensor.as_ref()?)))
 }
 
+/// Returns whether the site of `sensor`, which has `id`, has another device in `registry`.
+pub fn joins_site(registry: &Registry, id: SensorId, sensor: &Sensor) -> bool {
+    (registry.list_site_devices(&sensor.site).iter()).any(|device| *device != id)
+}
+
+/// Returns whether [`ChangeBuilder::update_installation_times`] applies to such a definition. A
+/// replacement keeps its time, because its predecessor's service has ended then.
+fn has_provisional_time(registry: &Registry, id: SensorId, sensor: &Sensor) -> bool {
+    sensor.predecessor.is_none() && joins_site(registry, id, sensor)
+}
+
+fn with_installation_time(sensor: &Sensor, installed_at_ms: u64) -> Sensor {
+    Sensor {
+        installed_at_ms,
+        ..sensor.clone()
+    }
+}
+
 impl<'a> QueuedSensors<'a> {
     /// Compares the sensors of `records` with `published`, which holds those of `records` that a
     /// station has stored. `now_ms` is a time that the stations confirm.
-    pub fn new(published: &Registry, records: &'a [Record], now_ms: u64) -> Self {
+    pub fn new(published: &'a Registry, records: &'a [Record], now_ms: u64) -> Self {
         let latest_ms = now_ms + 2 * published.parameters().clock_tolerance_ms;
         let mut used_ids = HashSet::new();
         for record in published.list_records() {
@@ -43,6 +65,14 @@ impl<'a> QueuedSensors<'a> {
         let (mut kept_names, mut displaced_ids) = (HashSet::new(), HashSet::new());
         let mut sensors = Self::default();
         for (id, sensor) in records.iter().flat_map(list_defined_sensors) {
+            // A definition from before `update_installation_times` can reach the cell first. It is
+            // then this sensor's, and still needs the site's device list.
+            let is_same_device = |other: &&Sensor| {
+                with_installation_time(sensor, other.installed_at_ms) == **other
+                    && has_provisional_time(published, id, sensor)
+            };
+            let sensor =
+                (published.get_original_sensor(id).filter(is_same_device)).unwrap_or(sensor);
             let is_published = published.get_original_sensor(id) == Some(sensor);
             let is_free = published.get_members(id.cell()).is_some()
                 && (is_published || !used_ids.contains(&id) && sensor.installed_at_ms <= latest_ms)
@@ -66,15 +96,27 @@ impl<'a> QueuedSensors<'a> {
 }
 
 impl ChangeBuilder {
-    /// Defines `sensors` again under their ids, and derives their other records from the present
-    /// registry. The entries stay the same, because a station may hold the earlier records.
-    pub fn repeat_sensors(&mut self, sensors: &[(SensorId, &Sensor)]) -> Result<()> {
-        let mut sensors = sensors.to_vec();
+    /// Dates from now on those of the queued `sensors` that join a site, unless the registry defines
+    /// their ids. They have had no keys, and their silence would reduce the site's coverage.
+    pub fn update_installation_times(&self, sensors: &mut [(SensorId, Sensor)]) {
+        let registry = self.get_registry();
+        for (id, sensor) in sensors {
+            if self.now_ms.saturating_sub(sensor.installed_at_ms) > MAX_INSTALLATION_AGE_MS
+                && registry.get_original_sensor(*id).is_none()
+                && has_provisional_time(registry, *id, sensor)
+            {
+                sensor.installed_at_ms = self.now_ms;
+            }
+        }
+    }
+
+    /// Defines `sensors` again under their ids, and derives their other records from the present registry.
+    pub fn repeat_sensors(&mut self, mut sensors: Vec<(SensorId, Sensor)>) -> Result<()> {
         sensors.sort_by_key(|(id, _)| *id);
         let runs = sensors
             .chunk_by(|(left, _), (right, _)| left.cell() == right.cell() && left.0 + 1 == right.0);
         let chunks = runs.flat_map(|run| split_entries(run, |(_, sensor)| &sensor.attributes));
-        let create_body = |chunk: &[(SensorId, &Sensor)]| {
+        let create_body = |chunk: &[(SensorId, Sensor)]| {
             let entries = chunk.iter().map(|(_, sensor)| Sensor::clone(sensor));
             RecordBody::Sensors(SensorBatch::new(chunk[0].0, entries))
         };

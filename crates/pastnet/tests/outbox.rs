@@ -6,7 +6,7 @@ use std::fs;
 
 use common::Cluster;
 use pastnet_client::Client;
-use pastnet_deployment::{ChangeBuilder, DeploymentEditor, time::get_wall_time_ms};
+use pastnet_deployment::{ChangeBuilder, DeploymentEditor, SensorSpec, time::get_wall_time_ms};
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{ReaderStore, Record, RecordBody, Registry, Sensor, SensorBatch};
 use pastnet_protocol::{CellId, SensorId};
@@ -330,4 +330,64 @@ fn repetition_completes_an_addition_that_another_machine_began() {
     put_definitions(list_queued_records(&laptop));
     office.run_ok(&split_words("add --sensors-file new.csv"));
     assert_complete(2);
+}
+
+/// Queues a second meter of `site-0`, dated `installed_at_ms`, and returns its id and its definition's record.
+fn queue_meter(machine: &Cluster, installed_at_ms: u64) -> (SensorId, Record) {
+    let (deployment, registry) = (machine.open_deployment(), fetch_registry(machine));
+    let spec = SensorSpec {
+        name: "second".to_owned(),
+        audible_station_count: 3,
+        ..SensorSpec::from(registry.get_sensor(SensorId(0)).unwrap())
+    };
+    let mut builder = ChangeBuilder::new(
+        registry,
+        deployment.load_coverage().unwrap(),
+        deployment.load_operator_key().unwrap(),
+        installed_at_ms,
+    );
+    let id = builder.add_sensors(&[spec]).unwrap()[0];
+    let change = builder.finish();
+    let editor = DeploymentEditor::open(&deployment).unwrap();
+    editor.commit(&change).unwrap();
+    (id, change.records[0].clone())
+}
+
+/// Publishes the outbox of `machine`, asserts that `sensor` is attested and in a device list, and
+/// returns its installation time.
+fn publish_meter(machine: &Cluster, sensor: SensorId) -> u64 {
+    machine.run_ok(&["publish"]);
+    let registry = fetch_registry(machine);
+    assert_eq!(registry.list_named_sensors("second"), [sensor]);
+    assert!(registry.is_sensor_confirmed(sensor));
+    let list = registry.list_device_lists(SensorId(0)).next().unwrap();
+    assert_eq!(list.devices, [SensorId(0), sensor]);
+    registry.get_sensor(sensor).unwrap().installed_at_ms
+}
+
+#[test]
+fn queued_device_joins_its_site_at_its_publication() {
+    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let start_ms = get_wall_time_ms();
+    let (sensor, _) = queue_meter(&office, start_ms - 3_600_000);
+    assert!(publish_meter(&office, sensor) >= start_ms);
+}
+
+#[test]
+fn queued_device_gets_its_device_list_if_the_stations_hold_an_earlier_definition() {
+    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let (laptop, now_ms) = (office.create_second_machine(), get_wall_time_ms());
+    let (sensor, earlier_record) = queue_meter(&laptop, now_ms - 7_200_000);
+    assert_eq!(queue_meter(&office, now_ms - 3_600_000).0, sensor);
+    put_records(&office, sensor.cell(), &[earlier_record]);
+    assert_eq!(publish_meter(&office, sensor), now_ms - 7_200_000);
+}
+
+#[test]
+fn device_that_is_queued_with_stations_keeps_its_definition() {
+    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let installed_at_ms = get_wall_time_ms() - 3_600_000;
+    let (sensor, _) = queue_meter(&office, installed_at_ms);
+    office.run_ok(&["add", "--stations", "1", "--relay-only", "--offline"]);
+    assert_eq!(publish_meter(&office, sensor), installed_at_ms);
 }
