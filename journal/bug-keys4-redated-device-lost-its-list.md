@@ -6,6 +6,6 @@
 
 **Cause.** `publish` signed a second definition, while the new stations' bundles held the first. The cell attested the first, and the second was skipped with its device list.
 
-**Fix.** That fix of J27 was undone: a queued device keeps its definition.
+**Fix.** A device that is queued with stations keeps its definition. Any other takes the definition that its cell has, and still gets its device list.
 
-**Test.** None of its own. The case J27 shows the reported gap that remains.
+**Test.** `device_that_is_queued_with_stations_keeps_its_definition` and `queued_device_gets_its_device_list_if_the_stations_hold_an_earlier_definition` in `crates/pastnet/tests/outbox.rs`.

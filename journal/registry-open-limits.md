@@ -35,10 +35,12 @@ It affects only readings that were overdue and in flight at that raise, and it u
 ## Dates in the future
 
 A signed date cannot change, and ignoring it would need a clock in the offline verifier. A record that supersedes another is dated after it. `key revoke --void-from` voids a thief's future
-records with the others. A withdrawal counts [from its attestation at the latest](bug-verdicts-6c-future-withdrawal-hid-clone.md).
+records with the others. A change that a future record would override [is refused](bug-future-record-overrode-later-change.md). A withdrawal counts [from its attestation at the latest](bug-verdicts-6c-future-withdrawal-hid-clone.md).
 
 ## Two definitions of one cell or relay id
 
 Two machines that both hold the root key can each publish one to a different part of a partition. Both cells may then have acked readings under the same sensor ids, so either choice loses one cell's.
 Preferring the earlier definition loses the other cell instead, and refusing both loses two. The ids are in the sensors' keys and in every signature, so neither cell can be renumbered.
+Requiring one fixed cell's quorum before a new cell is published does not prevent it: the new stations' bundles hold the definition, and spread it once they start.
+Refusing the new cell's sensor keys while its definition is queued protects only the machine that has the queue, and lets one dead cell block every new one.
 `publish` reports a displaced relay, which has no evidence to lose.

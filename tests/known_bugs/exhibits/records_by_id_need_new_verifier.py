@@ -1,11 +1,10 @@
-"""Release 0.4.0 must still verify its own exhibit under the records for its id, after one station that signed nothing of it was replaced.
+"""The upgrade step for an exhibit of release 0.4.0, after one station that signed nothing of it was replaced.
 
-control: the records are requested for the exhibit's path. Needs $PASTNET_PREVIOUS_BINARY.
+The present verifier accepts it under the records for its id, and release 0.4.0 under those for its path. Needs $PASTNET_PREVIOUS_BINARY.
 """
 
 import os
 import re
-import sys
 
 from harness import BINARY, Cluster, check_condition, run_main
 
@@ -27,14 +26,14 @@ def main():
     cluster.run_command("up", "--no-gateway", "--timeout", "180s")
     options = ["--id", "station-6", "--reason", "test", "--yes", "--no-wait"]
     cluster.run_command("replace-station", *options)
-    selection = "exhibit" if "control" in sys.argv else exhibit_id
-    cluster.run_command("records", selection, "--output", "records.json")
-    options = ["exhibit", "--root", cluster.fingerprint, "--records", "records.json"]
-    result = cluster.run_command("verify", *options, check=False, binary=PREVIOUS_BINARY)
-    check_condition(
-        result.returncode == 0,
-        f"the previous verifier exits with {result.returncode}: {result.stderr.strip()[-400:]}",
-    )
+    for selection, binary in (exhibit_id, BINARY), ("exhibit", PREVIOUS_BINARY):
+        cluster.run_command("records", selection, "--output", "records.json")
+        options = ["exhibit", "--root", cluster.fingerprint, "--records", "records.json"]
+        result = cluster.run_command("verify", *options, check=False, binary=binary)
+        check_condition(
+            result.returncode == 0,
+            f"{binary} exits with {result.returncode}: {result.stderr.strip()[-400:]}",
+        )
 
 
 run_main(main)

@@ -1,10 +1,12 @@
 """A device that an operator key adds must not change its site's total for an earlier time (R6, R9; J27).
 
 The operator's clock is an hour behind while `add --offline` runs, which gives the device an early installation time. control: the clock is right.
+with_stations: a relay is queued too.
 """
 
 import os
 import shutil
+import sys
 import time
 
 from harness import check_condition, create_faketime_environment, format_time, log_message, run_main
@@ -17,6 +19,8 @@ def main():
     start = time.time() + 4
     cluster.run_command("fleet", "--duration", "14s")
     time.sleep(2)
+    if "with_stations" in sys.argv:
+        cluster.run_command("add", "--offline", "--stations", "1", "--relay-only")
     for name in "root", "authority":
         shutil.move(os.path.join(cluster.deployment, name), cluster.get_path("offline-" + name))
     options = [

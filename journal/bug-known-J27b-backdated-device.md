@@ -1,0 +1,17 @@
+# J27b: a thief's backdated device takes a site's past coverage to 0 (open)
+
+- **Found by** an independent tester (a model instance).
+- **Symptom.** A stolen operator key defines a silent parallel meter with the installation time 0. Past totals keep their value, at coverage 0, until `key revoke` voids it.
+- **Cause.** The signer chooses the installation time.
+- **Test.** The expected failure J27b.
+
+These designs were rejected on paper, and none was built:
+
+| Design | Fault |
+|---|---|
+| A device counts from its attestation | Definitions of earlier releases are attested at the upgrade, so a parallel meter that was silent before it drops out at full coverage |
+| A marked definition, or one after a root-signed date, counts from its attestation | `recover-cell` can lose an attestation. The next one moves the start by years, with the same wrong total |
+| A later record states when the device's service starts | A thief signs one for a silent parallel meter, which then drops out at full coverage |
+| Stations refuse, or do not attest, an old installation time | Catch-up, `restore` and the upgrade bring genuine old definitions. An unattested one must count, or a genuine meter drops out |
+
+Each trades a reported gap for a possible wrong total. A safe fix needs the root key to sign the start of service. It would also take nothing from a thief, who can exclude any past range with an annotation.
