@@ -16,7 +16,7 @@
 | A busy relay's requests waited 20 s behind its own backlog | They travel in the class `Records` during a catch-up |
 | Retransmitted frames do not yield to other traffic, and the backlog took half of the rest | For 30 s after its start, an origin defers both while a live, intact member is catching up. Heartbeats say so |
 
-The time of the last vouch was also read too late, when a new block could have raised it. It is now read after the replay.
+The time of the last vouch was also read too late, when a new block could have raised it. That part [is fixed](bug-last-vouch-time-read-late.md).
 
 | Simulated, three blackouts, cumulative | First tainted row |
 |---|---|

@@ -249,7 +249,11 @@ impl ItemSet for ReadingSet {
 ///
 /// The filter is the result of [`Self::create_filter`].
 #[derive(Default)]
-pub struct BlockSet;
+pub struct BlockSet {
+    /// The ledger's `get_last_vouched_ms` after the replay. A later block raises that if it restores
+    /// the witnesses of a vouched row, which then takes the block's `stored_s`.
+    pub replayed_vouch_ms: u64,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BlockId {
@@ -283,7 +287,7 @@ impl BlockSet {
     /// Returns the first and last timestamp of the recent blocks, the age of a copy that began at the
     /// monotonic `started_ms`, and `from_ms`. Only what a peer stored between those two is needed. An intact
     /// disk holds all that it acknowledged, and each earlier forgery would lengthen every peer's list.
-    pub fn create_filter(io: &SlotIo<'_>, started_ms: u64) -> [u64; 4] {
+    pub fn create_filter(&self, io: &SlotIo<'_>, started_ms: u64) -> [u64; 4] {
         let (context, wall_ms) = (io.context, io.context.now.wall_ms);
         // The backfill of `ReadingSet` has brought the witnesses from `recent_ms` on.
         let recent_ms =
@@ -291,7 +295,8 @@ impl BlockSet {
         let age_ms = context.now.monotonic_ms - started_ms;
         // Blocks after `cutoff_ms` may be in flight, so that their digests would differ.
         let cutoff_ms = wall_ms.saturating_sub(age_ms + context.get_transit_ms());
-        let vouched_ms = io.store.ledger().get_last_vouched_ms() * u64::from(!io.store.is_stale());
+        let vouched_ms = (io.store.ledger().get_last_vouched_ms()).min(self.replayed_vouch_ms)
+            * u64::from(!io.store.is_stale());
         let margin_ms = context.parameters().clock_tolerance_ms + context.get_transit_ms();
         let from_ms = vouched_ms.saturating_sub(margin_ms).min(cutoff_ms);
         let recent_ms = recent_ms.clamp(from_ms, cutoff_ms);

@@ -85,6 +85,7 @@ impl Synchronizer {
     /// Begins the catch-up of the store, whose log has been replayed.
     pub fn start(&mut self, io: &SlotIo<'_>) {
         (self.catch_up.started_ms, self.was_stale) = (io.get_now_ms(), io.store.is_stale());
+        self.blocks.set.replayed_vouch_ms = io.store.ledger().get_last_vouched_ms();
         self.testimony.set.start_announcements(io);
         self.readings.start_backfill(io);
     }
@@ -256,7 +257,8 @@ impl Synchronizer {
                 }
                 Stage::Certificates if self.certificates.is_synchronized(peer) => {
                     let started_ms = copy.started_ms.max(self.catch_up.started_ms);
-                    (self.blocks).start_pass(peer, &BlockSet::create_filter(io, started_ms));
+                    let filter = self.blocks.set.create_filter(io, started_ms);
+                    self.blocks.start_pass(peer, &filter);
                     Stage::Blocks
                 }
                 Stage::Blocks if self.blocks.is_synchronized(peer) && is_rebuilt => {

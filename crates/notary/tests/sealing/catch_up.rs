@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use pastnet_evidence::{LeafRef, LeafWriter, Parameters};
-use pastnet_notary::message::{CellMessage, SealMessage, SetKind, SyncMessage};
+use pastnet_notary::message::{CellMessage, SaveBatch, SealMessage, SetKind, SyncMessage};
 use pastnet_protocol::{ClockError, Decimal, Payload, ReadingRef};
 use pastnet_storage::{FileSystem, Segment};
 use rand::{Rng, SeedableRng};
@@ -136,6 +136,39 @@ fn only_a_stale_disk_copies_the_blocks_from_before_its_last_vouch() {
         assert_eq!(count_listed_forgeries(&mut cell, restarted), expected_count);
         cell.stations[restarted].data.erase();
     }
+}
+
+#[test]
+fn old_frame_that_arrives_during_a_catch_up_does_not_shorten_the_copy_of_blocks() {
+    let mut cell = start_unsealed_cell();
+    let (restarted, peer) = (cell.find_holder(0), cell.find_holder(1));
+    let saves = record_messages(&mut cell, move |sender, receiver, message| match message {
+        CellMessage::Save(batch) if receiver == restarted => Some((sender, batch.frames.to_vec())),
+        _ => None,
+    });
+    // The first readings are packed, which drops their witnesses.
+    cell.run_for(400_000);
+    cell.is_sampling = false;
+    cell.run_for(5000);
+    cell.stations[restarted].node = None;
+    save_forged_blocks(&mut cell, peer, 0..3);
+    cell.run_for(70_000);
+    cell.filter = Box::new(|_, _, message| !matches!(message, CellMessage::Sync(_)));
+    cell.restart(restarted);
+    cell.run_for(3000);
+    for (sender, frames) in &saves.take()[..20] {
+        let batch = SaveBatch {
+            number: 0,
+            stated_time_ms: cell.now_ms,
+            frames,
+        };
+        cell.inject_cell_message(*sender, restarted, CellMessage::Save(batch));
+    }
+    cell.filter = Box::new(|_, _, _| true);
+    cell.run_for(10_000);
+    let status = cell.get_status(restarted);
+    assert!(status.is_caught_up);
+    assert_eq!(status.uncertified_readings, 3);
 }
 
 #[test]
