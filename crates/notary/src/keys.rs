@@ -25,7 +25,7 @@ use crate::{FatalError, Now, Result};
 pub const MAX_CONFIRMATION_OFFSET_MS: u64 = 600_000;
 
 pub(crate) struct KeyStore {
-    file_system: Arc<dyn FileSystem>,
+    pub file_system: Arc<dyn FileSystem>,
     pub signer: Signer,
     /// The last confirmed time, or else the start of the signing key's period.
     trusted_time: Now,

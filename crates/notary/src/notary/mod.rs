@@ -126,7 +126,7 @@ impl Notary {
         notary.adapt_to_registry(&station.registry_store);
         let context = &notary.create_context(station, station.now);
         let io = &mut SlotIo::new(context, &mut notary.store, &mut notary.actions);
-        replay::restore_state(io, &*station.data, &locations)?;
+        replay::restore_state(io, &*station.data, &*station.keys.file_system, &locations)?;
         notary.sync.start(io);
         notary.broadcast_heartbeat(context, true);
         Ok(Some(notary))

@@ -18,9 +18,38 @@ pub struct Fence {
     lifted_stations: Vec<StationId>,
 }
 
-/// Returns the path of the empty file that marks a refill while `station` was retiring.
-pub(super) fn get_marker_path(cell: CellId, station: StationId) -> String {
-    format!("cell-{}/refilled-{}", cell.0, station.0)
+/// The empty files that mark a refill while a station was retiring. The data directory and the keys
+/// directory each have one, so that the loss or rollback of either does not hide the refill.
+pub struct RefillMarkers<'a> {
+    pub data: &'a dyn FileSystem,
+    pub keys: &'a dyn FileSystem,
+    pub cell: CellId,
+}
+
+impl RefillMarkers<'_> {
+    fn list_paths(&self, station: StationId) -> [(&dyn FileSystem, String); 2] {
+        let (cell, station) = (self.cell.0, station.0);
+        [
+            (self.keys, format!("refilled-{cell}-{station}")),
+            (self.data, format!("cell-{cell}/refilled-{station}")),
+        ]
+    }
+
+    pub(super) fn has_marker(&self, station: StationId) -> Result<bool> {
+        for (directory, path) in self.list_paths(station) {
+            if directory.open_file(&path)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn write_markers(&self, station: StationId) -> Result<()> {
+        for (directory, path) in self.list_paths(station) {
+            directory.replace_file(&path, &[])?;
+        }
+        Ok(())
+    }
 }
 
 impl Fence {
@@ -30,18 +59,12 @@ impl Fence {
     }
 
     /// Reads the markers of the retiring members, after writing them if the disk `is_stale`.
-    pub fn open_markers(
-        &mut self,
-        data: &dyn FileSystem,
-        cell: CellId,
-        is_stale: bool,
-    ) -> Result<()> {
+    pub fn open_markers(&mut self, markers: &RefillMarkers<'_>, is_stale: bool) -> Result<()> {
         for &station in &self.retiring_stations {
-            let path = get_marker_path(cell, station);
             if is_stale {
-                data.replace_file(&path, &[])?;
+                markers.write_markers(station)?;
             }
-            (self.lifted_stations).extend(data.open_file(&path)?.map(|_| station));
+            (self.lifted_stations).extend(markers.has_marker(station)?.then_some(station));
         }
         Ok(())
     }

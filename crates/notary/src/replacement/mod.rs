@@ -13,7 +13,7 @@ mod voided_certificates;
 mod voided_proofs;
 mod voided_seals;
 
-pub use self::fence::Fence;
+pub use self::fence::{Fence, RefillMarkers};
 pub use self::key_proof_file::{KeyProofFile, KeyProofs};
 pub use self::listing::list_statements;
 pub use self::recent_statements::RecentStatements;

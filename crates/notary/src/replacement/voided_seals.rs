@@ -5,7 +5,7 @@ use pastnet_evidence::read::SegmentId;
 use pastnet_protocol::CellId;
 use pastnet_storage::{FileSystem, SegmentReader};
 
-use super::fence;
+use super::RefillMarkers;
 use crate::Result;
 use crate::context::{Context, SlotIo};
 
@@ -20,16 +20,16 @@ fn create_marker(cell: CellId, tenure: &Tenure) -> (String, [u8; 8]) {
 pub fn list_unchecked_retirements<'a>(
     context: &Context<'a>,
     data: &dyn FileSystem,
+    markers: &RefillMarkers<'_>,
 ) -> Result<Vec<&'a Tenure>> {
     let (cell, mut unchecked) = (context.membership.cell, Vec::new());
     let tenures = context.registry.list_tenures(cell).iter();
     for tenure in tenures.filter(|tenure| tenure.until_ms.is_some()) {
         let (path, expected) = create_marker(cell, tenure);
-        let refill_path = fence::get_marker_path(cell, tenure.station);
         // The marker of releases up to 0.4.0 is empty.
         let is_current = |bytes: Vec<u8>| bytes.is_empty() || bytes == expected;
         if (tenure.may_void_data_of(context.membership.get_own_station())
-            || data.open_file(&refill_path)?.is_some())
+            || markers.has_marker(tenure.station)?)
             && !data.read_file(&path).ok().flatten().is_some_and(is_current)
         {
             unchecked.push(tenure);

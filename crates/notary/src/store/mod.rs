@@ -87,7 +87,8 @@ impl Store {
             locations.push(location)
         })?;
         let mark = station.keys.marks.get_slot_mark(cell);
-        let (voided_file, is_file_damaged) = VoidedProofFile::open(station.data.clone(), cell);
+        let (voided_file, is_file_damaged) =
+            VoidedProofFile::open(station.data.clone(), station.keys.file_system.clone(), cell)?;
         let is_stale = recovery.is_damaged
             || is_file_damaged
             || mark.map_or(tenure.generation > 0, |mark| {

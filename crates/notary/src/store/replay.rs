@@ -13,7 +13,7 @@ use crate::ledger::{Arrival, Row, Source};
 use crate::message::decode_value;
 use crate::packed::iterate_items;
 use crate::replacement::{
-    VoidedProofs, derive_key_proofs, holds_certificates, list_affected_certificates,
+    RefillMarkers, VoidedProofs, derive_key_proofs, holds_certificates, list_affected_certificates,
     list_unchecked_retirements, list_voided_seals, mark_retirement_checked,
 };
 use crate::save::Saver;
@@ -23,11 +23,13 @@ use crate::{FatalError, Result};
 pub fn restore_state(
     io: &mut SlotIo<'_>,
     data: &dyn FileSystem,
+    keys: &dyn FileSystem,
     locations: &[Location],
 ) -> Result<()> {
     io.store.checkpoint_ms = io.context.now.monotonic_ms;
     let cell = io.store.cell();
-    let tenures = list_unchecked_retirements(io.context, data)?;
+    let markers = &RefillMarkers { data, keys, cell };
+    let tenures = list_unchecked_retirements(io.context, data, markers)?;
     let seal_ids = list_voided_seals(io, &tenures)?;
     io.store.record_voided_proofs(VoidedProofs {
         seal_ids: seal_ids.clone(),
@@ -59,7 +61,7 @@ pub fn restore_state(
     }
     (tenures.iter()).try_for_each(|tenure| mark_retirement_checked(data, cell, tenure))?;
     adopt_segments(io.store)?;
-    io.store.fence.open_markers(data, cell, io.store.is_stale)
+    io.store.fence.open_markers(markers, io.store.is_stale)
 }
 
 /// Reads a successor's key proofs, or derives them once if it has no file of them.

@@ -4,7 +4,7 @@ use pastnet_evidence::{Excerpt, Subject};
 use pastnet_notary::StationLogic;
 use pastnet_notary::message::{CellMessage, SealMessage, SetKind};
 use pastnet_protocol::StationId;
-use pastnet_storage::Segment;
+use pastnet_storage::{FileSystem, Segment};
 
 use crate::alarms::open_sensors;
 use crate::captured::{MISSING_VALUE, sign_forged_readings};
@@ -112,6 +112,25 @@ fn voided_disk_that_also_lost_data_needs_q_intact_peers() {
 }
 
 #[test]
+fn disk_that_lost_its_file_of_voided_proofs_needs_q_intact_peers() {
+    let mut cell = start_idle_cell();
+    let voided = create_certificate(&cell, INDEX);
+    write_back(&mut cell, ABSENT, &voided);
+    replace_without_absent_member(&mut cell);
+    cell.stations[ABSENT].data.remove("cell-0/voided").unwrap();
+    for _ in 0..2 {
+        cell.restart(ABSENT);
+        cell.run_for(10_000);
+        assert!(!cell.get_status(ABSENT).is_caught_up);
+    }
+    cell.restart(0);
+    cell.run_for(10_000);
+    assert!(cell.get_status(ABSENT).is_caught_up);
+    cell.restart(ABSENT);
+    assert!(cell.get_status(ABSENT).is_disk_intact);
+}
+
+#[test]
 fn voided_seal_is_replaced_by_a_valid_copy_from_fewer_than_q_peers() {
     let mut cell = start_cell();
     // Only the copies of `ABSENT` and of the retiring station need the latter's signature.
@@ -208,6 +227,50 @@ fn member_that_refilled_after_its_final_list_checks_its_disk_against_the_replace
     assert!(is_listed_as_certified(&mut cell, 0, INDEX));
     put_records(&mut cell, 0..1, &records);
     assert!(!cell.get_status(0).is_disk_intact);
+}
+
+#[test]
+fn member_that_lost_one_refill_marker_checks_its_disk_against_the_replacement() {
+    for is_keys_directory in [false, true] {
+        let mut cell = start_idle_cell();
+        let certificate = create_certificate(&cell, INDEX);
+        cell.filter = Box::new(|sender, _, message| {
+            !matches!(message, CellMessage::Seal(_))
+                && (sender != ABSENT || !has_items(message, SetKind::Testimony))
+        });
+        write_back(&mut cell, ABSENT, &certificate);
+        revoke_retiring_station(&mut cell);
+        let records = create_replacement(&mut cell, StationId(RETIRING as u16), 0..ABSENT).records;
+        cell.filter = Box::new(|_, _, message| !matches!(message, CellMessage::Seal(_)));
+        erase_disk(&mut cell, 0);
+        remove_refill_marker(&mut cell, 0, is_keys_directory);
+        assert!(is_listed_as_certified(&mut cell, 0, INDEX));
+        put_records(&mut cell, 0..1, &records);
+        assert!(!cell.get_status(0).is_disk_intact, "{is_keys_directory}");
+    }
+}
+
+#[test]
+fn member_that_lost_one_refill_marker_allows_no_second_refill() {
+    for is_keys_directory in [false, true] {
+        let mut cell = start_idle_cell();
+        revoke_retiring_station(&mut cell);
+        erase_disk(&mut cell, 0);
+        remove_refill_marker(&mut cell, 0, is_keys_directory);
+        erase_disk(&mut cell, ABSENT);
+        assert!(!cell.get_status(ABSENT).is_caught_up, "{is_keys_directory}");
+    }
+}
+
+/// Removes the marker from one directory of the station, and restarts it.
+fn remove_refill_marker(cell: &mut TestCell, station_index: usize, is_keys_directory: bool) {
+    let station = &cell.stations[station_index];
+    let directory = [&station.data, &station.keys][usize::from(is_keys_directory)];
+    let mut paths = directory.list_all_files().into_iter().map(|(path, _)| path);
+    (directory.remove(&paths.find(|path| path.contains("refilled-")).unwrap())).unwrap();
+    cell.restart(station_index);
+    cell.run_for(10_000);
+    assert!(cell.get_status(station_index).is_caught_up);
 }
 
 #[test]
