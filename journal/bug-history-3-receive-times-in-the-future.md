@@ -16,4 +16,8 @@ within one period of its time, so that stolen keys cannot backdate a declaration
 cannot tell three days ahead from three days without power, after which it must erase its keys. Lifting the rule would therefore give that power to thieves. Replacing the stations ends it, as does waiting.
 A captured member that states a late time while two others are down also brings back the bound.
 
+**Attempt, not kept.** With `may_be_endorsed_by` accepting keys of up to 7 days later, the registry accepted a declaration that `q` later keys had backdated by two hours:
+`proof_needs_valid_statements_of_more_than_k_members` failed. Such a declaration taints readings that verified before the capture. Keeping the skipped keys instead would let a later thief sign
+for those periods. A fix needs a statement from outside the cell that its keys are early, which is a new kind of record for both verifiers.
+
 **Cost.** Each seal of that time is overdue, and keeps its testimony.

@@ -9,8 +9,15 @@ times the size of all segments. It takes more than `k` declared stations. That f
 **J32: a verified reading is `pending` again after a disk loss during an open read.** A slot lists a certificate, loses its disk and catches up before its peers have the certificate. With `k` captured
 members, a later quorum can then lack it until the honest holders have passed it on. A second round of summaries in every read would detect the restart.
 
+An attempt got as far as the model. Without its exclusion of that disk loss, `CellModel` finds a counterexample. If the loss instead invalidates the open read, which is what a second round would
+achieve, every property holds in 10,816,768 states. The reader was not changed: it needs a second round of summaries for each page with unsealed readings, whose effect on slow links
+and on the write-back is unmeasured. A delay before each refill is no substitute, since a page's summaries can be as far apart as its timeout, which the reader chooses.
+
 **J34: a refuted row has another reason in a range without the refuting reading.** Only a captured station lists the row, so no honest one searches for what refutes it. The reader would have to ask
 for that by index, and segments are indexed by time. Neither answer is `verified`.
+
+No change of the reader alone can give `conflict` there. The honest answers for the short range are the same whether or not the refuting reading exists, and without it `pending` is right.
+The other way to agree is to give `pending` in the long range too, which hides a proven conflict and changes the verdicts of existing exhibits. Neither was built.
 
 **`flooding-thief`: rows are not in index order.** A read is paged by time. In the scenario the original's reading 15 is dated after the thief's 12,901, and comes in the next page. Certified readings
 ascend in both, so only uncertified rows are out of order. Ordering them means holding back a sensor's whole answer, which has no bound and would outlast the check for new declarations.

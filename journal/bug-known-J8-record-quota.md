@@ -17,6 +17,9 @@ order of arrival, and the case J8 then stored 0 bytes. But a sensor definition t
 reuse its number, and the voided device holds that number's keys: a possible wrong `verified` in exchange for a full disk. That is an argument from reading. Exempting definitions leaves the attack as it is.
 A fix must first cancel every void number under the root key, and stations may drop records only once they hold that statement.
 
+**Considered, not built.** Applying the clients' quota to a revoked key's records in gossip still admits 256 MiB in each scope. A captured peer could also fill that quota on a refilling station first,
+which then lacks the void definitions as above. Honest stations would keep different sets, and request the skipped records from each other in every pass.
+
 **Test.** `records_beyond_the_quota_of_an_operator_key_are_refused_and_its_revocation_is_not` in `crates/notary/tests/sealing/captured.rs`.
 
 **Cost.** A key that reaches the quota must be revoked, which keeps its records, and replaced.

@@ -25,6 +25,11 @@ A substitute cannot check the link tag. No verdict depends on that tag, but it k
 | Store the blocks as the substitute's own, or as the dead origin's | Forgeries would use up the candidates that acks need |
 | Authenticate them with the substitute's witness first | Adjacent holes sit in different relays' spools, a successor has no keys for them, and a sensor's last window may never close |
 
+**storage-3b has no complete fix that keeps those readings.** With a window length above 1, take a genuine block whose neighbours are still in other spools. Only the dead origin has the key of its link tag,
+and its witnesses cover readings that no member holds. Every live station therefore sees the same as for a forgery, and must store both or neither. Holding it back until its windows are whole
+would hide for good a genuine reading beside a lost one, for which the relay gave a receipt. A substitute could check its own witness at a window length of 1, if it is no successor.
+That was not built: it would pass the case, and leave the default configuration as it is.
+
 **Tests.** `crates/notary/tests/sealing/custody.rs`, and `crates/sim/tests/regressions/spool-for-dead-origins.toml`.
 
 **Cost.** While a member is dead, and after any replacement, a radio attacker can add uncertified rows in gaps and after a silent sensor's last reading. They never verify and

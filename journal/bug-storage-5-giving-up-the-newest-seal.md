@@ -18,7 +18,7 @@ deletion of one entry does not. A logged seal that is only in the list was given
 **Tests.** `cell_serves_after_every_member_has_given_up_a_recent_seal` failed without the fix. `loss_or_rollback_of_the_segments_with_their_catalog_is_stale` guards the proof, and passes
 with and without it. The tester's script and its control pass.
 
-**Cost.** One more file replacement for each seal; not measured. A member must have started once with this release before its newest seal is given up. A cell that is already stopped needs `recover-cell`.
+**Cost.** One more file replacement for each seal; not measured. A member must have started once with this release before its newest seal is given up ([stale6-2](bug-stale6-2.md)). A cell that is already stopped needs `recover-cell`.
 
 **L25 stays.** Reads of a seal without a copy fail until it is given up. That takes more than `f - 1` lost disks and the archive, and a member that gave it up by itself would answer
 with a range that is silently incomplete. The other half of L25, a cell that is lost just after a replacement, concerns the archive and was not examined here.
