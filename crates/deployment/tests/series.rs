@@ -303,6 +303,116 @@ fn rating_does_not_follow_a_device_to_an_existing_site() {
     );
 }
 
+/// Corrects `DEVICE`, the only device of `SITE`, to an existing site. Its records stay under `SITE`.
+fn correct_last_device_away(fixture: &mut Fixture) {
+    (fixture.amend_sensor(DEVICE, create_site("site of sensor-1"), Some(0), true)).unwrap();
+    assert_eq!(fixture.cell.registry.list_site_sensors(SITE), []);
+}
+
+/// Corrects the device of sensor-1's site to `SITE`, and returns it.
+fn correct_other_device_to_site(fixture: &mut Fixture) -> Result<SensorId> {
+    let other = SensorId::new(CELL, 1);
+    fixture.amend_sensor(other, create_site(SITE), Some(0), true)?;
+    Ok(other)
+}
+
+#[test]
+fn kept_records_apply_to_a_device_that_is_corrected_to_their_site_later() {
+    let mut fixture = Fixture::new();
+    let entries = [create_rating("2", "m"), create_entry(SeriesEffect::Exclude)];
+    fixture.add_entries(&entries);
+    correct_last_device_away(&mut fixture);
+    let other = correct_other_device_to_site(&mut fixture).unwrap();
+    assert_eq!(fixture.list_entries(other), entries);
+
+    // The fixture has signed the copy with the root key.
+    let record = fixture.find_record(&entries[1]);
+    let result = fixture.apply_change_with_key(&fixture.cell.root_key.clone(), |builder| {
+        builder.withdraw_series_record(&record, "wrong")
+    });
+    result.unwrap();
+    fixture.complete_series();
+    assert_eq!(fixture.list_entries(other), entries[..1]);
+    fixture.add_entries(&entries[1..]);
+    assert_eq!(fixture.list_entries(other), entries);
+}
+
+#[test]
+fn completion_copies_the_records_of_a_former_device() {
+    let mut fixture = Fixture::new();
+    let entries = [create_entry(SeriesEffect::Exclude)];
+    fixture.add_entries(&entries);
+    correct_last_device_away(&mut fixture);
+    let sensor = SensorId::new(CELL, 1);
+    let changes = vec![create_site(SITE)];
+    let amendments = vec![pastnet_evidence::SensorAmendment { sensor, changes }];
+    let result = fixture.apply_change_with_key(&fixture.cell.root_key.clone(), |builder| {
+        builder.amend_sensors(amendments, Some(0), "typo")
+    });
+    result.unwrap();
+    fixture.complete_series();
+    assert_eq!(fixture.list_entries(sensor), entries);
+}
+
+#[test]
+fn rating_of_a_former_device_does_not_replace_one_that_was_added_again() {
+    let mut fixture = Fixture::new();
+    let [first, second] = ["2", "3"].map(|coefficient| create_rating(coefficient, "m"));
+    fixture.add_entries(&[first.clone(), second.clone()]);
+    correct_last_device_away(&mut fixture);
+    let other = correct_other_device_to_site(&mut fixture).unwrap();
+    let result = fixture.apply_change_with_key(&fixture.cell.root_key.clone(), |builder| {
+        builder.add_series_entries(std::slice::from_ref(&first))
+    });
+    result.unwrap();
+    fixture.complete_series();
+    assert_eq!(fixture.list_entries(other), [second, first]);
+}
+
+#[test]
+fn records_of_a_former_device_follow_a_corrected_variable() {
+    let mut fixture = Fixture::new();
+    let mut entry = create_entry(SeriesEffect::Exclude);
+    fixture.add_entries(std::slice::from_ref(&entry));
+    correct_last_device_away(&mut fixture);
+    let other = correct_other_device_to_site(&mut fixture).unwrap();
+    let variable = FieldValue::Variable(0, "level".to_owned());
+    (fixture.amend_sensor(other, variable, Some(0), false)).unwrap();
+    let conflicts = list_series_conflicts(&fixture.cell.registry, &[SITE.to_owned()].into());
+    assert_eq!(conflicts, []);
+    entry.variable = "level".to_owned();
+    assert_eq!(fixture.list_entries(other), [entry]);
+}
+
+#[test]
+fn kept_offset_is_not_copied_to_a_device_with_another_unit() {
+    let mut fixture = Fixture::new();
+    let other = SensorId::new(CELL, 1);
+    (fixture.amend_sensor(other, create_unit("cm"), Some(0), false)).unwrap();
+    fixture.add_entries(&[create_offset("1")]);
+    correct_last_device_away(&mut fixture);
+    let result = correct_other_device_to_site(&mut fixture);
+    assert_refused(result.map(drop), "one number for values in the units");
+}
+
+#[test]
+fn site_with_kept_records_is_no_unused_name() {
+    let mut fixture = Fixture::new();
+    let other = SensorId::new(CELL, 1);
+    let entry = create_entry(SeriesEffect::Exclude);
+    fixture.add_entries(std::slice::from_ref(&entry));
+    (fixture.amend_sensor(DEVICE, create_site("site of sensor-2"), Some(0), true)).unwrap();
+    let other_entry = SeriesEntry {
+        site: "site of sensor-1".to_owned(),
+        ..create_offset("1")
+    };
+    fixture.add_entries(std::slice::from_ref(&other_entry));
+    let result = fixture.amend_sensor(other, create_site(SITE), Some(0), false);
+    assert_refused(result, "--keep-records");
+    correct_other_device_to_site(&mut fixture).unwrap();
+    assert_eq!(fixture.list_entries(other), [other_entry, entry]);
+}
+
 #[test]
 fn measured_variable_cannot_take_the_name_of_a_derived_one() {
     let mut fixture = Fixture::new();
