@@ -23,6 +23,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::declarations::{Declaration, describe_declarations};
 use super::documentation::Row;
+use super::exhibit::{TimeZoneParameter, take_time_zone};
 use super::readings::{AllRowsParameter, RowOptions};
 use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::Attestation;
@@ -562,7 +563,7 @@ async fn select_sensors(
 /// covers the whole basin.
 #[utoipa::path(
     get, path = "/api/v1/changes",
-    params(SensorFilter, FeedParameters, VerdictParameters, AllRowsParameter),
+    params(SensorFilter, FeedParameters, TimeZoneParameter, VerdictParameters, AllRowsParameter),
     responses((status = OK, description = "The changes of the cells that have a quorum.", body = Changes)),
 )]
 pub async fn get_changes(
@@ -579,6 +580,7 @@ pub async fn get_changes(
         .unwrap_or(VerdictSet::ALL),
         has_all_rows: parameters.take_fields::<AllRowsParameter>()?.all_rows.0,
     };
+    take_time_zone(&mut parameters, &gateway.client.get_registry())?;
     parameters.reject_unknown()?;
     let mut cursor = match cursor {
         Some(text) => Cursor::parse(&text)

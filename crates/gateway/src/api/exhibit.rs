@@ -120,7 +120,7 @@ pub(super) fn take_totals_options(
 
 /// The current records of some sensors, for `pastnet verify --records`
 #[utoipa::path(
-    get, path = "/api/v1/records", params(RecordsParameters, SensorFilter),
+    get, path = "/api/v1/records", params(RecordsParameters, SensorFilter, RangeParameters, TimeZoneParameter),
     responses((status = OK, description = "The records, with a quorum's signed as-of time.", content_type = "application/json")),
 )]
 pub async fn get_records(
@@ -134,6 +134,7 @@ pub async fn get_records(
             .map_err(ApiError::internal)?)
         .ok_or_else(|| ApiError::not_found(format!("exhibit {id:?} is not in this gateway's list")))
     };
+    take_time_zone(&mut parameters, &gateway.client.get_registry())?;
     let id = parameters.take_fields::<RecordsParameters>()?.exhibit;
     let entry = id.map(find_entry).transpose()?;
     let sensors = match &entry {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use utoipa::{IntoParams, ToSchema};
 
+use super::exhibit::{TimeZoneParameter, take_time_zone};
 use super::listings::Variable;
 use super::selection::{SensorParameter, resolve_one_sensor};
 use crate::error::{ApiError, ApiResult};
@@ -176,7 +177,7 @@ struct Gap {
 
 /// One variable of one sensor, reduced to at most 1,024 time buckets
 #[utoipa::path(
-    get, path = "/api/v1/plot", params(SensorParameter, PlotParameters, RangeParameters),
+    get, path = "/api/v1/plot", params(SensorParameter, PlotParameters, RangeParameters, TimeZoneParameter),
     responses((status = OK, description = "The points and gaps.", body = PlotBody)),
 )]
 pub async fn get_plot(
@@ -186,6 +187,7 @@ pub async fn get_plot(
     let (PlotParameters { variable, site }, range_ms) =
         (parameters.take_fields()?, parameters.take_range_ms()?);
     let (_, sensor) = resolve_one_sensor(&gateway, &mut parameters).await?;
+    take_time_zone(&mut parameters, &gateway.client.get_registry())?;
     parameters.reject_unknown()?;
     let mut attestation = gateway.replica.attest_cells([sensor.cell()]).await?;
     let catalog = gateway.get_catalog();

@@ -14,6 +14,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::documentation::{FormatName, RowFiles};
+use super::exhibit::{TimeZoneParameter, take_time_zone};
 use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::Attestation;
 use crate::error::{ApiError, ApiResult};
@@ -134,6 +135,7 @@ pub fn get_content_type(format: Format) -> [(header::HeaderName, &'static str); 
     params(
         SensorFilter,
         RangeParameters,
+        TimeZoneParameter,
         VerdictParameters,
         AllRowsParameter,
         FormatParameter,
@@ -158,6 +160,7 @@ pub async fn get_readings(
     };
     let (PagingParameters { limit, cursor }, range_ms) =
         (parameters.take_fields()?, parameters.take_range_ms()?);
+    take_time_zone(&mut parameters, &gateway.client.get_registry())?;
     let cursor = (cursor.as_deref().map(decode_cursor).transpose())
         .map_err(|error| ApiError::invalid(format!("cursor is invalid: {error}")))?;
     parameters.reject_unknown()?;

@@ -274,6 +274,22 @@ fn pages_and_the_change_feed_stay_consistent_while_readings_and_declarations_arr
 }
 
 #[test]
+fn every_endpoint_with_from_accepts_a_time_zone() {
+    let cluster = start_cluster();
+    for endpoint in ["readings", "changes", "plot", "records"] {
+        let target =
+            format!("/api/v1/{endpoint}?sensor=a&from=2020-01-01&time_zone=America/Denver");
+        common::wait_for(&target, || match send_request(&cluster, &target).status {
+            200 => Ok(()),
+            503 => Err("no quorum".to_owned()),
+            status => panic!("{target} gave status {status}"),
+        });
+        let target = format!("/api/v1/{endpoint}?sensor=a&time_zone=Nowhere");
+        assert_eq!(send_request(&cluster, &target).status, 400, "{target}");
+    }
+}
+
+#[test]
 fn a_cell_without_a_quorum_does_not_hide_another_cells_declarations() {
     let cluster = Cluster::initialize(14, 2, &[]);
     cluster.run_ok(&["up", "--timeout", "120s"]);
