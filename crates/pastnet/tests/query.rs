@@ -403,6 +403,43 @@ fn script_cannot_replay_an_overlap_of_one_repeated_value() {
 }
 
 #[test]
+fn script_cannot_replay_an_overlap_after_another_variable() {
+    let cluster = Cluster::create_empty();
+    for (name, text) in [
+        ("sensors.csv", "id,variables,units\na,stage;temp,ft;C\n"),
+        (
+            "first.csv",
+            "stage,temp\n1.1,9.5\n1.2,NAN\n1.3,8.5\n1.4,NAN\n",
+        ),
+        ("overlap.csv", "stage,temp\n1.3,8.5\n1.4,NAN\n1.5,7.5\n"),
+        ("next.csv", "stage,temp\n1.5,7.5\n1.6,6.5\n"),
+    ] {
+        std::fs::write(cluster.get_path(name), text).unwrap();
+    }
+    let arguments = "init --stations 7 --sensors-file sensors.csv --testimony-interval 500ms";
+    cluster.run_ok(&Vec::from_iter(arguments.split(' ')));
+    cluster.start_stations();
+    let replay_column = |name: &str, column: &str| {
+        let arguments = format!(
+            "replay {name} --sensor a --column {column} --variable {column} --timeout 120s"
+        );
+        let output = cluster.run_command(&Vec::from_iter(arguments.split(' ')));
+        match output.status.success() {
+            true => Ok(()),
+            false => Err(String::from_utf8(output.stderr).unwrap()),
+        }
+    };
+    replay_column("first.csv", "stage").unwrap();
+    replay_column("first.csv", "temp").unwrap();
+    let error = replay_column("overlap.csv", "stage").unwrap_err();
+    assert!(
+        error.contains("already has the file's first values"),
+        "{error}"
+    );
+    replay_column("next.csv", "stage").unwrap();
+}
+
+#[test]
 fn a_running_query_applies_a_declaration_within_a_page() {
     let cluster = Cluster::start(7, 1, FAST_TESTIMONY);
     let start_time = format_timestamp(get_wall_time_ms() - 60_000);

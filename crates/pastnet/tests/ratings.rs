@@ -214,6 +214,45 @@ fn unusable_record_is_refused_with_its_cause() {
 }
 
 #[test]
+fn annotation_table_cannot_contain_now() {
+    let cluster = start_cluster();
+    for range in ["2020-01-01T00:00:00Z,now", "NOW,2099-01-01T00:00:00Z"] {
+        let table = format!("site,variable,from,to,offset,reason\nweir,stage,{range},1,drift\n");
+        fs::write(cluster.get_path("annotations.csv"), table).unwrap();
+        let error = cluster.run_failing(&split_words("annotate --file annotations.csv --yes"));
+        assert!(
+            error.contains("line 2") && error.contains("`now`"),
+            "{error}"
+        );
+    }
+    assert_eq!(cluster.run_ok(&split_words("log --site weir")), "");
+}
+
+#[test]
+fn query_warns_of_csv_in_a_file_with_another_extension() {
+    let cluster = start_cluster();
+    for (arguments, expects_warning) in [
+        ("rows.xlsx", true),
+        ("rows.json", true),
+        ("rows.CSV", false),
+        ("rows", false),
+        ("chosen.json --format csv", false),
+    ] {
+        let output =
+            cluster.run_command(&split_words(&format!("query --all --output {arguments}")));
+        let notes = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{notes}");
+        assert_eq!(
+            notes.contains("is written as CSV"),
+            expects_warning,
+            "{arguments}"
+        );
+        let path = cluster.get_path(split_words(arguments)[0]);
+        assert!(fs::read_to_string(path).unwrap().starts_with("site,"));
+    }
+}
+
+#[test]
 fn range_in_the_future_is_not_called_known() {
     let cluster = start_cluster();
     let formula = "--exponent 1 --max-stage 9 --unit cfs --coefficient 2";

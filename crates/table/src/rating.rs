@@ -96,6 +96,20 @@ pub fn read_rating(path: &Path, options: &RatingOptions) -> Result<Rating, Serie
         find_column(&table.header, &STAGE_NAMES)?,
         find_column(&table.header, &DISCHARGE_NAMES)?,
     ];
+    for column in &columns {
+        let name = table.header.get_cell(column.index);
+        if let (Some(unit), Some(remark)) = (&column.unit, split_unit(name).1)
+            && *unit != normalize_unit(remark)
+        {
+            return Err(SeriesFileError::new(
+                &table.header,
+                format!(
+                    "column {name:?} states both {unit:?} and {remark:?}; give its numbers in one \
+                     unit, and name only that"
+                ),
+            ));
+        }
+    }
     remove_unit_row(&mut table, &mut columns);
     remove_footer(&mut table, |cell| {
         cell.starts_with(|first: char| first.is_numeric() || "-+.".contains(first))

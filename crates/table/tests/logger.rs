@@ -449,3 +449,79 @@ fn repeated_time_of_day_or_coarse_time_is_no_second_series() {
     let text = "Time,Battery,value\n".to_owned() + &String::from_iter(rows);
     assert_eq!(parse_values(&text, "value").unwrap().len(), 120);
 }
+
+/// Three consecutive times in each form that has fewer than three groups of digits.
+const SHORT_TIMES: [[&str; 3]; 7] = [
+    ["07-Jan-2027", "08-Jan-2027", "09-Jan-2027"],
+    ["7. Okt 2027", "8. Okt 2027", "9. Okt 2027"],
+    ["Jan-27", "Feb-27", "Mar-27"],
+    ["20270107", "20270108", "20270109"],
+    ["20270107", "20270107 0100", "20270107 0200"],
+    ["20270107T000000Z", "20270107T010000Z", "20270107T020000Z"],
+    ["1799280000", "1799283600", "1799287200"],
+];
+
+#[test]
+fn two_series_are_refused_whatever_the_form_of_their_times() {
+    for times in SHORT_TIMES {
+        for name in ["DATE TIME", "obsDate", "Timestamp (UTC)"] {
+            let rows = times.map(|time| format!("{time},FLOW,50\n{time},STAGE,1.5\n"));
+            let text = format!("{name},SENSOR_TYPE,value\n{}", rows.concat());
+            require_error(&text, "'SENSOR_TYPE=FLOW'");
+            require_error(
+                &text.replace("value\n", "value\nUTC,-,-\n"),
+                "'SENSOR_TYPE=FLOW'",
+            );
+            let options = ColumnOptions {
+                row_filters: vec![("SENSOR_TYPE".to_owned(), "STAGE".to_owned())],
+                ..ColumnOptions::default()
+            };
+            let column = LoggerColumn::parse(&text, "value", &options).unwrap();
+            assert_eq!(column.times, times);
+        }
+    }
+    for times in [SHORT_TIMES[0], SHORT_TIMES[5]] {
+        let rows = times.map(|time| format!("{time},FLOW,50\n{time},STAGE,1.5\n"));
+        require_error(
+            &format!("when,type,value\n{}", rows.concat()),
+            "'type=FLOW'",
+        );
+    }
+}
+
+#[test]
+fn summary_row_is_refused_whatever_the_form_of_the_times() {
+    for times in SHORT_TIMES {
+        let text = format!(
+            "date,value\n{}",
+            times.map(|time| format!("{time},1\n")).concat()
+        );
+        assert_eq!(parse_values(&text, "value").unwrap(), ["1"; 3]);
+        for label in [
+            "January total",
+            "Monthly mean",
+            "Total 2027",
+            "Jan 1-31 mean",
+            "",
+        ] {
+            require_error(&format!("{text}{label},3\n"), "line 5 is not a data row");
+        }
+    }
+}
+
+#[test]
+fn separate_parts_of_a_time_are_no_second_series() {
+    for (names, date) in [
+        ("Date,Hour", "202701{day}"),
+        ("Date,HrMn", "{day}-Jan-2027"),
+        ("Year,Month,Day,Hr", "2027,1,{day}"),
+        ("Year,JulianDay,Time", "2027,{day}"),
+    ] {
+        let rows = (0..72).map(|hour| {
+            let date = date.replace("{day}", &(10 + hour / 24).to_string());
+            format!("{date},{},1\n", hour % 24)
+        });
+        let text = format!("{names},value\n{}", String::from_iter(rows));
+        assert_eq!(parse_values(&text, "value").unwrap().len(), 72, "{names}");
+    }
+}

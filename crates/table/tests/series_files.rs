@@ -409,4 +409,15 @@ fn remark_in_a_header_is_no_unit_of_discharge() {
     let error = parse("Stage,Discharge (computed)", None).unwrap_err();
     assert!(error.contains("is no known unit"), "{error}");
     assert!(parse("Stage,Discharge (buckets)", Some("buckets")).is_ok());
+    for header in [
+        "Stage,Discharge cfs (thousands)",
+        "Stage,flow_cfs [m3/s]",
+        "Stage ft (tenths),Discharge cfs",
+    ] {
+        for unit in [None, Some("cfs")] {
+            let error = parse(header, unit).unwrap_err();
+            assert!(error.contains("states both"), "{error}");
+        }
+    }
+    assert!(parse("Stage_ft (feet),Discharge cfs (ft3/s)", None).is_ok());
 }

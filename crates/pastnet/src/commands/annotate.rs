@@ -88,8 +88,12 @@ fn read_requests(
 ) -> Result<Vec<Request>> {
     let create_request = |row: Annotation| {
         let origin = format!("{}: line {}", path.display(), row.line);
-        let parse_time = |name, text: &str| {
-            (text.parse::<TypedTime>()).map_err(|error| anyhow!("{origin}: {name}: {error}"))
+        let parse_time = |name, text: &str| match text.parse::<TypedTime>() {
+            Ok(TypedTime::Now(_)) => bail!(
+                "{origin}: {name} is `now`, which would give a further record at each submission; \
+                 write a date or a time, which may be in the future"
+            ),
+            result => result.map_err(|error| anyhow!("{origin}: {name}: {error}")),
         };
         let series = SeriesArguments {
             from: parse_time("from", &row.from)?,

@@ -74,11 +74,15 @@ impl Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let extension = arguments
-        .output
-        .as_ref()
-        .and_then(|path| path.extension()?.to_str()?.parse().ok());
-    let format = arguments.format.or(extension).unwrap_or_default();
+    let extension = (arguments.output.as_ref()).and_then(|path| path.extension()?.to_str());
+    let format = (arguments.format).or_else(|| extension?.parse().ok());
+    if let (None, Some(extension)) = (format, extension) {
+        tracing::warn!(
+            "--output is written as CSV, because its extension {extension:?} is none of csv, jsonl and \
+             parquet; choose one with --format"
+        );
+    }
+    let format = format.unwrap_or_default();
     ensure!(
         format != Format::Parquet || arguments.output.is_some() || !io::stdout().is_terminal(),
         "parquet is a binary format; pass --output"

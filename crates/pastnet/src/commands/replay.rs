@@ -1,6 +1,6 @@
 //! `pastnet replay`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -263,34 +263,79 @@ fn repeats_readings(
     column: &LoggerColumn,
     last_time: &str,
 ) -> Result<bool> {
-    let normalize_value = |value: Option<Decimal>| value.map(remove_trailing_zeros);
-    let first_values = column.values.iter().copied().take(IDENTIFYING_VALUE_COUNT);
-    let first_values = Vec::from_iter(first_values.map(normalize_value));
-    let mut latest_values = VecDeque::new();
+    // A replay of another variable gives this one missing values, so the second matcher skips those.
+    let mut matchers =
+        [false, true].map(|skips_missing| OverlapMatcher::new(column, last_time, skips_missing));
     for page in connection.read_pages(Query::new(vec![sensor], 0, u64::MAX)) {
         let page = page.context("nothing was replayed; the sensor's readings cannot be read")?;
         for reading in page.series.iter().flat_map(|series| &series.readings) {
             let payload = Payload::decode(&reading.payload).ok();
-            let value = payload.and_then(|payload| payload.values().nth(channel_index));
-            latest_values.extend(value.map(normalize_value));
-            if latest_values.len() > first_values.len() {
-                latest_values.pop_front();
-            }
-            if first_values.len() > 1 && latest_values == first_values {
+            if let Some(value) = payload.and_then(|payload| payload.values().nth(channel_index))
+                && matchers.iter_mut().any(|matcher| matcher.push_value(value))
+            {
                 return Ok(true);
             }
         }
     }
-    let latest_values = latest_values.make_contiguous();
-    let mut distinct_values = Vec::new();
-    Ok((0..first_values.len()).any(|index| {
-        if !distinct_values.contains(&first_values[index]) {
-            distinct_values.push(first_values[index]);
+    Ok(matchers.iter_mut().any(OverlapMatcher::ends_with_overlap))
+}
+
+/// Compares the values of a sensor's channel with the first values of a file.
+struct OverlapMatcher {
+    skips_missing: bool,
+    first_values: Vec<Option<Decimal>>,
+    /// The numbers of `first_values` up to each row that has the previous file's last time.
+    last_time_lengths: BTreeSet<usize>,
+    latest_values: VecDeque<Option<Decimal>>,
+}
+
+impl OverlapMatcher {
+    fn new(column: &LoggerColumn, last_time: &str, skips_missing: bool) -> Self {
+        let (mut first_values, mut last_time_lengths) = (Vec::new(), BTreeSet::new());
+        for (value, time) in column.values.iter().zip(&column.times) {
+            if first_values.len() == IDENTIFYING_VALUE_COUNT {
+                break;
+            }
+            if value.is_some() || !skips_missing {
+                first_values.push(value.map(remove_trailing_zeros));
+            }
+            if !last_time.is_empty() && time == last_time {
+                last_time_lengths.insert(first_values.len());
+            }
         }
-        let has_last_time = !last_time.is_empty() && column.times[index] == last_time;
-        (has_last_time || distinct_values.len() >= MIN_OVERLAP_VALUE_COUNT)
-            && latest_values.ends_with(&first_values[..=index])
-    }))
+        Self {
+            skips_missing,
+            first_values,
+            last_time_lengths,
+            latest_values: VecDeque::new(),
+        }
+    }
+
+    /// Takes the channel's next value. Returns whether it completes a run of all `first_values`.
+    fn push_value(&mut self, value: Option<Decimal>) -> bool {
+        if value.is_some() || !self.skips_missing {
+            self.latest_values
+                .push_back(value.map(remove_trailing_zeros));
+        }
+        if self.latest_values.len() > self.first_values.len() {
+            self.latest_values.pop_front();
+        }
+        self.first_values.len() > 1 && self.latest_values == self.first_values
+    }
+
+    /// Returns whether the channel ends with a start of `first_values` that identifies the file.
+    fn ends_with_overlap(&mut self) -> bool {
+        let latest_values = self.latest_values.make_contiguous();
+        let mut distinct_values = Vec::new();
+        self.first_values.iter().zip(1..).any(|(value, length)| {
+            if !distinct_values.contains(value) {
+                distinct_values.push(*value);
+            }
+            (self.last_time_lengths.contains(&length)
+                || distinct_values.len() >= MIN_OVERLAP_VALUE_COUNT)
+                && latest_values.ends_with(&self.first_values[..length])
+        })
+    }
 }
 
 fn find_channel(variables: &[Variable], name: Option<&str>) -> Result<usize> {

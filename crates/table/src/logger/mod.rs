@@ -6,6 +6,7 @@
 mod rows;
 mod sentinels;
 mod series;
+mod time_columns;
 mod value;
 
 use std::collections::BTreeMap;
@@ -151,7 +152,7 @@ impl LoggerColumn {
         let rows = rows::list_data_rows(table, column_index, options)?;
         let rows = series::select_series(table, rows, column_index, &options.row_filters)?;
         let sentinels = Sentinels::new(rows.iter().map(|row| row.get_cell(column_index)), options);
-        let (time_indices, _) = series::partition_columns(table, rows[0], column_index);
+        let time_indices = time_columns::list_time_columns(table, rows[0], column_index);
         let mut column = Self {
             name: table.header.get_cell(column_index).to_owned(),
             values: Vec::with_capacity(rows.len()),

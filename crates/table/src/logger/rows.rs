@@ -1,8 +1,9 @@
 //! Separates a table's data rows from its units, repeated headers, summaries and footers.
 
 use crate::split::find_most_common;
-use crate::{Row, Table, abbreviate};
+use crate::{Row, TOTAL_LABELS, Table, abbreviate};
 
+use super::time_columns::{find_short_time_column, matches_time_form};
 use super::value::{is_known_missing_code, parse_number};
 use super::{ColumnOptions, LoggerFileError};
 
@@ -93,12 +94,23 @@ pub fn list_data_rows<'a>(
         .preamble
         .last()
         .is_some_and(Row::is_toa5_environment_row);
+    // The column and its first time.
+    let short_time = (table.rows.iter().find(|row| has_number(row)))
+        .filter(|_| key.is_none())
+        .and_then(|row| {
+            let index = find_short_time_column(table, row, value_index)?;
+            Some((index, row.get_cell(index)))
+        });
+    let lacks_short_time = |row: &Row| {
+        short_time.is_some_and(|(index, time)| !matches_time_form(row.get_cell(index), time))
+    };
     let is_units_row = |row: &&Row| {
         let is_toa5_header = is_toa5 && row.line <= table.header.line + 2;
         !has_number(row)
-            && key.map_or(is_toa5_header || row.is_rdb_format_row(), |key| {
-                !key.accepts(row)
-            })
+            && match key {
+                Some(key) => !key.accepts(row),
+                None => is_toa5_header || row.is_rdb_format_row() || lacks_short_time(row),
+            }
     };
     let units_row_count = (table.rows.iter().take(LEADING_ROW_COUNT))
         .take_while(is_units_row)
@@ -164,7 +176,23 @@ pub fn list_data_rows<'a>(
         });
     }
     check_truncation(table, &rows, value_index, is_toa5)?;
+    if let Some((index, _)) = short_time
+        && let Some(row) = rows.iter().find(|row| lacks_short_time(row))
+    {
+        let (name, cell) = (table.header.get_cell(index), row.get_cell(index));
+        return Err(LoggerFileError::NotDataRow {
+            line: row.line,
+            cause: abbreviate(&format!(
+                "the time column {name:?} holds {cell:?}; remove the line"
+            )),
+        });
+    }
     Ok(rows)
+}
+
+/// Returns whether the normalized `label` is that of a total or a statistic.
+pub fn is_summary_label(label: &str) -> bool {
+    TOTAL_LABELS.contains(&label) || STATISTIC_LABELS.contains(&label)
 }
 
 fn check_data_row(table: &Table, row: &Row, key: Option<KeyColumn>) -> Result<(), LoggerFileError> {
@@ -174,8 +202,6 @@ fn check_data_row(table: &Table, row: &Row, key: Option<KeyColumn>) -> Result<()
             .to_owned()
     } else {
         table.check_row_width(row)?;
-        let is_summary =
-            || row.is_total_row() || STATISTIC_LABELS.contains(&row.get_label().as_str());
         let cause = match key {
             _ if first_cell.starts_with('#')
                 && table.header.cells.len() > 1
@@ -187,7 +213,9 @@ fn check_data_row(table: &Table, row: &Row, key: Option<KeyColumn>) -> Result<()
                 let (name, cell) = (table.header.get_cell(key.index), row.get_cell(key.index));
                 format!("the time or counter column {name:?} holds {cell:?}")
             }
-            None if is_summary() => format!("it is labeled {:?}", row.get_label()),
+            None if is_summary_label(&row.get_label()) => {
+                format!("it is labeled {:?}", row.get_label())
+            }
             _ => return Ok(()),
         };
         format!("{cause}; remove the line")

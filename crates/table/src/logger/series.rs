@@ -5,7 +5,8 @@ use std::collections::HashSet;
 use crate::{Row, Table, abbreviate, normalize_name};
 
 use super::LoggerFileError;
-use super::rows::{count_date_parts, is_time};
+use super::rows::count_date_parts;
+use super::time_columns::list_time_columns;
 
 /// The normalized names of columns that say what a row measures, or where.
 const SERIES_COLUMN_NAMES: [&str; 16] = [
@@ -44,7 +45,9 @@ pub fn select_series<'a>(
             });
         }
     }
-    let (time_indices, other_indices) = partition_columns(table, rows[0], value_index);
+    let time_indices = list_time_columns(table, rows[0], value_index);
+    let other_indices = (0..table.header.cells.len())
+        .filter(|index| *index != value_index && time_indices.binary_search(index).is_err());
     let count_distinct = |indices: &[usize]| {
         let get_cells =
             |row: &&'a Row| Vec::from_iter(indices.iter().map(|&index| row.get_cell(index)));
@@ -125,13 +128,6 @@ fn has_contained_run(rows: &[&Row], time_indices: &[usize], index: usize) -> boo
     // Times of day repeat in any series.
     (time_indices.iter()).any(|&index| count_date_parts(rows[0].get_cell(index)) > 0)
         && (run_times.iter()).any(|times| times.len() > 1 && times.is_subset(&longest))
-}
-
-/// Returns the indices of the columns other than `value_index` in which `row` has a time, and those of the rest.
-pub fn partition_columns(table: &Table, row: &Row, value_index: usize) -> (Vec<usize>, Vec<usize>) {
-    (0..table.header.cells.len())
-        .filter(|&index| index != value_index)
-        .partition(|&index| is_time(row.get_cell(index)))
 }
 
 pub fn join_cells(row: &Row, indices: &[usize]) -> String {
