@@ -399,7 +399,7 @@ impl<'a> SiteSeries<'a> {
         }
         // An entry that only former devices have was signed for values in their unit.
         let holders = (self.devices.iter()).filter(|device| device.has_record_of(entry));
-        if holders.clone().all(|device| device.descriptions.is_empty()) {
+        if !units.is_empty() && holders.clone().all(|device| device.descriptions.is_empty()) {
             for device in holders {
                 for (range_ms, description) in list_descriptions(self.registry, device.id) {
                     let service_ms = description.installed_at_ms..device.end_of_service_ms;
