@@ -13,7 +13,7 @@ use crate::route::Router;
 const MAX_IN_FLIGHT: usize = 4;
 /// The other attempts are kept for fresh blocks.
 const MAX_BACKLOG_IN_FLIGHT: usize = 2;
-/// The timeout of a backlog frame doubles within this range. A custody receipt can set it to the end.
+/// The timeout of a backlog frame doubles within this range.
 const BACKLOG_TIMEOUTS_MS: Range<u32> = 6_000..48_000;
 /// A backlog frame that is acked within this time has met no congestion.
 const MAX_PROMPT_ROUND_TRIP_MS: u64 = 3_000;
@@ -358,15 +358,14 @@ impl Link {
         }
     }
 
-    /// Records the custody receipt of an attempt. A captured relay can send one too, so it extends the timeout
-    /// only if `is_backlog_long`, when retransmissions would add to the stations' congestion.
-    pub fn record_custody(&mut self, attempt_index: usize, is_backlog_long: bool) {
+    /// Records the custody receipt of an attempt. A captured relay can send one too, so it never extends
+    /// the timeout. If `avoids_origin`, a backlog frame counts as a failure of its origin until it is acked.
+    pub fn record_custody(&mut self, attempt_index: usize, avoids_origin: bool) {
         let attempt = &mut self.attempts[attempt_index];
         if attempt.state == AttemptState::InFlight {
             attempt.state = AttemptState::InCustody;
-            if attempt.kind == AttemptKind::Backlog && is_backlog_long {
-                attempt.timeout = (BACKLOG_TIMEOUTS_MS.end / TIMEOUT_UNIT_MS) as u16
-                    + 2 * u16::from(attempt.link_tag[0]);
+            if attempt.kind == AttemptKind::Backlog && avoids_origin {
+                self.router.record_failure(attempt.origin);
             }
         }
     }

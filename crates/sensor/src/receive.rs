@@ -224,8 +224,9 @@ impl Sensor {
                 return None;
             }
         }
-        self.link
-            .record_custody(attempt_index, self.is_backlog_long());
+        // On a small radio a backlog takes many frames, possibly with no fresh one to reveal a failed origin.
+        let avoids_origin = self.is_backlog_long() && self.config.has_small_radio();
+        self.link.record_custody(attempt_index, avoids_origin);
         let buffer = self.memory.split_mut(&layout).buffer;
         self.buffer.set_flag(
             buffer,

@@ -248,6 +248,27 @@ fn forged_custody_receipts_do_not_delay_the_retransmission_of_a_long_backlog() {
 }
 
 #[test]
+fn authentic_custody_receipts_do_not_delay_the_retransmission_of_a_long_backlog() {
+    let mut harness = create_synchronized_harness();
+    harness.loss = 1.0;
+    harness.run_for(1_200_000);
+    (harness.loss, harness.is_sampling) = (0.0, false);
+    let acked_count = harness.acked.len();
+    harness.reply_delay_ms = 1_000;
+    let block_count = harness.cell.blocks.len();
+    while harness.cell.blocks.len() == block_count {
+        harness.run_for(100);
+    }
+    // The ack of the probe ends the outage, and a captured station answers the backlog frames after it.
+    harness.cell.is_spooling = true;
+    harness.run_for(3_000);
+    assert!(harness.acked.len() > acked_count && harness.sensor.buffered_block_count() > 100);
+    harness.cell.is_spooling = false;
+    harness.run_for(15_000);
+    assert_eq!(harness.sensor.buffered_block_count(), 0);
+}
+
+#[test]
 fn fresh_samples_overtake_a_backlog_that_the_stations_only_spool() {
     let mut harness = create_synchronized_harness();
     harness.loss = 1.0;
