@@ -9,8 +9,7 @@
 **Fix,** in the firmware. A receipt extends the timeout only with more than 32 buffered blocks, and a retransmission avoids the origins of the recorded frames that held its first block and timed out.
 The reverted attempt avoided the origins of *all* failed backlog frames.
 
-A receipt now also needs [a tag](bug-known-J15-forged-custody-receipts.md), so nobody without a station's keys extends a timeout. With a longer backlog a captured station's receipt
-still delays one frame by 48 s per captured origin or lost packet, because it looks like an honest relay's under congestion.
+A receipt now also needs [a tag](bug-known-J15-forged-custody-receipts.md), so nobody without a station's keys extends a timeout. [No receipt does so any more](bug-sensors6-3-receipts-and-backlogs.md).
 Released firmware keeps the whole delay: it believes any receipt, so the stations control no trigger. The delay alone loses no reading.
 
 **Test.** `a_reported_range_is_acked_although_two_origins_answer_with_custody_receipts` and `forged_custody_receipts_do_not_delay_the_retransmission_of_a_long_backlog`.
