@@ -229,7 +229,7 @@ impl Relay {
         let retry_s = (now_ms / 1000) as u32 + CERTIFICATE_WAIT_S;
         let is_spooled = match is_unreachable {
             true => self.spool_frame(io, sender, frame, 0),
-            // The custody receipt makes the sensor wait for the slow ack.
+            // The custody receipt makes firmware before release 0.5 wait for the slow ack.
             false => is_slow && is_backlog && self.spool_frame(io, sender, frame, retry_s),
         };
         let frame = frame.as_bytes();
