@@ -4,8 +4,7 @@
 Needs Python 3.11, the `cryptography` package, and the exhibit_*.py files in its own directory.
 
 This is a second implementation of exhibit-format.md and the pages that it names, and shares no code
-with `pastnet-verify`. It ignores RFC 3161 tokens. It cannot check report.html, so it accepts an
-exhibit only with --ignore-report, and then only its rows and totals.
+with `pastnet-verify`. It ignores RFC 3161 tokens and does not check report.html.
 
 A copy that came with an exhibit proves nothing unless it matches one obtained elsewhere.
 
@@ -75,10 +74,6 @@ SHORT_NAME = r"[^~]{0,6}~[0-9].{0,4}"  # Windows gives each file such a second n
 COLUMNS = "site,sensor,index,timestamp,variable,value,unit,verdict,reason,received_at"
 COLUMNS += ",clock_error_ms"
 ACCEPTED = "Accepted: the rows and totals. report.html and the timestamp tokens were not checked"
-UNCHECKED_REPORT = (
-    "this program cannot check report.html, which may state other figures than the evidence; "
-    "use pastnet-verify, or pass --ignore-report and rely only on readings.csv and totals.csv"
-)
 
 
 class UnreadableError(Exception):
@@ -686,11 +681,6 @@ def main() -> int:
     parser.add_argument("--root", required=True, type=bytes.fromhex, help="the root fingerprint")
     parser.add_argument("--records", action="append", default=[], type=Path, help="newer records")
     parser.add_argument("--site", action="append", default=[], help="require all of its devices")
-    parser.add_argument(
-        "--ignore-report",
-        action="store_true",
-        help="accept the rows and totals alone; report.html may then be false",
-    )
     arguments = parser.parse_args()
     cast(TextIOWrapper, sys.stdout).reconfigure(errors="backslashreplace")
     try:
@@ -701,9 +691,8 @@ def main() -> int:
     except (ValueError, LookupError, TypeError, AttributeError, OverflowError) as error:
         print(f"Rejected: {type(error).__name__}: {error}", file=sys.stderr)
         return 1
-    objections = [UNCHECKED_REPORT] * (not arguments.ignore_report) + sorted(warnings)
-    print("\n".join(f"Not accepted: {objection}" for objection in objections) or ACCEPTED)
-    return 3 if objections else 0
+    print("\n".join(f"Not accepted: {warning}" for warning in sorted(warnings)) or ACCEPTED)
+    return 3 if warnings else 0
 
 
 if __name__ == "__main__":

@@ -28,7 +28,7 @@ mismatch_count=0
 check_exit_codes() {
     local rust_code=0 python_code=0
     "$verifier" "${@:2}" > rust.txt 2>&1 || rust_code=$?
-    python "$REPOSITORY/verifier/verify_exhibit.py" --ignore-report "${@:2}" > python.txt 2>&1 || python_code=$?
+    python "$REPOSITORY/verifier/verify_exhibit.py" "${@:2}" > python.txt 2>&1 || python_code=$?
     cat rust.txt python.txt > output.txt
     if { [ "$1" = 0 ] || grep -q 'have different ratings' rust.txt; } &&
         ! diff <(list_inactive_records rust.txt) <(list_inactive_records python.txt) >&2; then
@@ -60,20 +60,8 @@ read -r -a arguments < <(grep site-missing-shift-version-4 cases.txt)
 check_exit_codes "${arguments[@]}"
 [ "$(grep -c "Notice.*have different ratings" output.txt)" = 2 ]
 
-# By default the Python verifier must not accept an exhibit whose report states another total.
-read -r -a arguments < <(grep ' counter-with-faults ' cases.txt)
-cp -r counter-with-faults altered-report
-sed -i 's/670\.000000/970.000000/g' altered-report/report.html
-(cd altered-report && sha256sum ./[a-z]*.* | sed 's|\./||' > SHA256SUMS)
-exit_code=0
-"$verifier" altered-report "${arguments[@]:2}" > rust.txt 2>&1 || exit_code=$?
-[ "$exit_code" = 1 ]
-exit_code=0
-python "$REPOSITORY/verifier/verify_exhibit.py" altered-report "${arguments[@]:2}" > python.txt || exit_code=$?
-[ "$exit_code" = 3 ]
-grep -q 'cannot check report.html' python.txt
-
 # The command that a report prints must accept its exhibit.
+read -r -a arguments < <(grep ' counter-with-faults ' cases.txt)
 command=$(grep -o 'python3 verify_exhibit.py EXHIBIT [^<]*' counter-with-faults/report.html)
 command=${command/EXHIBIT/.}
 read -r -a arguments <<< "${command/FINGERPRINT/${arguments[3]}}"

@@ -495,7 +495,6 @@ def compare_totals(
     arguments = [str(directory), "--root", cluster.get_status()["root_fingerprint"], "--site", site]
     arguments += ["--records", str(cluster.directory / "records.json")]
     cluster.run_command("verify", *arguments)
-    arguments.append("--ignore-report")
     subprocess.run([sys.executable, VERIFIER, *arguments], check=True, stdout=subprocess.DEVNULL)
     return any(row["total"] for row in parse_csv(total.stdout))
 

@@ -85,7 +85,7 @@ def run_verifier(cluster, exhibit, *arguments):
     )
 
 
-def run_python_verifier(cluster, exhibit, *arguments, ignores_report=True):
+def run_python_verifier(cluster, exhibit, *arguments):
     script = os.path.join(os.environ["PASTNET_SOURCE"], "verifier", "verify_exhibit.py")
     return cluster.run_command(
         script,
@@ -93,7 +93,6 @@ def run_python_verifier(cluster, exhibit, *arguments, ignores_report=True):
         "--root",
         cluster.fingerprint,
         *arguments,
-        *["--ignore-report"] * ignores_report,
         check=False,
         binary=sys.executable,
     )

@@ -1,7 +1,6 @@
-"""The enclosed Python verifier must not exit with 0 for an exhibit whose report states another total,
-unless it is given --ignore-report.
+"""The enclosed Python verifier must not exit with 0 for an exhibit whose report states another total.
 
-control: the report is unchanged, and the rows and totals must be accepted with that option.
+control: the report is unchanged, and must be accepted.
 """
 
 import hashlib
@@ -33,7 +32,7 @@ def main():
     digests = [hashlib.sha256(text.encode()).hexdigest() for text in (report, changed)]
     sums = open(cluster.get_path("exhibit", "SHA256SUMS")).read()
     write_file(cluster, "exhibit/SHA256SUMS", sums.replace(*digests))
-    result = run_python_verifier(cluster, "exhibit", ignores_report=is_control)
+    result = run_python_verifier(cluster, "exhibit")
     check_condition(
         (result.returncode == 0) == is_control,
         f"the verifier exits {result.returncode}: {get_last_line(result)}",
