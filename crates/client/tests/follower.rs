@@ -270,6 +270,35 @@ fn without_a_quorum_each_round_is_an_error_and_restarted_stations_count_again() 
     assert!(replica.catch_up(&mut cell) < INTERVAL_MS);
 }
 
+/// The driver gives the follower new records, such as a recovery, only when it yields.
+#[test]
+fn each_round_is_an_error_while_revocations_leave_no_quorum() {
+    for revoked_count in [7, 3] {
+        let mut cell = MockCell::new(SEAL_COUNT);
+        let mut replica = Replica::new(&mut cell);
+        replica.catch_up(&mut cell);
+        let stations = cell.initial_registry.list_stations().take(revoked_count);
+        for key in Vec::from_iter(stations.map(|station| station.transport_key)) {
+            let revocation = pastnet_evidence::Revocation {
+                key,
+                reason: "lost".to_owned(),
+                ..Default::default()
+            };
+            (cell.keys).add_root_record(pastnet_evidence::RecordBody::Revocation(revocation));
+        }
+        (replica.follower).merge_registry(&cell.keys.registry.clone().into());
+        let mut error_count = 0;
+        let deadline_ms = cell.now_ms + 10 * INTERVAL_MS;
+        cell.run_until(&mut replica.follower, |follower| {
+            let result = follower.poll_update();
+            error_count += u32::from(matches!(result, Some(Err(ClientError::NoQuorum { .. }))));
+            error_count == 3
+                || pastnet_client::Operation::get_next_timeout(follower) > Some(deadline_ms)
+        });
+        assert_eq!(error_count, 3, "{revoked_count} stations are revoked");
+    }
+}
+
 #[test]
 fn a_slow_quorum_gives_a_leased_proof_that_lasts_until_the_next_poll() {
     let mut cell = MockCell::new(0);

@@ -489,6 +489,9 @@ impl Operation for CellFollower {
         }
         if self.get_next_round_ms() <= now_ms {
             self.start_round();
+            self.send_due_requests();
+            // A revoked slot gets no poll, so no response would report its failure.
+            self.report_failure();
         }
         self.send_due_requests();
         if self
