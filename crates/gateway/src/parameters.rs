@@ -120,11 +120,6 @@ impl Parameters {
         Ok(range)
     }
 
-    /// Takes a value that [`encode_cursor`] made.
-    pub fn take_cursor<T: DeserializeOwned>(&mut self, name: &str) -> ApiResult<Option<T>> {
-        self.take_parsed(name, decode_cursor)
-    }
-
     pub fn reject_unknown(self) -> ApiResult<()> {
         match self.0.first() {
             Some((name, _)) => Err(ApiError::unsupported(format!(

@@ -4,12 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_evidence::{Reading, Sensor, hash_leaf};
+use pastnet_evidence::{Reading, Sensor, Verdict, hash_leaf};
 use pastnet_protocol::{Decimal, Payload, SensorId};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::attestation::Attestation;
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
+use crate::parameters::decode_cursor;
 use crate::replica::{Detail, Replica};
 
 const WINDOW_GROWTH_FACTOR: u64 = 8;
@@ -22,17 +24,64 @@ pub struct ReadingKey {
     pub index: u32,
     /// Separates the forks of a stolen sensor.
     pub payload_digest: u32,
+    /// The next 12 bytes of the digest, because a thief can match 4. It is `None` only in a short key,
+    /// which is that of an id or a cursor of release 0.4.0 or earlier.
+    pub digest_suffix: Option<[u8; 12]>,
 }
 
 impl ReadingKey {
     pub fn new(reading: &Reading) -> Self {
-        let [a, b, c, d, ..] = hash_leaf(&reading.payload);
+        let [a, b, c, d, suffix @ ..] = hash_leaf(&reading.payload);
         Self {
             timestamp_ms: reading.timestamp_ms,
             index: reading.index,
             payload_digest: u32::from_be_bytes([a, b, c, d]),
+            digest_suffix: suffix.first_chunk().copied(),
         }
     }
+
+    /// Returns whether `self`, which may be a short key, names the reading with `key`.
+    pub fn matches_key(self, key: Self) -> bool {
+        let digest_suffix = self.digest_suffix.or(key.digest_suffix);
+        key == Self {
+            digest_suffix,
+            ..self
+        }
+    }
+}
+
+/// Decodes a paging cursor, whose key may be short.
+pub fn decode_key_cursor<T: DeserializeOwned>(text: &str) -> Result<(T, ReadingKey), &'static str> {
+    decode_cursor(text).or_else(|_| {
+        let (series, timestamp_ms, index, payload_digest) = decode_cursor(text)?;
+        let key = ReadingKey {
+            timestamp_ms,
+            index,
+            payload_digest,
+            digest_suffix: None,
+        };
+        Ok((series, key))
+    })
+}
+
+/// Fails if the short key of a cursor matches several selected readings, since it does not tell which
+/// of them the client has.
+pub fn check_cursor_matches(match_count: usize) -> ApiResult<()> {
+    match match_count {
+        0 | 1 => Ok(()),
+        _ => Err(ApiError::invalid(
+            "the cursor is from an earlier release and matches several readings; start again at the first page",
+        )),
+    }
+}
+
+/// Returns a key that is greatest for the best proven of several readings with one index and timestamp.
+pub fn get_proof_rank(reading: &Reading) -> (bool, bool, bool) {
+    (
+        reading.verdict == Verdict::Verified,
+        reading.is_certified(),
+        !reading.is_omitted,
+    )
 }
 
 /// Returns `None` if `reading` has no row for `channel`, and `Some(None)` if the value is missing.

@@ -33,6 +33,7 @@ use crate::parameters::{
     Parameters, Parsed, Time, VerdictParameters, VerdictSet, decode_cursor, encode_cursor,
 };
 use crate::replica::{Cell, ChangedRange, Mark, Snapshot, create_range};
+use crate::scan::get_proof_rank;
 use crate::state::Gateway;
 use crate::streaming::send_buffered_body;
 
@@ -76,7 +77,7 @@ struct Changes {
     /// unlike the derived rows of a withdrawn rating.
     removed: Vec<RemovedRange>,
     /// Rows may repeat. Apply them in order, as upserts on (sensor, index, timestamp, variable, value
-    /// or else claimed_value).
+    /// or else claimed_value). Of several rows with one key, the best proven is the last.
     #[schema(value_type = Vec<Row>)]
     rows: [(); 0],
 }
@@ -173,6 +174,16 @@ fn digest_selection(sensors: &[SensorId], next_number: u32) -> Option<[u8; 6]> {
 
 fn is_rating(record: &Record) -> bool {
     (record.get_series_entry()).is_some_and(|entry| matches!(entry.effect, SeriesEffect::Rating(_)))
+}
+
+/// Orders the `readings` of each index and timestamp, which are adjacent, so that a client's upserts keep the
+/// best proven one that has one of `verdicts`. Their rows can have equal keys, because a key has only one
+/// value of the payload. A response has all readings of a timestamp or none, so no later one undoes the order.
+fn sort_for_upsert(readings: &mut [Reading], verdicts: VerdictSet) {
+    let get_position = |reading: &Reading| (reading.index, reading.timestamp_ms);
+    for forks in readings.chunk_by_mut(|left, right| get_position(left) == get_position(right)) {
+        forks.sort_by_key(|reading| (verdicts.contains(reading.verdict), get_proof_rank(reading)));
+    }
 }
 
 /// Turns JSON Lines into the elements of a JSON array, each followed by a comma. It keeps the chunks
@@ -392,6 +403,7 @@ impl Feed<'_> {
                     (loaded.readings).retain(|reading| {
                         self.verdicts.contains(reading.verdict) || is_reported(reading)
                     });
+                    sort_for_upsert(&mut loaded.readings, self.verdicts);
                     (self.writer).write_readings(&snapshot.registry, sensor, &loaded.readings)?;
                     if loaded.has_reopened_part || loaded.unknown_ms.overlaps(&loaded_ms) {
                         version.mark.as_of_ms = 0;
@@ -434,6 +446,7 @@ impl Feed<'_> {
             let mut loaded = snapshot.load_range(create_range(sensor, range_ms), max_count - count);
             count += loaded.readings.len();
             (loaded.readings).retain(|reading| self.verdicts.contains(reading.verdict));
+            sort_for_upsert(&mut loaded.readings, self.verdicts);
             (self.writer).write_readings(&snapshot.registry, sensor, &loaded.readings)?;
             let unknown_from_ms = loaded
                 .unknown_ms

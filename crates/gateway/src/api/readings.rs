@@ -19,11 +19,12 @@ use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::Attestation;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{
-    PageSize, Parameters, Parsed, RangeParameters, VerdictParameters, VerdictSet, decode_cursor,
-    encode_cursor,
+    PageSize, Parameters, Parsed, RangeParameters, VerdictParameters, VerdictSet, encode_cursor,
 };
 use crate::replica::Detail;
-use crate::scan::{LimitedScan, ReadingKey, get_channel_value};
+use crate::scan::{
+    LimitedScan, ReadingKey, check_cursor_matches, decode_key_cursor, get_channel_value,
+};
 use crate::state::{Gateway, ReadPermit};
 use crate::streaming::{OMITTED_ROWS_HEADER, send_buffered_body, stream_body};
 
@@ -161,7 +162,7 @@ pub async fn get_readings(
     let (PagingParameters { limit, cursor }, range_ms) =
         (parameters.take_fields()?, parameters.take_range_ms()?);
     take_time_zone(&mut parameters, &gateway.client.get_registry())?;
-    let cursor = (cursor.as_deref().map(decode_cursor).transpose())
+    let cursor = (cursor.as_deref().map(decode_key_cursor).transpose())
         .map_err(|error| ApiError::invalid(format!("cursor is invalid: {error}")))?;
     parameters.reject_unknown()?;
     if filter.is_empty() {
@@ -295,11 +296,17 @@ async fn read_limited_rows(
             _ => None,
         };
         let from_ms = after.map_or(0, |key| key.timestamp_ms);
+        let mut match_count = 0;
         let is_selected = |reading: &Reading| {
             options.verdicts.contains(reading.verdict)
                 && get_channel_value(reading, 0).is_some()
                 && after.is_none_or(|key| {
-                    reading.timestamp_ms > key.timestamp_ms || ReadingKey::new(reading) > key
+                    reading.timestamp_ms > key.timestamp_ms || {
+                        let reading_key = ReadingKey::new(reading);
+                        let is_match = key.matches_key(reading_key);
+                        match_count += usize::from(is_match);
+                        !is_match && reading_key > key
+                    }
                 })
         };
         let scan = LimitedScan {
@@ -312,6 +319,7 @@ async fn read_limited_rows(
         };
         let mut readings =
             (scan.collect_readings(&gateway.replica, &mut attestation, is_selected)).await?;
+        check_cursor_matches(match_count)?;
         has_more = readings.len() > remaining_count;
         readings.truncate(remaining_count);
         remaining_count -= readings.len();

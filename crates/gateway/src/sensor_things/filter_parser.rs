@@ -9,7 +9,7 @@ use std::cmp::Ordering::{self, Equal, Greater, Less};
 use std::iter::Peekable;
 
 use super::filter::{Condition, Filter, PropertyPath, Scalar};
-use super::model::{Kind, ValueType};
+use super::model::{Kind, ValueType, split_observation_id};
 use crate::error::{ApiError, ApiResult};
 
 const MAX_DEPTH: usize = 16;
@@ -167,15 +167,38 @@ impl<'a> Parser<'a> {
         };
         match (left, right) {
             (Operand::Path(path), Operand::Literal(literal)) => {
-                build_comparison(path, orders, literal)
+                self.build_test(path, orders, literal)
             }
             (Operand::Literal(literal), Operand::Path(path)) => {
-                build_comparison(path, swapped, literal)
+                self.build_test(path, swapped, literal)
             }
             _ => Err(ApiError::unsupported(
                 "$filter: a comparison needs one property and one literal",
             )),
         }
+    }
+
+    /// Like [`build_comparison`], but an Observation's id with a short key equals the ids that start with it.
+    fn build_test(
+        &self,
+        path: PropertyPath,
+        orders: &'static [Option<Ordering>],
+        literal: Scalar,
+    ) -> ApiResult<Filter> {
+        if let Scalar::Text(id) = &literal
+            && self.kind == Kind::Observation
+            && path.relations.is_empty()
+            && path.property == "id"
+            && split_observation_id(id).is_some_and(|(_, key)| key.digest_suffix.is_none())
+        {
+            let is_equal = Filter::Test(path.clone(), Condition::StartsWith(id.clone()));
+            match orders {
+                [Some(Equal)] => return Ok(is_equal),
+                [Some(Less), Some(Greater), None] => return Ok(Filter::Not(is_equal.into())),
+                _ => {}
+            }
+        }
+        build_comparison(path, orders, literal)
     }
 
     fn parse_function(&mut self, name: &str) -> ApiResult<Filter> {

@@ -314,16 +314,27 @@ impl Datastream {
 
 /// Parses `SENSOR:CHANNEL:TIMESTAMP_MS-INDEX-PAYLOAD_DIGEST`.
 pub fn parse_observation_id(catalog: &Catalog, id: &str) -> Option<(Datastream, ReadingKey)> {
+    let (datastream, key) = split_observation_id(id)?;
+    Some((Datastream::find(catalog, datastream)?, key))
+}
+
+/// Returns the id of the Datastream and the key, which is short if `PAYLOAD_DIGEST` has 8 digits instead of 32.
+pub fn split_observation_id(id: &str) -> Option<(&str, ReadingKey)> {
     let (datastream, key) = id.rsplit_once(':')?;
     let [timestamp_ms, index, digest] = key.split('-').collect::<Vec<_>>()[..] else {
         return None;
     };
+    let (digest, suffix) = digest.split_at_checked(8)?;
     let key = ReadingKey {
         timestamp_ms: timestamp_ms.parse().ok()?,
         index: index.parse().ok()?,
         payload_digest: u32::from_str_radix(digest, 16).ok()?,
+        digest_suffix: match suffix {
+            "" => None,
+            _ => Some(hex::FromHex::from_hex(suffix).ok()?),
+        },
     };
-    Some((Datastream::find(catalog, datastream)?, key))
+    Some((datastream, key))
 }
 
 /// Returns the sensor of the Datastream or Observation that `segment` names.
@@ -414,10 +425,12 @@ impl Entity<'_> {
                     timestamp_ms,
                     index,
                     payload_digest,
+                    digest_suffix,
                 } = ReadingKey::new(reading);
                 format!(
-                    "{}:{timestamp_ms}-{index}-{payload_digest:08x}",
-                    Self::Datastream(datastream).format_id(catalog)
+                    "{}:{timestamp_ms}-{index}-{payload_digest:08x}{}",
+                    Self::Datastream(datastream).format_id(catalog),
+                    hex::encode(digest_suffix.unwrap_or_default())
                 )
             }
         }

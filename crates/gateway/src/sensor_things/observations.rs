@@ -16,7 +16,9 @@ use crate::evaluation::{RowValues, SpanEvaluator};
 use crate::limits;
 use crate::parameters::Parameters;
 use crate::replica::Detail;
-use crate::scan::{LimitedScan, ReadingKey, count_expected_readings};
+use crate::scan::{
+    LimitedScan, ReadingKey, check_cursor_matches, count_expected_readings, get_proof_rank,
+};
 
 /// The datastreams whose Observations one collection may order by time or count.
 const MAX_DATASTREAM_READS: usize = 1000;
@@ -112,11 +114,15 @@ impl Resolver<'_> {
                 None => {}
             }
             let mut evaluator = datastream.create_evaluator(catalog);
+            let mut match_count = 0;
             let is_selected = |reading: &Reading| {
                 is_match(catalog, &filter, (datastream, &mut evaluator), reading)
                     && previous.is_none_or(|previous| {
                         let sort_key = get_sort_key(datastream, ReadingKey::new(reading));
-                        if is_descending {
+                        if previous.1 == datastream && previous.2.matches_key(sort_key.2) {
+                            match_count += 1;
+                            false
+                        } else if is_descending {
                             sort_key < previous
                         } else {
                             sort_key > previous
@@ -137,6 +143,7 @@ impl Resolver<'_> {
             let readings = scan
                 .collect_readings(&self.gateway.replica, &mut self.attestation, is_selected)
                 .await?;
+            check_cursor_matches(match_count)?;
             observations.extend(readings.into_iter().filter_map(|reading| {
                 let row = evaluator.evaluate_row(&reading)?;
                 Some((datastream, reading, row))
@@ -231,7 +238,8 @@ impl Resolver<'_> {
         Ok(count)
     }
 
-    /// Returns the reading with `key` and its row for `datastream`, if it has one.
+    /// Returns the reading with `key` and its row for `datastream`, if it has one. Of several readings that
+    /// match a short key, it takes the best proven.
     pub async fn find_observation(
         &mut self,
         datastream: Datastream,
@@ -249,16 +257,22 @@ impl Resolver<'_> {
             count: 1,
             detail: Detail::DefaultRows,
         };
-        let is_selected = |reading: &Reading| ReadingKey::new(reading) == key;
+        let mut best: Option<Reading> = None;
+        let visit_reading = |reading: &Reading| {
+            if key.matches_key(ReadingKey::new(reading))
+                && best.as_ref().map(get_proof_rank) < Some(get_proof_rank(reading))
+            {
+                best = Some(reading.clone());
+            }
+            false
+        };
         let _permit = self.gateway.acquire_permit(false).await?;
-        Ok(scan
-            .collect_readings(&self.gateway.replica, &mut self.attestation, is_selected)
-            .await?
-            .pop()
-            .and_then(|reading| {
-                let row = (datastream.create_evaluator(self.catalog)).evaluate_row(&reading)?;
-                Some((reading, row))
-            }))
+        scan.collect_readings(&self.gateway.replica, &mut self.attestation, visit_reading)
+            .await?;
+        Ok(best.and_then(|reading| {
+            let row = (datastream.create_evaluator(self.catalog)).evaluate_row(&reading)?;
+            Some((reading, row))
+        }))
     }
 }
 

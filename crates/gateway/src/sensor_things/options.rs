@@ -6,7 +6,7 @@ use super::model::{Datastream, Kind, Relation, ValueType};
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
 use crate::parameters::Parameters;
-use crate::scan::ReadingKey;
+use crate::scan::{ReadingKey, decode_key_cursor};
 
 const DEFAULT_TOP: usize = 100;
 /// A larger `$top` gives a page of this size and a next link.
@@ -160,7 +160,7 @@ impl Options {
                 .transpose()?;
         }
         if is_collection && kind == Kind::Observation {
-            options.skip_token = remaining.take_cursor("$skiptoken")?;
+            options.skip_token = remaining.take_parsed("$skiptoken", decode_key_cursor)?;
             if options.skip > limits::MAX_PAGE_SIZE {
                 return Err(ApiError::limit_exceeded(format!(
                     "$skip exceeds {} Observations; follow @iot.nextLink",

@@ -6,6 +6,7 @@ mod archive_repair;
 #[path = "../common/mod.rs"]
 mod common;
 mod feed;
+mod forgeries;
 mod monitoring;
 mod recovery;
 mod replica;
