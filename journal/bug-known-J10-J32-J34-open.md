@@ -22,6 +22,6 @@ The other way to agree is to give `pending` in the long range too, which hides a
 **`flooding-thief`: rows are not in index order.** A read is paged by time. In the scenario the original's reading 15 is dated after the thief's 12,901, and comes in the next page. Certified readings
 ascend in both, so only uncertified rows are out of order. Ordering them means holding back a sensor's whole answer, which has no bound and would outlast the check for new declarations.
 
-**Overlapping leaves.** From reading only: a page holds every leaf whose first and last timestamps enclose its start. A thief who leaves holes at one old timestamp, and fills one in each seal beside
-1 MiB of new readings, passes a page's 128 MiB after about 128 seals. Reads of that sensor in that span would fail; other sensors' would not. The limit on readings of one timestamp does not prevent it.
+**Overlapping leaves.** A page holds every leaf whose first and last timestamps enclose its start. A thief who leaves holes at one old timestamp, and fills one in each seal beside
+1 MiB of new readings, passes a page's 128 MiB after about 128 seals. The follower's reads of that sensor in that span then fail, as a test with mock stations shows. `query` counts only the bytes that each member adds, and read 160 such seals. The limit on readings of one timestamp does not prevent it.
 Signers would have to refuse a leaf that encloses many earlier seals, and proposers to seal old and new readings apart.

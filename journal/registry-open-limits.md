@@ -1,6 +1,6 @@
 # Faults of the registry that stay open
 
-These are arguments from reading. Nothing here was run.
+These are arguments from reading. The README's known issues name the tests that show the faults.
 
 ## A withheld attestation (J11, L13)
 

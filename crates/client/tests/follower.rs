@@ -9,6 +9,7 @@ use pastnet_client::{CellFollower, CellUpdate, ClientError, FollowerOptions, Rea
 use pastnet_evidence::Verdict;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::test_support::{CELL, SENSOR, START_MS, TestReading, create_readings};
+use pastnet_protocol::Decimal;
 
 const SEAL_COUNT: u32 = 10;
 const READING_COUNT: u32 = SEAL_COUNT * READINGS_PER_SEAL + 10;
@@ -572,4 +573,59 @@ fn testimony_lowers_the_receive_time_of_a_reading_that_was_read_from_a_seal() {
         Some(early[8].received_s),
         "received_at_s is that of the seal"
     );
+}
+
+/// Follows `seal_count` seals of 1 MiB, each with `old_count` readings at [`START_MS`], which no page can split.
+fn assert_large_seals_are_followed(seal_count: u32, old_count: u32) {
+    const SEAL_READING_COUNT: u32 = 6500;
+    /// Twice the responses in which one station sends everything.
+    const MAX_REQUEST_COUNT: usize = 20;
+    let mut cell = MockCell::new(0);
+    cell.unsealed.clear();
+    let template = TestReading::new(0).with_values(&[Some(Decimal::new(i64::MAX / 2, 0)); 16]);
+    for number in 0..seal_count {
+        let create_reading = |offset| {
+            let (index, age_ms) = match offset < old_count {
+                true => (number * old_count + offset, 0),
+                false => ((seal_count + number) * SEAL_READING_COUNT + offset, 1),
+            };
+            TestReading {
+                index,
+                timestamp_ms: START_MS + age_ms * u64::from(number + 1),
+                ..template.clone()
+            }
+        };
+        let readings = Vec::from_iter((0..SEAL_READING_COUNT).map(create_reading));
+        cell.seals.push(cell.keys.sign_seal(0..5, &readings));
+    }
+    for station in &mut cell.stations {
+        (station.page_leaf_count, station.part_excerpt_count) = (usize::MAX, 16);
+    }
+    // The follower then gives an update between a few responses.
+    cell.evidence_delay_ms = 2000;
+    (5..7).for_each(|station| cell.set_behavior(station, Behavior::Down));
+    let mut replica = Replica::new(&mut cell);
+    while cell.evidence_request_count < MAX_REQUEST_COUNT && replica.readings.is_empty() {
+        replica.receive_update(&mut cell);
+    }
+    assert!(!replica.readings.is_empty(), "the evidence exceeds a page");
+}
+
+#[test]
+fn timestamp_with_100_mib_of_readings_is_followed() {
+    assert_large_seals_are_followed(100, 6500);
+}
+
+/// An expected failure for gateway-5: only an earlier release seals so many readings with one timestamp.
+#[test]
+#[should_panic(expected = "the evidence exceeds a page")]
+fn timestamp_with_150_mib_of_readings_is_followed() {
+    assert_large_seals_are_followed(150, 6500);
+}
+
+/// An expected failure: a page holds every leaf that has its first timestamp.
+#[test]
+#[should_panic(expected = "the evidence exceeds a page")]
+fn timestamp_with_one_reading_in_each_of_150_large_seals_is_followed() {
+    assert_large_seals_are_followed(150, 1);
 }

@@ -188,3 +188,43 @@ fn cell_attests_sensors_only_while_no_definition_contradicts_them() {
     let remainder = sign_sensors(SensorId(ADDED_SENSOR.0 + 1), &["well"]);
     assert_eq!(list_unattested(&remainder), [remainder.id()]);
 }
+
+/// Another machine defines the cell `id` with other members, after [`CELL`] has sealed a reading.
+fn assert_seal_outlasts_a_new_cell(id: CellId) {
+    let seal = TEST_CELL.sign_seal(0..5, &create_readings(0..1));
+    let stations = (2..9).map(StationId).collect();
+    let records = sign_change(
+        REPLACED_AT_MS,
+        [RecordBody::Cells(vec![Cell { id, stations }])],
+    );
+    let mut registry = TEST_CELL.registry.clone();
+    registry.insert_all(records).unwrap();
+    let results = verify_excerpts(&registry, &mut Default::default(), vec![seal.clone()]);
+    let excerpts = Vec::from_iter(results.iter().flatten());
+    let listing = create_listing(&[], &[seal]);
+    let listings = Vec::from_iter((2..7).map(StationId).map(|station| SlotListing {
+        slot: registry.get_slot(CELL, station).unwrap(),
+        station,
+        as_of_ms: START_MS,
+        listing: &listing,
+    }));
+    let range = read::SensorRange::new(SENSOR, 0, u64::MAX);
+    let readings = evaluate_sensor(&registry, range, &listings, &excerpts).readings;
+    assert_eq!(
+        Vec::from_iter(readings.iter().map(|reading| reading.verdict)),
+        [Verdict::Verified],
+        "the later definition displaced the cell"
+    );
+}
+
+#[test]
+fn seal_outlasts_a_cell_with_another_id() {
+    assert_seal_outlasts_a_new_cell(CellId(2));
+}
+
+/// An expected failure: of two definitions of a cell, the later applies.
+#[test]
+#[should_panic(expected = "the later definition displaced the cell")]
+fn seal_outlasts_a_second_definition_of_its_cell() {
+    assert_seal_outlasts_a_new_cell(CELL);
+}

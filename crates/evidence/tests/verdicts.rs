@@ -912,3 +912,68 @@ proptest! {
         }
     }
 }
+
+/// Raises the limit at 100 s for a reading that is overdue from 60 s on. Its first certificate states 110 s,
+/// and a sixth testimony lowers that to 90 s.
+fn assert_earlier_testimony_keeps_the_verdict(keeps_overdue: bool) {
+    let mut cell = TEST_CELL.clone();
+    let limit = cell.add_root_record(RecordBody::DeliveryLimit(DeliveryLimit::new(60_000)));
+    cell.activate_record(&limit, START_MS);
+    let limit = cell.add_root_record(RecordBody::DeliveryLimit(DeliveryLimit {
+        max_delay_ms: 300_000,
+        keeps_overdue,
+    }));
+    cell.activate_record(&limit, START_MS + 100_000);
+    let testimony = sign_delays(&cell, &[90, 90, 110, 110, 110, 90]);
+    let first = compute_verdicts(&cell, &receive_after(110), &testimony[..5]);
+    let second = compute_verdicts(&cell, &receive_after(90), &testimony);
+    assert!(
+        first != [Verified] || second != [Late],
+        "a verified reading became late"
+    );
+}
+
+#[test]
+fn earlier_testimony_keeps_the_verdict_under_a_limit_with_keeps_overdue() {
+    assert_earlier_testimony_keeps_the_verdict(true);
+}
+
+/// An expected failure for J31: releases before 0.4.0 sign no `keeps_overdue`.
+#[test]
+#[should_panic(expected = "a verified reading became late")]
+fn earlier_testimony_keeps_the_verdict_under_a_limit_without_keeps_overdue() {
+    assert_earlier_testimony_keeps_the_verdict(false);
+}
+
+/// The cell stores a limit of 60 s that is dated `issued_at_ms`, and 10 s later one of 300 s.
+fn assert_last_stored_limit_applies(issued_at_ms: u64) {
+    let mut cell = TEST_CELL.clone();
+    let fingerprint = cell.registry.fingerprint();
+    for (max_delay_ms, issued_at_ms, stored_ms) in [
+        (60_000, issued_at_ms, START_MS + 1000),
+        (300_000, START_MS + 10_000, START_MS + 11_000),
+    ] {
+        let body = RecordBody::DeliveryLimit(DeliveryLimit::new(max_delay_ms));
+        let limit = (cell.root_key.sign_record(&fingerprint, issued_at_ms, body)).unwrap();
+        cell.registry.insert_all(vec![limit.clone()]).unwrap();
+        cell.attest_record(&limit, stored_ms);
+    }
+    let reading = TestReading::at_time(0, START_MS + 2_000_000).with_received_s(START_S + 2100);
+    assert_eq!(
+        compute_sealed_verdicts(&cell, &[cell.sign_seal(0..5, &[reading])]),
+        [Verified],
+        "the limit of 60 s applies"
+    );
+}
+
+#[test]
+fn delivery_limit_replaces_an_earlier_one() {
+    assert_last_stored_limit_applies(START_MS);
+}
+
+/// An expected failure: a record applies from its issue time at the earliest.
+#[test]
+#[should_panic(expected = "the limit of 60 s applies")]
+fn delivery_limit_replaces_an_earlier_one_with_a_future_date() {
+    assert_last_stored_limit_applies(START_MS + 1_000_000);
+}

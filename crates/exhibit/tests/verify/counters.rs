@@ -417,3 +417,31 @@ fn invalid_modulus_is_reported() {
         (3 * HOUR_MS, 1)
     );
 }
+
+/// A pump delivers 200 m3 in each of two runs, `period_hours` apart. The register rolls over at 1,000,000
+/// or stays far from it, depending on `first_value`.
+fn assert_pump_runs_count(first_value: i64, period_hours: usize) {
+    let (mut values, mut register) = (Vec::new(), first_value);
+    for hour in 0..190 {
+        register += 100 * i64::from([30, 31, 30 + period_hours, 31 + period_hours].contains(&hour));
+        values.push(register % MODULUS);
+    }
+    let mut gauge = Gauge::with_register(History::new(1), &MODULUS.to_string(), &values);
+    gauge.as_of_ms = get_time_ms(values.len());
+    let readings = list_readings(&gauge, gauge.create_page());
+    let totals = compute_hourly_totals(&gauge, &readings, 0..values.len() - 1);
+    assert_eq!(get_volume(&totals.whole), 400.0, "a run is a gap: {totals}");
+}
+
+#[test]
+fn runs_count_near_a_rollover_or_after_a_rest_of_five_days() {
+    assert_pump_runs_count(MODULUS - 150, 48);
+    assert_pump_runs_count(MODULUS / 2, 120);
+}
+
+/// An expected failure: a run on a low register counts only if it recurs within three days.
+#[test]
+#[should_panic(expected = "a run is a gap")]
+fn runs_count_near_a_rollover_and_after_a_rest_of_five_days() {
+    assert_pump_runs_count(MODULUS - 150, 120);
+}

@@ -136,3 +136,48 @@ fn template_of_an_earlier_version_is_rejected() {
         );
     }
 }
+
+/// Verifies an exhibit of a site in which only the old device has an offset.
+fn assert_unequal_records_give_exit_code_3(is_version_4: bool) {
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, mut season) = (directory.path(), Season::new(History::new(1)));
+    let entry = pastnet_evidence::SeriesEntry {
+        site: "weir".to_owned(),
+        variable: "discharge".to_owned(),
+        from_ms: START_MS + 20 * HOUR_MS,
+        to_ms: Some(START_MS + 40 * HOUR_MS),
+        effect: SeriesEffect::Offset("1".parse().unwrap()),
+        reason: "survey".to_owned(),
+    };
+    let cell = &mut season.cell;
+    let record = cell.add_operator_record(RecordBody::Series(pastnet_evidence::SeriesRecord {
+        sensors: vec![OLD_SENSOR],
+        entry: Some(entry),
+    }));
+    cell.attest_record(&record, END_MS);
+    let records_file = create_records_file(cell, &[OLD_SENSOR, NEW_SENSOR]);
+    season.header.record_pages = create_records_file(cell, &[OLD_SENSOR, NEW_SENSOR]).pages;
+    let root = season.write(directory).unwrap().root_fingerprint;
+    if is_version_4 {
+        convert_to_version_4(directory, root);
+    }
+    let options = VerifyOptions {
+        records_files: vec![records_file],
+        ..VerifyOptions::default()
+    };
+    let findings = verify_exhibit(directory, root, options).unwrap();
+    assert!(findings.to_string().contains("have different ratings"));
+    assert_eq!(get_exit_code(&Ok(findings)), 3, "the exhibit is accepted");
+}
+
+#[test]
+fn version_5_exhibit_with_unequal_records_gets_exit_code_3() {
+    assert_unequal_records_give_exit_code_3(false);
+}
+
+/// An expected failure for totals-5: a maker can choose version 4.
+#[test]
+#[should_panic(expected = "the exhibit is accepted")]
+fn version_4_exhibit_with_unequal_records_gets_exit_code_3() {
+    assert_unequal_records_give_exit_code_3(true);
+}

@@ -159,4 +159,23 @@ mod tests {
         }
         assert!(quotas.open_vouches <= MAX_OPEN_VOUCHES + 100 * RESERVED_PER_SENSOR);
     }
+
+    fn assert_capacity_remains_for_1000_vouches(stolen_count: usize) {
+        let mut quotas = Quotas::default();
+        (0..stolen_count).for_each(|_| _ = exhaust_vouch_capacity(&mut quotas));
+        let capacity = exhaust_vouch_capacity(&mut quotas);
+        assert!(capacity >= 1000, "the capacity is only {capacity}");
+    }
+
+    #[test]
+    fn six_stolen_sensors_leave_capacity_for_1000_vouches() {
+        assert_capacity_remains_for_1000_vouches(6);
+    }
+
+    /// An expected failure for J41: each stolen sensor takes half of the free capacity.
+    #[test]
+    #[should_panic(expected = "the capacity is only")]
+    fn twelve_stolen_sensors_leave_capacity_for_1000_vouches() {
+        assert_capacity_remains_for_1000_vouches(12);
+    }
 }

@@ -433,3 +433,65 @@ fn wrong_custody_keys_of_k_members_do_not_void_all_receipts_or_prevent_the_renew
     );
     assert!(!relay.run_radio(150).0.is_empty());
 }
+
+/// Gives a station without a backhaul one reading's frames in fragments, for five minutes.
+fn assert_fragmented_frame_gets_a_receipt(is_member: bool) {
+    let class = SensorClass {
+        count: 2,
+        ..SensorClass::default()
+    };
+    let spec = DeploymentSpec::generate_with_classes(2 * STATION_COUNT, &[class]);
+    let start_ms = 1_800_000_000_000;
+    let provisioned = provision(&spec, &mut ChaCha8Rng::seed_from_u64(0), start_ms).unwrap();
+    let registry = &provisioned.registry;
+    let (id, _) = registry.list_sensors().next().unwrap();
+    let mut stations = registry.list_stations().map(|station| station.id);
+    let station = stations.find(|it| registry.get_slot(id.cell(), *it).is_some() == is_member);
+    let (station, keys) = (station.unwrap(), MemoryFileSystem::new(0));
+    provisioned.write_station_keys(station, &keys).unwrap();
+    let config = NodeConfig {
+        station,
+        root: registry.fingerprint(),
+        tuning: Tuning::default(),
+        seed: 0,
+    };
+    let mut now = Now {
+        monotonic_ms: start_ms,
+        wall_ms: start_ms,
+    };
+    let data = Arc::new(MemoryFileSystem::new(0));
+    let mut relay = Node::open(config, Arc::new(keys), data, now).unwrap();
+    let mut sensor = (provisioned.issuer.issue_state(registry, id, start_ms)).unwrap();
+    sensor.set_clock(start_ms, start_ms, 1);
+    let values = [Some(Decimal::new(i64::MAX / 2, 0)); 8];
+    sensor.take_reading(now.wall_ms, &values).unwrap();
+    let (source, mut frame) = (SocketAddr::from(([127, 0, 0, 1], 0)), [0; MAX_FRAME_BYTES]);
+    let is_receipt = |output: &Output| {
+        matches!(output, Output::Radio { datagram, .. }
+            if Reply::parse(datagram).is_ok_and(|reply| matches!(reply.body, ReplyBody::CustodyReceipt(_))))
+    };
+    let mut outputs = Vec::new();
+    for _ in 0..300 {
+        sensor.handle_timeout(now.wall_ms);
+        sensor.skip_persist();
+        if let Some(transmission) = sensor.poll_transmit(now.wall_ms, &mut frame) {
+            let frame = &frame[..transmission.length];
+            split_datagram(id, frame, MAX_FRAGMENT_BYTES, |datagram| {
+                (relay.handle_input(now, Input::Radio { source, datagram })).unwrap()
+            });
+        }
+        outputs.extend(run_node(&mut relay, &mut now, Input::Timeout, 1000));
+    }
+    assert!(relay.get_status(now).relay.spooled_frames > 0);
+    assert!(outputs.iter().any(is_receipt), "the relay gave no receipt");
+}
+
+#[test]
+fn member_gives_a_receipt_for_a_fragmented_frame() {
+    assert_fragmented_frame_gets_a_receipt(true);
+}
+
+#[test]
+fn relay_outside_the_cell_gives_a_receipt_for_a_fragmented_frame() {
+    assert_fragmented_frame_gets_a_receipt(false);
+}
