@@ -10,7 +10,7 @@
 ## A declaration with a void withdrawal stays open
 
 A void declaration is visible while a withdrawal names it, so a gateway archives it. Whoever has the keys of `k + 1` lost stations and a revoked operator key can
-therefore put one into an archive that is still being written, and an amendment from that archive puts it in force. This was read, not run.
+therefore put one into an archive that is still being written, and an amendment from that archive puts it in force.
 
 Leaving such declarations out was rejected. A genuine declaration that a thief withdrew before the loss has the same records, and the archive does not keep their order.
 Without it a clone's readings would verify. With the forged one readings are only tainted, the declaration awaits review like any of the cell, and `withdraw` ends it.

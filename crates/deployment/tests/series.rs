@@ -1125,6 +1125,49 @@ fn revocation_keeps_an_equal_rating_that_was_added_after_a_tied_one() {
     }
 }
 
+/// A key adds the rating A, which is later voided. Another adds B, and A again.
+fn assert_second_equal_rating_outlasts_the_first(knows_new_device: bool) {
+    let mut fixture = Fixture::new();
+    let key = fixture.issue_operator_key();
+    let [first, second] = ["1", "2"].map(|text| [create_rating(text, "m")]);
+    (fixture.apply_change_with_key(&key, |it| it.add_series_entries(&first))).unwrap();
+    let mut registry = fixture.cell.registry.clone();
+    fixture.replace_sensor(DEVICE, "new");
+    if knows_new_device {
+        registry = fixture.cell.registry.clone();
+    }
+    fixture.now_ms += 60_000;
+    let operator_key = fixture.cell.operator_key.clone();
+    for entries in [&second, &first] {
+        let change = fixture.sign_change(&registry, &operator_key, |it| {
+            it.add_series_entries(entries)
+        });
+        let records = change.unwrap();
+        registry.insert_all(records.clone()).unwrap();
+        for record in &records {
+            let attestation = fixture.cell.sign_attestation(0..5, record, fixture.now_ms);
+            registry.insert_all(vec![attestation]).unwrap();
+        }
+        fixture.publish_records(records);
+    }
+    assert_eq!(fixture.list_entries(DEVICE).last(), first.last());
+    fixture.void_key(&key);
+    let entries = fixture.list_entries(DEVICE);
+    assert_eq!(entries.last(), first.last(), "the second A is withdrawn");
+}
+
+#[test]
+fn revocation_keeps_an_equal_rating_that_names_every_device() {
+    assert_second_equal_rating_outlasts_the_first(true);
+}
+
+/// An expected failure for records6-4: such a record cannot be told from a copy.
+#[test]
+#[should_panic(expected = "the second A is withdrawn")]
+fn revocation_keeps_an_equal_rating_that_missed_a_device() {
+    assert_second_equal_rating_outlasts_the_first(false);
+}
+
 #[test]
 fn void_rating_does_not_survive_a_correction_that_restores_its_name() {
     let mut fixture = Fixture::new();

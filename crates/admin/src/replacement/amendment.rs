@@ -134,4 +134,40 @@ mod tests {
             assert_eq!(ids, [genuine.id()]);
         }
     }
+
+    /// Retired keys forge a declaration, and an archive copies the records that a station lists.
+    fn assert_forged_declaration_is_not_listed(has_void_withdrawal: bool) {
+        let mut station = TestCell::new(1);
+        station.migrate_registry(&[]);
+        let mut thief = station.clone();
+        station.revoke_operator(&[]);
+        station.add_root_record(RecordBody::Replacement(Replacement {
+            cell: CELL,
+            change: station.create_change(0, 7, START_MS + 120_000, &[]),
+            reason: "lost".to_owned(),
+        }));
+        let (mut local, mut archived) = (station.registry.clone(), station.registry.clone());
+        let mut forged = vec![thief.add_fork_declaration(0..3, 0, START_MS + 1000)];
+        if has_void_withdrawal {
+            forged.push(thief.withdraw_declaration(&forged[0]));
+        }
+        station.registry.insert_valid(forged);
+        let listed_ids = station.registry.list_record_ids(Scope::Cell(CELL));
+        let listed = (listed_ids.iter()).filter_map(|id| station.registry.get_record(id));
+        archived.insert_valid(listed.cloned().collect());
+        let ids = import_voided_records(&mut local, &archived, CELL, &[StationId(0)]);
+        assert!(ids.is_empty(), "the amendment lists the forgery");
+    }
+
+    #[test]
+    fn amendment_lists_no_forged_declaration() {
+        assert_forged_declaration_is_not_listed(false);
+    }
+
+    /// An expected failure: a void declaration is listed while a withdrawal names it.
+    #[test]
+    #[should_panic(expected = "the amendment lists the forgery")]
+    fn amendment_lists_no_forged_declaration_with_a_void_withdrawal() {
+        assert_forged_declaration_is_not_listed(true);
+    }
 }
