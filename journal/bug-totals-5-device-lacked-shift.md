@@ -24,4 +24,5 @@ The check also runs at each device's installation, so its result does not depend
 **Test.** The cases `site-*` in `crates/exhibit/tests/cases/sites.rs`. The six with unequal records exited with 0 without the fix, and seven with equivalent records must be accepted.
 Twelve of the 32 random cases with series records give their devices unequal ones, and now expect 3 from both verifiers. Their rows and totals must still match.
 
-**Open.** An exhibit of version 4 keeps its exit code and gets a notice, and a maker can choose that version. Once `publish` has made the copy, `--records` gives 3 for it.
+Version 4 first kept its exit code and got a notice, but a maker can choose that version. It now exits with 3 too: release 0.4.0 also meant to sign each record for all
+devices of a site, so a difference is a wrong total there as well. `version_4_exhibit_with_unequal_records_gets_exit_code_3` was an expected failure until then.

@@ -242,10 +242,7 @@ class Exhibit:
         ]
         for totals in self.totals:
             if difference := totals.describe_unequal_adjustments():
-                if self.version > 4:
-                    self.warnings.add(f"{difference}; use a new exhibit")
-                else:
-                    print(f"Notice: {difference}")
+                self.warnings.add(f"{difference}; use a new exhibit")
             for device in totals.devices:
                 sensor, needed = device.sensor, device.needed
                 covered = self.ranges.get(sensor, range(0))

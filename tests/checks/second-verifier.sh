@@ -56,9 +56,6 @@ read -r -a arguments < <(grep unconfirmed-rating cases.txt)
 check_exit_codes "${arguments[@]}"
 [ "$(grep -c "summaries do not confirm" output.txt)" = 2 ]
 [ -n "$(list_inactive_records python.txt)" ]
-read -r -a arguments < <(grep site-missing-shift-version-4 cases.txt)
-check_exit_codes "${arguments[@]}"
-[ "$(grep -c "Notice.*have different ratings" output.txt)" = 2 ]
 
 # The command that a report prints must accept its exhibit.
 read -r -a arguments < <(grep ' counter-with-faults ' cases.txt)

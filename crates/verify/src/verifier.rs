@@ -230,12 +230,7 @@ impl Exhibit {
         findings.derived_row_count = row_count.saturating_sub(findings.count_rows());
         for (mut integrator, recalculation) in integrators {
             if let Err(error) = integrator.check_adjustments(registry) {
-                match header.version {
-                    ..5 => findings.adjustment_notices.push(error.to_string()),
-                    _ => {
-                        (findings.missing_evidence).push(format!("{error}, and use a new exhibit"))
-                    }
-                }
+                (findings.missing_evidence).push(format!("{error}, and use a new exhibit"));
             }
             (findings.missing_evidence).extend(list_missing_margins(
                 registry,

@@ -187,7 +187,7 @@ fn add_adjustment_cases(cases: &mut CaseWriter<'_>) {
         });
     }
     let name = "site-missing-shift-version-4";
-    cases.add_case(name, (0, UNEQUAL.1), |directory, history| {
+    cases.add_case(name, UNEQUAL, |directory, history| {
         let records = [rating, (OLD, "stage", 20..72, Shift(one))];
         let cell = write_rated_season(directory, history, &records);
         convert_to_version_4(directory, cell.registry.fingerprint());

@@ -175,9 +175,7 @@ fn version_5_exhibit_with_unequal_records_gets_exit_code_3() {
     assert_unequal_records_give_exit_code_3(false);
 }
 
-/// An expected failure for totals-5: a maker can choose version 4.
 #[test]
-#[should_panic(expected = "the exhibit is accepted")]
 fn version_4_exhibit_with_unequal_records_gets_exit_code_3() {
     assert_unequal_records_give_exit_code_3(true);
 }

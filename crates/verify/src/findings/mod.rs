@@ -98,9 +98,6 @@ pub struct Findings {
     /// The sites at which a corrected rule changes only a counter's totals without annotations.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unannotated_change_sites: Vec<String>,
-    /// How the devices of a site differ in their series records, in an exhibit before version 5.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub adjustment_notices: Vec<String>,
     pub other_rating_totals: Vec<OtherRatingTotals>,
     /// The ids of the activations whose time no cell attests and no migration lists.
     pub unattested_activations: Vec<String>,
@@ -287,7 +284,6 @@ impl<'a> FindingsBuilder<'a> {
             totals: Vec::new(),
             total_changes: Vec::new(),
             unannotated_change_sites: Vec::new(),
-            adjustment_notices: Vec::new(),
             other_rating_totals: Vec::new(),
             unattested_activations: Vec::new(),
             incompleteness: BTreeSet::new(),

@@ -201,9 +201,6 @@ impl fmt::Display for Findings {
                 "Notice"
             )?;
         }
-        for text in &self.adjustment_notices {
-            writeln!(output, "  {:<20} {text}", "Notice")?;
-        }
         if !self.other_rating_totals.is_empty() {
             writeln!(
                 output,
