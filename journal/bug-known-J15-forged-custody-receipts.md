@@ -24,7 +24,7 @@ acked neighbours with them. No stored setting turns eviction off, and no reply c
 **Why no firmware can exclude a captured relay.** An honest relay that is cut off from the cell, and a captured one that discards the frames, send the same bytes. A sensor with a full buffer must either believe both, or skip
 samples for both.
 
-Any station can fetch a custody key, since the registry does not name a sensor's audible stations. [Keys now expire, and a wrong one costs only retransmissions](bug-sensors6-2-retired-relay-forges-receipts.md).
+Any station can fetch a custody key, since the registry does not name a sensor's audible stations. [A wrong key costs only retransmissions, but a retired relay's keys stay valid](bug-sensors6-2-retired-relay-forges-receipts.md).
 
 **Tests.** `forged_custody_receipts_evict_no_reading_and_extend_no_timeout` and `relay_outside_the_cell_tags_its_receipts_after_a_restart_without_a_backhaul`. The simulator's captured relay now tags its
 false receipts. `tests/known_bugs/known/forged_custody_receipts.py` passes, and with `released` it shows the bug in the firmware of 0.4.0.

@@ -106,9 +106,8 @@ pub enum PeerMessage<'a> {
     },
     /// From a relay to a member of the sensors' cell.
     CustodyKeyRequest(Vec<SensorId>),
-    /// The answer: the sender's custody period, and the key of each sensor's
-    /// [`pastnet_protocol::CustodyKey`] for that period and the sender's slot.
-    CustodyKeys(u32, Vec<(SensorId, Key)>),
+    /// The answer: the key of each sensor's [`pastnet_protocol::CustodyKey`] for the sender's slot.
+    CustodyKeys(Vec<(SensorId, Key)>),
 }
 
 /// What an origin tells a relay about a broadcast frame.
@@ -277,7 +276,7 @@ impl<'a> PeerMessage<'a> {
     fn get_class(&self) -> TrafficClass {
         let Self::Cell { message, .. } = self else {
             return match self {
-                Self::Registry(_) | Self::CustodyKeyRequest(_) | Self::CustodyKeys(..) => {
+                Self::Registry(_) | Self::CustodyKeyRequest(_) | Self::CustodyKeys(_) => {
                     TrafficClass::Records
                 }
                 Self::Backlog { .. } | Self::Spooled { .. } | Self::Orphaned { .. } => {

@@ -29,7 +29,7 @@ mod witness;
 
 pub use batch::{TagJob, compute_digests, compute_shares, compute_tags};
 pub use chain::{KEY_PERIOD_MS, MAX_TIMESTAMP_MS, get_time_period};
-pub use custody::{CUSTODY_PERIOD_MS, CustodyKey, ReceiptTag, get_custody_period};
+pub use custody::{CustodyKey, ReceiptTag};
 pub use decimal::{Decimal, MAX_SCALE};
 pub use error::{Error, Result};
 pub use fragment::{

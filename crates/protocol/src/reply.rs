@@ -120,7 +120,6 @@ pub fn encode_tagged_receipt(frame: &Frame<'_>, key: &CustodyKey, output: &mut [
     write_reply_header(&mut writer, TYPE_TAGGED_RECEIPT, frame.sensor());
     writer.write_bytes(&frame.link_tag());
     writer.write_u8(tag.slot);
-    writer.write_bytes(&tag.period_bits.to_le_bytes());
     writer.write_bytes(&tag.mac);
     writer.offset()
 }
@@ -192,19 +191,11 @@ impl<'a> Reply<'a> {
             TYPE_CUSTODY_RECEIPT => ReplyBody::CustodyReceipt(four_bytes?),
             TYPE_TAGGED_RECEIPT => {
                 let (link_tag, slot) = (reader.read_array()?, reader.read_u8()?);
-                let period_bits = u16::from_le_bytes(reader.read_array()?);
                 let mac = reader
                     .remaining()
                     .try_into()
                     .map_err(|_| Error::Malformed)?;
-                ReplyBody::TaggedReceipt(
-                    link_tag,
-                    ReceiptTag {
-                        slot,
-                        period_bits,
-                        mac,
-                    },
-                )
+                ReplyBody::TaggedReceipt(link_tag, ReceiptTag { slot, mac })
             }
             TYPE_GAP_REPORT => ReplyBody::GapReport(u32::from_le_bytes(four_bytes?)),
             TYPE_REKEY => ReplyBody::Rekey(datagram.try_into().map_err(|_| Error::Malformed)?),

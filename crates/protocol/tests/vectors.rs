@@ -141,7 +141,7 @@ fn documented_vectors_match_the_implementation() {
     let mut tagged_receipt = [0; MAX_REPLY_BYTES];
     let tagged_receipt_length = encode_tagged_receipt(
         &Frame::parse(&compact_frame).unwrap(),
-        &CustodyKey::derive(0, &get_secret(0).derive_link_key(SENSOR), 500_000),
+        &CustodyKey::derive(0, &get_secret(0).derive_link_key(SENSOR)),
         &mut tagged_receipt,
     );
     let mut fragments = Vec::new();

@@ -97,11 +97,6 @@ impl Clock {
         now.saturating_add_signed(self.estimate_offset)
     }
 
-    /// The estimate at the last ack or time proof that updated the bounds, if the clock is known.
-    pub fn get_update_time_ms(&self) -> Option<u64> {
-        self.is_known.then(|| self.get_estimate_ms(self.updated_at))
-    }
-
     /// The local time at which the estimate reaches `wall_ms`.
     pub fn to_local_time(self, wall_ms: u64) -> u64 {
         wall_ms.saturating_add_signed(-self.estimate_offset)

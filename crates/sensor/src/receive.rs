@@ -3,7 +3,7 @@
 use pastnet_protocol::chain::advance_chains;
 use pastnet_protocol::{
     Ack, Fragment, LinkTag, MAX_RANGE_BLOCKS, MAX_REPLY_BYTES, REKEY_MESSAGE_BYTES, ReceiptTag,
-    Reply, ReplyBody, get_custody_period,
+    Reply, ReplyBody,
 };
 
 use crate::Sensor;
@@ -215,9 +215,7 @@ impl Sensor {
         }
         let layout = self.config.layout();
         let link_keys = self.memory.split(&layout).link_keys;
-        let min_period = self.get_min_custody_period();
-        let is_authentic =
-            tag.is_some_and(|tag| tag.is_valid(link_keys, &attempt.digest, min_period));
+        let is_authentic = tag.is_some_and(|tag| tag.is_valid(link_keys, &attempt.digest));
         if !self.config.emulates_release_0_2 {
             self.stream.set_flag(HAS_RECEIPT, true);
             if !is_authentic {
@@ -235,13 +233,6 @@ impl Sensor {
             |_| {},
         );
         Some(ReplyOutcome::CustodyReceipt)
-    }
-
-    /// The period before that of the last ack. A relay in service could fetch a key until then, so the
-    /// bound does not advance during an outage. Without a clock, the last released block replaces that ack.
-    fn get_min_custody_period(&self) -> u32 {
-        let acked_ms = (self.clock.get_update_time_ms()).unwrap_or(self.buffer.front.timestamp_ms);
-        get_custody_period(acked_ms).saturating_sub(1)
     }
 
     /// Whether more blocks are buffered than a gap report alone can turn into a backlog.

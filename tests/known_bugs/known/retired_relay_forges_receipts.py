@@ -2,14 +2,12 @@
 
 docs/threat-model.md names `replace-station` as the remedy for a captured relay. A UDP proxy carries the radio. During a jam it drops every frame,
 and answers with receipts that it tags with the keys in a copy of the retired relay's file.
-expired: three hours pass between the replacement and the jam. control: the same receipts under keys of zeros.
-Needs `unshare`, `ip` and `pip install blake3`.
+control: the same receipts under keys of zeros. Needs `unshare`, `ip` and `pip install blake3`.
 """
 
 import os
 import select
 import socket
-import struct
 import subprocess
 import sys
 import threading
@@ -51,7 +49,7 @@ def create_receipt(frame):
     else:
         header = int.from_bytes(frame[1:11], "little")
         sensor = ((header & 511) << 20 | header >> 9 & 8191).to_bytes(4, "little")
-    slot, period, key = CUSTODY_KEYS[int.from_bytes(sensor, "little")]
+    slot, key = CUSTODY_KEYS[int.from_bytes(sensor, "little")]
     body = frame[:-4]
     if len(body) < 64:
         padded = body.ljust(63, b"\0") + bytes([len(body)])
@@ -62,23 +60,18 @@ def create_receipt(frame):
         64, b"\0"
     )
     tag = blake3.blake3(message, key=b"pastnet radio protocol version 1").digest()[:4]
-    return b"\x75" + sensor + frame[-4:] + struct.pack("<BH", slot, period & 0xFFFF) + tag
+    return b"\x75" + sensor + frame[-4:] + bytes([slot]) + tag
 
 
 def read_custody_keys(path):
-    """Returns {sensor: (slot, period, key)}, with the last key of each sensor."""
+    """Returns {sensor: (slot, key)}, with the last key of each sensor. All varints of this deployment have one byte."""
     data = iter(open(path, "rb").read()[1:] if os.path.exists(path) else bytes(1))
-
-    def read_varint() -> int:
-        byte = next(data)
-        return byte if byte < 128 else byte - 128 + 128 * read_varint()
-
     keys = {}
-    for _ in range(read_varint()):
-        sensor, _renewal_period = read_varint(), read_varint()
-        for _ in range(read_varint()):
-            _member, slot, period = read_varint(), next(data), read_varint()
-            keys[sensor] = slot, period, bytes(next(data) for _ in range(16))
+    for _ in range(next(data)):
+        sensor = next(data)
+        for _ in range(next(data)):
+            _member, slot = next(data), next(data)
+            keys[sensor] = slot, bytes(next(data) for _ in range(16))
     return keys
 
 
@@ -112,7 +105,6 @@ def main():
     cluster = Cluster(
         *("--stations", 8, "--sensors", 3, "--audible-stations", 8),
         *("--sample-period", "200ms", "--testimony-interval", "1s"),
-        clock_offset_s=-3 * 3600 if "expired" in sys.argv else 0,
     )
     cluster.run_command("up", "--no-gateway")
     first_fleet = cluster.start_command("fleet")
@@ -123,15 +115,10 @@ def main():
     first_fleet.terminate()
     first_fleet.wait()
     confirmation = "--reason", "captured", "--yes"
-    at = format_time(cluster.get_time())
+    at = format_time(time.time())
     cluster.run_command("declare", "--station", "station-7", "--at", at, *confirmation)
     cluster.run_command("replace-station", "--id", "station-7", *confirmation)
-    if cluster.clock_offset_s:
-        cluster.run_command("down")
-        cluster.clock_offset_s = 0
-        cluster.run_command("up", "--no-gateway", "--confirm-time")
-    else:
-        cluster.run_command("up", "--no-gateway")
+    cluster.run_command("up", "--no-gateway")
     stations = next(record["stations"] for record in cluster.read_records() if "stations" in record)
     addresses = [station["radio_address"] for station in stations]
     parent_end, child_end = socket.socketpair()

@@ -8,16 +8,14 @@ use std::sync::Arc;
 
 use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
 use pastnet_evidence::hash_leaf;
-use pastnet_protocol::{
-    CellId, CustodyKey, Frame, Key, SensorId, SlotSecret, StationId, get_custody_period,
-};
+use pastnet_protocol::{CellId, CustodyKey, Frame, Key, SensorId, SlotSecret, StationId};
 use pastnet_storage::FileSystem;
 use serde::{Deserialize, Serialize};
 
 use super::RelayIo;
 use crate::message::PeerMessage;
 
-/// A version byte, the map of [`FetchedKeys`] in postcard encoding, and the hash of both.
+/// A version byte, the map of each sensor's [`FetchedKey`]s in postcard encoding, and the hash of both.
 const FILE_NAME: &str = "custody-keys";
 const FILE_VERSION: u8 = 1;
 /// The interval between two requests for one cell, and between two writes of the file.
@@ -26,45 +24,34 @@ const FETCH_INTERVAL_MS: u64 = 10_000;
 const MAX_REQUEST_SENSORS: usize = 1024;
 /// A relay lacks the records of other cells' sensors, so a captured member can answer for any number.
 const MAX_FETCHED_SENSORS: usize = 1 << 18;
-/// Keys are renewed this long after the start of a period, so that the members' clocks have reached it.
-const RENEWAL_DELAY_MS: u64 = 60_000;
 
 #[derive(Serialize, Deserialize)]
 struct FetchedKey {
     /// The member that derived `key`, which is obsolete once that member is replaced.
     member: StationId,
     slot: u8,
-    period: u32,
     key: Key,
-}
-
-/// The keys of one sensor, at most one per member.
-#[derive(Default, Serialize, Deserialize)]
-struct FetchedKeys {
-    /// The result of [`get_renewal_period`] at their request. A captured member could state any period.
-    renewal_period: u32,
-    keys: Vec<FetchedKey>,
 }
 
 /// The sensors of one cell whose keys are needed.
 #[derive(Default)]
 struct NextRequest {
-    /// The slot of the first member to ask.
+    /// The slot of the first member to ask in the first request for the cell.
     origin: u8,
     sensors: BTreeSet<SensorId>,
 }
 
 struct SentRequest {
-    /// The members that have not answered yet.
-    members: Vec<StationId>,
-    renewal_period: u32,
+    /// The next request starts at this slot, so that repeated requests reach every member.
+    next_slot: usize,
     sensors: BTreeSet<SensorId>,
 }
 
 pub struct CustodyKeys {
     data: Arc<dyn FileSystem>,
     slot_secrets: BTreeMap<CellId, SlotSecret>,
-    fetched_keys: BTreeMap<SensorId, FetchedKeys>,
+    /// At most one key per sensor and member.
+    fetched_keys: BTreeMap<SensorId, Vec<FetchedKey>>,
     is_dirty: bool,
     next_requests: BTreeMap<CellId, NextRequest>,
     sent_requests: BTreeMap<CellId, SentRequest>,
@@ -93,12 +80,10 @@ impl CustodyKeys {
     /// one costs only retransmissions.
     pub fn find_key(&mut self, io: &RelayIo<'_>, frame: &Frame<'_>) -> Option<CustodyKey> {
         self.derive_key(io, frame.sensor()).or_else(|| {
-            let keys = &self.fetched_keys.get(&frame.sensor())?.keys;
+            let keys = self.fetched_keys.get(&frame.sensor())?;
             let key_index = usize::from(frame.link_tag()[2]).checked_rem(keys.len())?;
-            let FetchedKey {
-                slot, period, key, ..
-            } = keys[key_index];
-            Some(CustodyKey { slot, period, key })
+            let FetchedKey { slot, key, .. } = keys[key_index];
+            Some(CustodyKey { slot, key })
         })
     }
 
@@ -112,19 +97,15 @@ impl CustodyKeys {
             Entry::Vacant(entry) => entry.insert(io.keys.read_slot_secret(cell, tenure).ok()??),
         };
         let link_key = secret.derive_link_key(sensor);
-        let period = get_custody_period(io.now.wall_ms);
-        Some(CustodyKey::derive(tenure.slot.0, &link_key, period))
+        Some(CustodyKey::derive(tenure.slot.0, &link_key))
     }
 
-    /// Adds the sensor of `frame` to the next request if its keys are missing, obsolete or due for renewal.
+    /// Adds the sensor of `frame` to the next request unless its keys satisfy [`is_complete`].
     pub fn record_frame(&mut self, io: &RelayIo<'_>, frame: &Frame<'_>) {
         let (sensor, cell) = (frame.sensor(), frame.sensor().cell());
-        let is_member = |station| io.registry.get_slot(cell, station).is_some();
-        let is_current = |fetched: &FetchedKeys| {
-            fetched.renewal_period == get_renewal_period(io)
-                && fetched.keys.iter().all(|key| is_member(key.member))
-        };
-        if is_member(io.station) || self.fetched_keys.get(&sensor).is_some_and(is_current) {
+        if io.registry.get_slot(cell, io.station).is_some()
+            || (self.fetched_keys.get(&sensor)).is_some_and(|keys| is_complete(io, cell, keys))
+        {
             return;
         }
         let request = self.next_requests.entry(cell).or_default();
@@ -145,28 +126,20 @@ impl CustodyKeys {
             .filter_map(|&sensor| Some((sensor, self.derive_key(io, sensor)?.key)))
             .collect();
         if !keys.is_empty() {
-            let period = get_custody_period(io.now.wall_ms);
-            io.outbox
-                .send(relay, &PeerMessage::CustodyKeys(period, keys));
+            io.outbox.send(relay, &PeerMessage::CustodyKeys(keys));
         }
     }
 
-    /// Takes those of `keys` that the last request for their cell asked `member` for.
-    pub fn handle_keys(
-        &mut self,
-        io: &RelayIo<'_>,
-        member: StationId,
-        period: u32,
-        keys: &[(SensorId, Key)],
-    ) {
+    /// Takes those of `keys` whose sensors the last request for their cell named. Any `member` of that
+    /// cell may send them, because its answer to an earlier request can arrive after the next one.
+    pub fn handle_keys(&mut self, io: &RelayIo<'_>, member: StationId, keys: &[(SensorId, Key)]) {
         let Some(cell) = keys.first().map(|(sensor, _)| sensor.cell()) else {
             return;
         };
-        let request = (self.sent_requests.get_mut(&cell)).filter(|it| it.members.contains(&member));
+        let request = self.sent_requests.get(&cell);
         let (Some(request), Some(slot)) = (request, io.registry.get_slot(cell, member)) else {
             return;
         };
-        request.members.retain(|station| *station != member);
         for &(sensor, key) in keys {
             let has_space = self.fetched_keys.len() < MAX_FETCHED_SENSORS
                 || self.fetched_keys.contains_key(&sensor);
@@ -174,24 +147,19 @@ impl CustodyKeys {
                 continue;
             }
             let fetched = self.fetched_keys.entry(sensor).or_default();
-            let is_same_period = fetched.renewal_period == request.renewal_period;
-            fetched.keys.retain(|it| {
-                is_same_period
-                    && it.member != member
-                    && io.registry.get_slot(cell, it.member).is_some()
-            });
-            fetched.renewal_period = request.renewal_period;
-            let slot = slot.0;
-            fetched.keys.push(FetchedKey {
-                member,
-                slot,
-                period,
-                key,
-            });
-            (self.next_requests.entry(cell)).and_modify(|next| {
+            let previous_count = fetched.len();
+            fetched.retain(|it| io.registry.get_slot(cell, it.member).is_some());
+            self.is_dirty |= fetched.len() < previous_count;
+            if fetched.iter().all(|it| it.member != member) {
+                let slot = slot.0;
+                fetched.push(FetchedKey { member, slot, key });
+                self.is_dirty = true;
+            }
+            if is_complete(io, cell, fetched)
+                && let Some(next) = self.next_requests.get_mut(&cell)
+            {
                 next.sensors.remove(&sensor);
-            });
-            self.is_dirty = true;
+            }
         }
     }
 
@@ -214,25 +182,22 @@ impl CustodyKeys {
             }
             let all_members = io.registry.get_members(cell).unwrap_or_default();
             let member_count = usize::from(io.registry.parameters().quorum.k) + 1;
-            let members = (all_members.iter().cycle().skip(origin.into())).take(member_count);
+            let first_slot =
+                (self.sent_requests.get(&cell)).map_or(origin.into(), |it| it.next_slot);
+            let members = (all_members.iter().cycle().skip(first_slot)).take(member_count);
             let members = Vec::from_iter(members.map(|member| member.station));
             let message = PeerMessage::CustodyKeyRequest(Vec::from_iter(sensors.iter().copied()));
             members
                 .iter()
                 .for_each(|member| io.outbox.send(*member, &message));
-            let renewal_period = get_renewal_period(io);
-            self.sent_requests.insert(
-                cell,
-                SentRequest {
-                    members,
-                    renewal_period,
-                    sensors,
-                },
-            );
+            let next_slot = (first_slot + member_count) % all_members.len().max(1);
+            (self.sent_requests).insert(cell, SentRequest { next_slot, sensors });
         }
     }
 }
 
-fn get_renewal_period(io: &RelayIo<'_>) -> u32 {
-    get_custody_period(io.now.wall_ms.saturating_sub(RENEWAL_DELAY_MS))
+/// Whether `keys` are from over `k` stations that are all still members of `cell`, so that one is genuine.
+fn is_complete(io: &RelayIo<'_>, cell: CellId, keys: &[FetchedKey]) -> bool {
+    keys.len() > usize::from(io.registry.parameters().quorum.k)
+        && (keys.iter()).all(|key| io.registry.get_slot(cell, key.member).is_some())
 }

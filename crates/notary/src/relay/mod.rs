@@ -271,8 +271,8 @@ impl Relay {
             PeerMessage::CustodyKeyRequest(ref sensors) => {
                 return self.custody_keys.handle_request(io, origin, sensors);
             }
-            PeerMessage::CustodyKeys(period, ref keys) => {
-                return self.custody_keys.handle_keys(io, origin, period, keys);
+            PeerMessage::CustodyKeys(ref keys) => {
+                return self.custody_keys.handle_keys(io, origin, keys);
             }
             PeerMessage::Saved { token, .. }
             | PeerMessage::Downlink { token, .. }

@@ -290,7 +290,6 @@ impl OutsideRelay {
             ..SensorClass::default()
         };
         let spec = DeploymentSpec::generate_with_classes(2 * STATION_COUNT, &[class]);
-        // Ten minutes into a custody period.
         let start_ms = 1_800_000_600_000;
         let provisioned = provision(&spec, &mut ChaCha8Rng::seed_from_u64(0), start_ms).unwrap();
         let registry = &provisioned.registry;
@@ -368,7 +367,7 @@ impl OutsideRelay {
         (requests, receipt_count)
     }
 
-    /// Has `member` answer the request `message`, with wrong keys for the last period if `is_captured`.
+    /// Has `member` answer the request `message`, with wrong keys if `is_captured`.
     fn answer_request(&mut self, (member, message): &(StationId, Vec<u8>), is_captured: bool) {
         let mut node = open_node(
             &self.provisioned,
@@ -384,15 +383,12 @@ impl OutsideRelay {
             0,
         ) {
             if let Output::Peer { message, .. } = &output
-                && let Some(PeerMessage::CustodyKeys(mut period, mut keys)) =
-                    PeerMessage::decode(message)
+                && let Some(PeerMessage::CustodyKeys(mut keys)) = PeerMessage::decode(message)
             {
                 if is_captured {
-                    period = u32::MAX;
                     keys.iter_mut().for_each(|(_, key)| key[0] ^= 1);
                 }
-                let (station, message) =
-                    (*member, &PeerMessage::CustodyKeys(period, keys).encode());
+                let (station, message) = (*member, &PeerMessage::CustodyKeys(keys).encode());
                 run_node(
                     &mut self.node,
                     &mut self.now,
@@ -410,15 +406,17 @@ fn relay_outside_the_cell_tags_its_receipts_after_a_restart_without_a_backhaul()
     let (requests, receipt_count) = relay.run_radio(60);
     assert_eq!(receipt_count, 0);
 
-    // A member answers the last request, and no other message.
-    relay.answer_request(requests.last().unwrap(), false);
+    // The members answer the last request, and no other message.
+    for request in &requests[requests.len() - 3..] {
+        relay.answer_request(request, false);
+    }
     run_node(&mut relay.node, &mut relay.now, Input::Timeout, 11_000);
     let (requests, receipt_count) = relay.restart().run_radio(90);
     assert!(receipt_count > 0 && requests.is_empty());
 }
 
 #[test]
-fn wrong_custody_keys_of_k_members_do_not_void_all_receipts_or_prevent_the_renewal() {
+fn wrong_custody_keys_of_k_members_do_not_void_all_receipts() {
     let mut relay = OutsideRelay::start();
     let (requests, _) = relay.run_radio(60);
     let requests = &requests[requests.len() - 3..];
@@ -431,7 +429,46 @@ fn wrong_custody_keys_of_k_members_do_not_void_all_receipts_or_prevent_the_renew
         receipt_count > 50 && requests.is_empty(),
         "{receipt_count} receipts"
     );
-    assert!(!relay.run_radio(150).0.is_empty());
+}
+
+#[test]
+fn relay_requests_custody_keys_until_k_plus_1_members_have_answered() {
+    let mut relay = OutsideRelay::start();
+    let (requests, _) = relay.run_radio(60);
+    // Two captured members answer, one of them twice.
+    for request_index in [0, 0, 1] {
+        relay.answer_request(&requests[request_index], true);
+    }
+    let captured_members = [requests[0].0, requests[1].0];
+    run_node(&mut relay.node, &mut relay.now, Input::Timeout, 11_000);
+    let mut relay = relay.restart();
+    let (requests, receipt_count) = relay.run_radio(300);
+    let members = BTreeSet::from_iter(requests.iter().map(|it| it.0));
+    assert_eq!((members.len(), receipt_count), (STATION_COUNT, 0));
+
+    // The answer is late: the last request went to other members.
+    let (earlier_requests, last_requests) = requests.split_at(requests.len() - 3);
+    let late_request = earlier_requests.iter().find(|(member, _)| {
+        !captured_members.contains(member) && last_requests.iter().all(|it| it.0 != *member)
+    });
+    relay.answer_request(late_request.unwrap(), false);
+    let (requests, receipt_count) = relay.run_radio(600);
+    assert!(receipt_count > 0 && requests.is_empty());
+}
+
+#[test]
+fn custody_keys_are_valid_after_the_relay_was_off_for_a_night() {
+    let mut relay = OutsideRelay::start();
+    let (requests, _) = relay.run_radio(60);
+    for request in &requests[requests.len() - 3..] {
+        relay.answer_request(request, false);
+    }
+    run_node(&mut relay.node, &mut relay.now, Input::Timeout, 11_000);
+    let now_ms = relay.now.wall_ms + 14 * 3_600_000;
+    (relay.now.monotonic_ms, relay.now.wall_ms) = (now_ms, now_ms);
+    // This has the effect of an ack through another relay on the sensor's clock.
+    relay.sensor.set_clock(now_ms, now_ms, 1);
+    assert!(relay.restart().run_radio(90).1 > 0);
 }
 
 /// Gives a station without a backhaul one reading's frames in fragments, for five minutes.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use pastnet_protocol::{
     BlockDigest, BlockRef, CustodyKey, Frame, FrameMode, GapCheck, MAX_REPLY_BYTES, Payload,
     RangeDigest, ReadingRef, STATED_TIME_UNIT_MS, SlotSecret, compute_share, encode_ack,
-    encode_custody_receipt, encode_gap_report, encode_tagged_receipt, get_custody_period,
+    encode_custody_receipt, encode_gap_report, encode_tagged_receipt,
 };
 use pastnet_sensor::SensorConfig;
 
@@ -43,8 +43,6 @@ pub struct MockCell {
     pub spools_backlog: bool,
     /// The same for the frames with one of these origins.
     pub spooling_slots: u16,
-    /// When the relay fetched its custody keys, unless it derives the current ones.
-    pub custody_key_ms: Option<u64>,
     /// No frame reaches the cell. This function, which has no key, writes its reply instead.
     pub forge_reply: Option<fn(&Frame<'_>, &mut [u8]) -> usize>,
     /// How far the time in each ack is behind.
@@ -66,7 +64,6 @@ impl MockCell {
             is_spooling: false,
             spools_backlog: false,
             spooling_slots: 0,
-            custody_key_ms: None,
             forge_reply: None,
             clock_lag_ms: 0,
         }
@@ -141,8 +138,7 @@ impl MockCell {
             !frame.is_empty() && self.blocks[&first_index].timestamp_ms + 60_000 < wall_ms;
         let is_origin_spooling = self.spooling_slots >> frame.origin() & 1 != 0;
         if self.is_spooling || is_origin_spooling || (self.spools_backlog && is_backlog) {
-            let period = get_custody_period(self.custody_key_ms.unwrap_or(wall_ms));
-            let key = CustodyKey::derive(frame.origin(), &get_link_key(frame.origin()), period);
+            let key = CustodyKey::derive(frame.origin(), &get_link_key(frame.origin()));
             let length = match frame.ack_request().needs_receipt_tag {
                 true => encode_tagged_receipt(&frame, &key, &mut reply),
                 false => encode_custody_receipt(&frame, &mut reply),

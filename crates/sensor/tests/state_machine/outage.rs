@@ -177,10 +177,28 @@ fn custody_receipts_allow_eviction_but_are_not_acks() {
     assert_eq!(harness.list_verification_delays().len(), 6 + 6 * 360);
 }
 
+#[test]
+fn sensor_without_a_clock_accepts_custody_receipts_and_skips_no_sample() {
+    // With an `earlier_ms` of 0 the sensor has never had an ack.
+    for earlier_ms in [0, 60_000] {
+        let mut harness = Harness::new();
+        harness.run_for(earlier_ms);
+        harness.restart(0);
+        harness.cell.is_spooling = true;
+        harness.run_for(6 * 3_600_000);
+        let taken_count = harness.taken.len();
+        assert!(
+            harness.skipped_count == 0 && taken_count > 2_000,
+            "earlier_ms {earlier_ms}: {taken_count} taken, {} skipped",
+            harness.skipped_count
+        );
+    }
+}
+
 fn encode_receipt_with_wrong_key(frame: &Frame<'_>, output: &mut [u8]) -> usize {
     // Slots from 7 on do not exist.
-    let (slot, period, key) = (frame.link_tag()[0] % 9, 500_000, [0; 16]);
-    encode_tagged_receipt(frame, &CustodyKey { slot, period, key }, output)
+    let (slot, key) = (frame.link_tag()[0] % 9, [0; 16]);
+    encode_tagged_receipt(frame, &CustodyKey { slot, key }, output)
 }
 
 #[test]
@@ -193,36 +211,6 @@ fn forged_custody_receipts_evict_no_reading_and_extend_no_timeout() {
         harness.run_for(30_000);
         assert!(harness.sensor.buffered_block_count() <= 3);
         harness.assert_all_verified();
-    }
-}
-
-#[test]
-fn custody_key_lasts_through_an_outage_and_expires_with_an_ack_two_periods_later() {
-    // The time with acks after the key was fetched, a restart, and the readings that receipts then evict.
-    // Without a clock, the evicted readings themselves expire the key after two periods.
-    for (acked_ms, is_restarted, expected_counts) in [
-        (0, false, 1_200..1_440),
-        (6_600_000, false, 1_200..1_440),
-        (0, true, 700..900),
-        (7_800_000, false, 0..1),
-        (7_800_000, true, 0..1),
-    ] {
-        let mut harness = create_synchronized_harness();
-        harness.cell.custody_key_ms = Some(harness.wall_ms);
-        harness.run_for(acked_ms);
-        if is_restarted {
-            harness.restart(0);
-        }
-        harness.cell.is_spooling = true;
-        harness.run_for(4 * 3_600_000);
-        let front_index = harness.sensor.next_index() - harness.sensor.buffered_block_count();
-        let evicted = (harness.taken.range(..front_index))
-            .filter(|(index, _)| !harness.acked.contains(index));
-        let evicted_count = evicted.count();
-        assert!(
-            expected_counts.contains(&evicted_count),
-            "acked_ms {acked_ms}, is_restarted {is_restarted}: {evicted_count} evicted"
-        );
     }
 }
 

@@ -7,7 +7,7 @@ use pastnet_notary::Output;
 use pastnet_protocol::{
     CustodyKey, Frame, MAX_REPLY_BYTES, STATED_TIME_UNIT_MS, compute_share, encode_ack,
     encode_custody_receipt, encode_gap_report, encode_negative_ack, encode_tagged_receipt,
-    get_custody_period, split_datagram,
+    split_datagram,
 };
 use rand::Rng;
 
@@ -120,11 +120,7 @@ impl Adversary {
             .collect();
         let mut custody_key = None;
         if let Some((slot, link_key)) = self.derive_link_key(registry, frame.sensor()) {
-            custody_key = Some(CustodyKey::derive(
-                slot,
-                &link_key,
-                get_custody_period(now_ms),
-            ));
+            custody_key = Some(CustodyKey::derive(slot, &link_key));
             shares.push((
                 slot,
                 compute_share(&link_key, &frame.digest(), stated_time_ms),
