@@ -9,6 +9,6 @@
   - If the cell has a definition that differs only in its installation time, the queued change takes that one and signs the device list.
 - **Tests.** `queued_device_joins_its_site_at_its_publication` and `queued_device_gets_its_device_list_if_the_stations_hold_an_earlier_definition` in
   `crates/pastnet/tests/outbox.rs` failed without the fix. The case is `tests/checks/known-bugs.sh --fixed J27`.
-- **Cost.** If both definitions reach the cell before it attests one, `publish` fails once, and the next run gives the device a new number.
+- **Cost.** If both definitions reach the cell before it attests one, `publish` [fails once](bug-records8-2-redated-device-contradicts-itself.md), and the next run gives the device a new number.
 - **Open.** A device that is queued while stations are keeps its time, so the gap is reported (the case J27c). A new number would leave a silent namesake at the site once a bundle
   spreads the first definition. [A thief's backdated device](bug-known-J27b-backdated-device.md) is open too.

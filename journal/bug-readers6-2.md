@@ -14,5 +14,6 @@
   | The evidence is a further member of version 1 | A verifier that skipped it would report a genuine exhibit as changed, instead of an unsupported version |
 
   The verifier of 0.4.0 gives no wrong answer for the file, and has to be replaced anyway, because it accepts forged ZIP files.
-- **Test.** `tests/checks/known-bugs.sh --fixed readers6-2` checks the upgrade step: the present verifier accepts the file, and that of 0.4.0 accepts the one for the path.
+- **Test.** `tests/checks/known-bugs.sh --fixed readers6-2` checks the upgrade step: the present verifier accepts the file, and that of 0.4.0 accepts the one for the path
+  and exits with 0 or 4 on the one for the id.
   It replaces the case that expected 0.4.0 to read the file for the id.

@@ -328,7 +328,9 @@ impl ChangeBuilder {
             existing = existing.or(latest);
             latest.is_none()
         });
-        let mut records = (sensors.iter()).flat_map(|id| list_active_records(registry, *id));
+        let mut records = (sensors.iter())
+            .flat_map(|id| list_active_records(registry, *id))
+            .filter(|item| !registry.is_rating_overruled(item.record));
         if let Some(item) =
             records.find(|it| are_competing(it.entry, entry) && self.is_dated_in_future(it.record))
         {

@@ -11,7 +11,7 @@ use pastnet_evidence::{Rating, Record, Registry, Sensor, SeriesEffect, SeriesEnt
 use pastnet_protocol::{Decimal, SensorId};
 use pastnet_rows::{get_unit_sizes, intersect_ranges, list_descriptions, parse_rate};
 
-use crate::void_series::{SensorRecord, list_site_void_copies};
+use crate::void_series::{SensorRecord, get_command_key, list_site_void_copies};
 
 /// A series record of one device.
 #[derive(Clone, Copy)]
@@ -449,6 +449,39 @@ impl<'a> SiteSeries<'a> {
         Ok(())
     }
 
+    /// Returns whether each withdrawn record of the rating or shift `entry` on `sensor` belongs to a later
+    /// addition: the command that withdrew it also withdrew one on a device that keeps an earlier one.
+    fn are_only_repetitions_withdrawn(&self, sensor: SensorId, entry: &SeriesEntry) -> bool {
+        let registry = self.registry;
+        let list_withdrawn_records = |sensor: SensorId| {
+            (list_device_records(registry, sensor).into_iter())
+                .filter(|item| item.is_withdrawn && item.entry == entry)
+        };
+        let list_commands = |sensor: SensorId, item: DeviceRecord<'_>| {
+            let effect = SeriesEffect::Withdrawal(item.record.id());
+            (registry.list_all_series_records(sensor).iter())
+                .filter(move |other| {
+                    other
+                        .get_series_entry()
+                        .is_some_and(|it| it.effect == effect)
+                })
+                .filter(|other| registry.is_record_effective(other))
+                .map(get_command_key)
+        };
+        let mut commands = HashSet::new();
+        for device in &self.devices {
+            if let Some(kept) = device.records.iter().find(|item| item.entry == entry) {
+                let repetitions = list_withdrawn_records(device.id)
+                    .filter(|item| kept.get_order() < item.get_order());
+                commands.extend(repetitions.flat_map(|item| list_commands(device.id, item)));
+            }
+        }
+        are_tied(entry, entry)
+            && list_withdrawn_records(sensor)
+                .filter(|item| registry.is_record_effective(item.record))
+                .all(|item| list_commands(sensor, item).any(|command| commands.contains(&command)))
+    }
+
     /// Returns why the entry of `item` is ambiguous, with the remedy.
     fn find_conflict_cause(&self, item: &DeviceRecord<'_>) -> Option<(ConflictCause, String)> {
         let entry = item.entry;
@@ -456,7 +489,9 @@ impl<'a> SiteSeries<'a> {
             return None;
         }
         let is_withdrawn = |device: &&SiteDevice<'_>| {
-            device.withdrawn_entries.contains(&entry) && !device.has_record_of(entry)
+            device.withdrawn_entries.contains(&entry)
+                && !device.has_record_of(entry)
+                && !self.are_only_repetitions_withdrawn(device.id, entry)
         };
         if let Some(device) = self.devices.iter().find(is_withdrawn) {
             let name = (self.registry.get_sensor(device.id)).map_or("", |sensor| &sensor.name);

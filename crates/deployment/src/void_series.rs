@@ -42,6 +42,19 @@ fn find_renamed_record<'a>(
         })
 }
 
+/// Follows [`find_renamed_record`] to the last record. That is `item` if it was never renamed.
+fn find_latest_record<'a>(
+    registry: &'a Registry,
+    (mut item, sensor): SensorRecord<'a>,
+) -> DeviceRecord<'a> {
+    while item.is_withdrawn
+        && let Some(renamed) = find_renamed_record(registry, sensor, item.record)
+    {
+        item = renamed;
+    }
+    item
+}
+
 /// The inverse of [`find_renamed_record`]: returns the record in whose place `record` was signed.
 fn find_rename_source<'a>(
     registry: &'a Registry,
@@ -65,7 +78,7 @@ fn find_rename_source<'a>(
 }
 
 /// Returns the signer and the issue time, which are equal in the records that one command signs for an entry.
-fn get_command_key(record: &Record) -> (&[u8; 32], u64) {
+pub(crate) fn get_command_key(record: &Record) -> (&[u8; 32], u64) {
     (record.get_signer(), record.get_issued_at_ms())
 }
 
@@ -176,6 +189,13 @@ impl<'a> EntryIndex<'a> {
         records.retain(|(item, sensor)| {
             !item.is_withdrawn || find_renamed_record(registry, *sensor, item.record).is_some()
         });
+        // An effective record that is withdrawn under its latest name is no original of one in force.
+        let is_in_force = |it: &SensorRecord<'a>| !find_latest_record(registry, *it).is_withdrawn;
+        let is_renamed_void =
+            |it: &SensorRecord<'a>| !is_effective(it) && it.0.is_withdrawn && is_in_force(it);
+        if records.iter().any(is_effective) && records.iter().any(is_renamed_void) {
+            records.retain(|record| !is_effective(record) || is_in_force(record));
+        }
         // A command signs one record for each cell, and a partial revocation voids only some of them.
         let mut void_records = BTreeMap::<_, Vec<_>>::new();
         for record in records.iter().filter(|record| !is_effective(record)) {
@@ -191,14 +211,10 @@ impl<'a> EntryIndex<'a> {
                 }
             }
         }
-        let Some(&(mut latest, sensor)) = originals.first() else {
+        let Some(&original) = originals.first() else {
             return Vec::new();
         };
-        while latest.is_withdrawn
-            && let Some(renamed) = find_renamed_record(registry, sensor, latest.record)
-        {
-            latest = renamed;
-        }
+        let latest = find_latest_record(registry, original);
         let mut copies = self.records[&encode_entry(latest.entry)].clone();
         copies.retain(|copy| !copy.0.is_withdrawn && is_effective(copy));
         let revocation = registry.get_revocation_body(originals[0].0.record.get_signer());
@@ -217,11 +233,43 @@ impl<'a> EntryIndex<'a> {
             false => copies,
         }
     }
+
+    /// Returns the renamed records in force of each void command of `records` that added the entry again
+    /// for a device. That device's earlier equal record stays in force.
+    fn list_renamed_repetitions(&self, records: &[SensorRecord<'a>]) -> Vec<SensorRecord<'a>> {
+        let registry = self.registry;
+        if records.len() < 2 {
+            return Vec::new();
+        }
+        let mut commands = BTreeMap::<_, Vec<_>>::new();
+        for &(item, sensor) in records {
+            if !registry.is_record_effective(item.record) {
+                let latest = find_latest_record(registry, (item, sensor));
+                if latest.record != item.record {
+                    (commands.entry(get_command_key(item.record)).or_default())
+                        .push((latest, sensor));
+                }
+            }
+        }
+        let has_earlier_record = |(item, sensor): &SensorRecord<'a>| {
+            (self.records[&encode_entry(item.entry)].iter()).any(|(other, other_sensor)| {
+                other_sensor == sensor
+                    && other.get_order() < item.get_order()
+                    && !other.is_withdrawn
+                    && registry.is_record_effective(other.record)
+            })
+        };
+        (commands.into_values())
+            .filter(|renamed| renamed.iter().any(has_earlier_record))
+            .flatten()
+            .filter(|(item, _)| !item.is_withdrawn)
+            .collect()
+    }
 }
 
 /// Returns the records in force of `sensors` whose entry's first record is void, unless the entry was
-/// added again. A void copy leaves its original in force. While a revocation is being signed,
-/// `previous` is the registry without it.
+/// added again, and the renamed records of a void repetition. A void copy leaves its original in force.
+/// While a revocation is being signed, `previous` is the registry without it.
 pub(crate) fn list_void_copies<'a>(
     registry: &'a Registry,
     previous: Option<&'a Registry>,
@@ -253,7 +301,8 @@ pub(crate) fn list_void_copies<'a>(
     let mut copies = BTreeMap::<(Hash, SensorId), _>::new();
     for records in index.records.values() {
         if records.iter().any(|(item, _)| is_void(item.record)) {
-            let entry_copies = index.list_copies(records).into_iter();
+            let entry_copies = (index.list_copies(records).into_iter())
+                .chain(index.list_renamed_repetitions(records));
             copies.extend(entry_copies.map(|copy| ((copy.0.record.id(), copy.1), copy)));
         }
     }

@@ -616,7 +616,13 @@ fn withdrawal_keeps_an_equal_meter_change_of_another_device() {
 #[test]
 fn withdrawal_keeps_an_equal_shift_that_was_added_after_a_tied_one() {
     let shifts = ["1", "2", "1"].map(|text| create_shift(text, START_MS));
-    for (indices, expected) in [(&[0][..], 2), (&[2], 1), (&[1, 0], 2), (&[1, 2], 0)] {
+    for (indices, expected) in [
+        (&[0][..], 2),
+        (&[2], 1),
+        (&[1, 0], 2),
+        (&[1, 2], 0),
+        (&[2, 1], 0),
+    ] {
         let mut fixture = Fixture::new();
         let (mut devices, mut records) = (vec![DEVICE], Vec::new());
         for (shift, name) in shifts.iter().zip(["b", "c", "d"]) {
@@ -631,10 +637,6 @@ fn withdrawal_keeps_an_equal_shift_that_was_added_after_a_tied_one() {
         for device in devices {
             let applied = fixture.list_entries(device).pop();
             assert_eq!(applied.as_ref(), Some(&shifts[expected]), "{indices:?}");
-        }
-        if indices == [2] {
-            // The first shift would apply again, and a later device has only its withdrawn equal.
-            assert_refused(fixture.withdraw_record(&records[1]), "add it again");
         }
     }
 }
@@ -1032,19 +1034,150 @@ fn withdrawal_by_a_copy_keeps_an_equal_rating_that_was_added_earlier() {
 }
 
 #[test]
-fn withdrawal_by_a_copy_that_two_additions_need_is_refused() {
+fn withdrawals_uncover_an_earlier_equal_rating_on_every_device() {
+    for is_by_copy in [false, true] {
+        let ratings = ["1", "2", "1"].map(|text| create_rating(text, "m"));
+        let mut fixture = Fixture::new();
+        fixture.add_entries(&ratings);
+        let successor = fixture.replace_sensor(DEVICE, "new");
+        let middle = fixture.find_record(&ratings[1]);
+        let records = match is_by_copy {
+            true => [
+                middle,
+                fixture.cell.registry.list_all_series_records(successor)[0].clone(),
+            ],
+            false => [fixture.find_record(&ratings[2]), middle],
+        };
+        for record in &records {
+            fixture.withdraw_record(record).unwrap();
+        }
+        for device in [DEVICE, successor] {
+            assert_eq!(fixture.list_entries(device), ratings[..1]);
+        }
+        fixture.withdraw_entry(&ratings[0]).unwrap();
+        let applied = list_applied_entries(&fixture, &[DEVICE, successor]);
+        assert_eq!(applied, [None, None]);
+    }
+}
+
+#[test]
+fn revocation_uncovers_an_earlier_equal_rating_on_every_device() {
+    let mut fixture = Fixture::new();
+    let key = fixture.issue_operator_key();
+    let [first, second] = ["1", "2"].map(|text| [create_rating(text, "m")]);
+    fixture.add_entries(&first);
+    (fixture.apply_change_with_key(&key, |it| it.add_series_entries(&second))).unwrap();
+    fixture.add_entries(&first);
+    let successor = fixture.replace_sensor(DEVICE, "new");
+    fixture.withdraw_entry(&first[0]).unwrap();
+    fixture.void_key(&key);
+    for device in [DEVICE, successor] {
+        assert_eq!(fixture.list_entries(device), first);
+    }
+}
+
+#[test]
+fn partial_withdrawal_of_an_uncovered_rating_is_reported() {
     let ratings = ["1", "2", "1"].map(|text| create_rating(text, "m"));
     let mut fixture = Fixture::new();
     fixture.add_entries(&ratings);
     let successor = fixture.replace_sensor(DEVICE, "new");
+    fixture.withdraw_entry(&ratings[2]).unwrap();
     fixture.withdraw_entry(&ratings[1]).unwrap();
-    let copy = fixture.cell.registry.list_all_series_records(successor)[0].clone();
-    assert_refused(fixture.withdraw_record(&copy), "`pastnet withdraw` it");
-    let first = fixture.cell.registry.list_all_series_records(DEVICE)[0].clone();
-    fixture.withdraw_record(&first).unwrap();
-    fixture.withdraw_record(&copy).unwrap();
-    let applied = list_applied_entries(&fixture, &[DEVICE, successor]);
-    assert_eq!(applied, [None, None]);
+    let record = fixture.find_record(&ratings[0]);
+    let (registry, key) = (
+        fixture.cell.registry.clone(),
+        fixture.cell.operator_key.clone(),
+    );
+    let result = fixture.sign_change(&registry, &key, |it| {
+        it.withdraw_series_record(&record, "wrong")
+    });
+    let mut records = result.unwrap();
+    records
+        .retain(|it| matches!(it.get_body(), RecordBody::Series(it) if it.sensors == [successor]));
+    fixture.publish_records(records);
+    fixture.complete_series();
+    assert_eq!(fixture.list_entries(successor), []);
+    let result = fixture.apply_change(|it| it.replace_sensor(successor, "newer").map(drop));
+    assert_refused(result, "withdrawn for sensor \"new\"");
+}
+
+/// Adds the tied ratings 1, 2, 1 and so on, one for each letter of `signers`, of which `v` is voided.
+/// A second device joins after `join_count` of them. Then the site is renamed, and the rating at
+/// `withdrawn_index` is withdrawn. Asserts that the last of the others applies to both devices.
+fn assert_renamed_void_ratings_end(signers: &str, join_count: usize, withdrawn_index: usize) {
+    let mut fixture = Fixture::new();
+    let (key, root_key) = (fixture.issue_operator_key(), fixture.cell.root_key.clone());
+    let create_tied_rating = |index: usize| create_rating(["1", "2"][index % 2], "m");
+    let (mut devices, mut expected) = (vec![DEVICE], None);
+    for (index, letter) in signers.chars().enumerate() {
+        let entries = [create_tied_rating(index)];
+        if letter == 'v' {
+            (fixture.apply_change_with_key(&key, |it| it.add_series_entries(&entries))).unwrap();
+        } else {
+            fixture.add_entries(&entries);
+        }
+        if letter != 'v' && index != withdrawn_index {
+            let site = "weir".to_owned();
+            expected = Some(SeriesEntry {
+                site,
+                ..create_tied_rating(index)
+            });
+        }
+        if index + 1 == join_count {
+            devices.push(fixture.replace_sensor(DEVICE, "new"));
+        }
+    }
+    let sensors = devices.iter().map(|id| (*id, vec![create_site("weir")]));
+    let amendments = SensorAmendments::from([(Some(0), sensors.clone().collect())]);
+    let series = SeriesAmendment::plan(&fixture.cell.registry, &amendments, fixture.now_ms, false);
+    let result = fixture.apply_change_with_key(&root_key, |builder| {
+        let amendments =
+            sensors.map(|(sensor, changes)| pastnet_evidence::SensorAmendment { sensor, changes });
+        builder.amend_sensors(amendments.collect(), Some(0), "typo")?;
+        builder.rename_series(&series?, "typo")
+    });
+    result.unwrap();
+    let mut renamed = fixture.cell.registry.list_series_records(DEVICE);
+    renamed.retain(|stored| stored.entry.site == "weir");
+    if let Some(record) = renamed.get(withdrawn_index).map(|it| it.record.clone()) {
+        (fixture
+            .apply_change_with_key(&root_key, |it| it.withdraw_series_record(&record, "wrong")))
+        .unwrap();
+    }
+    let (context, sites) = (
+        format!("{signers} {join_count} {withdrawn_index}"),
+        ["weir".to_owned()].into(),
+    );
+    for _ in 0..2 {
+        fixture.void_key(&key);
+        (fixture.apply_change_with_key(&root_key, |it| it.complete_series(&sites))).unwrap();
+        let applied = list_applied_entries(&fixture, &devices);
+        assert_eq!(applied, [expected.clone(), expected.clone()], "{context}");
+        assert_eq!(
+            list_series_conflicts(&fixture.cell.registry, &sites),
+            [],
+            "{context}"
+        );
+    }
+}
+
+#[test]
+fn void_repetition_of_a_rating_does_not_survive_under_a_corrected_name() {
+    for signers in ["hhv", "hvv", "hhvh", "hhhv", "hhvhh", "hhhhv", "vhhhv"] {
+        for join_count in 1..=signers.len() {
+            assert_renamed_void_ratings_end(signers, join_count, usize::MAX);
+        }
+    }
+}
+
+#[test]
+fn void_repetition_does_not_survive_the_withdrawal_of_a_renamed_rating() {
+    for join_count in 1..=3 {
+        for withdrawn_index in 0..3 {
+            assert_renamed_void_ratings_end("hhv", join_count, withdrawn_index);
+        }
+    }
 }
 
 /// Gives a second device the ratings 2, 1 and 2. It gets 1 as a late copy, and the last is the repair
@@ -1216,6 +1349,24 @@ fn rating_that_would_lose_its_tie_with_a_future_one_is_refused() {
     fixture.withdraw_entry(&future[0]).unwrap();
     fixture.add_entries(&present);
     assert_eq!(fixture.list_entries(DEVICE), present);
+}
+
+#[test]
+fn overruled_future_rating_does_not_block_the_root_key() {
+    let mut fixture = Fixture::new();
+    let (stale, root_key) = (fixture.cell.registry.clone(), fixture.cell.root_key.clone());
+    let [first, overruled, second] = ["1", "100", "2"].map(|text| [create_rating(text, "m")]);
+    (fixture.apply_change_with_key(&root_key, |it| it.add_series_entries(&first))).unwrap();
+    let (key, future_ms) = (fixture.cell.operator_key.clone(), START_MS + 100 * HOUR_MS);
+    let mut builder = ChangeBuilder::new(stale, Coverage::default(), key, future_ms);
+    builder.add_series_entries(&overruled).unwrap();
+    (fixture.cell.registry.insert_all(builder.finish().records)).unwrap();
+    (fixture.apply_change_with_key(&root_key, |it| it.add_series_entries(&second))).unwrap();
+    assert_eq!(fixture.list_entries(DEVICE), [first, second].concat());
+    assert_eq!(
+        fixture.cell.registry.list_unattested_records(CELL).count(),
+        0
+    );
 }
 
 #[test]

@@ -1,6 +1,7 @@
 """The upgrade step for an exhibit of release 0.4.0, after one station that signed nothing of it was replaced.
 
-The present verifier accepts it under the records for its id, and release 0.4.0 under those for its path. Needs $PASTNET_PREVIOUS_BINARY.
+The present verifier accepts it under the records for its id, and release 0.4.0 under those for its path. Under those for the id,
+release 0.4.0 accepts it or reports an unsupported version (exit code 4). Needs $PASTNET_PREVIOUS_BINARY.
 """
 
 import os
@@ -26,12 +27,16 @@ def main():
     cluster.run_command("up", "--no-gateway", "--timeout", "180s")
     options = ["--id", "station-6", "--reason", "test", "--yes", "--no-wait"]
     cluster.run_command("replace-station", *options)
-    for selection, binary in (exhibit_id, BINARY), ("exhibit", PREVIOUS_BINARY):
+    for selection, binary, expected_codes in (
+        (exhibit_id, BINARY, [0]),
+        (exhibit_id, PREVIOUS_BINARY, [0, 4]),
+        ("exhibit", PREVIOUS_BINARY, [0]),
+    ):
         cluster.run_command("records", selection, "--output", "records.json")
         options = ["exhibit", "--root", cluster.fingerprint, "--records", "records.json"]
         result = cluster.run_command("verify", *options, check=False, binary=binary)
         check_condition(
-            result.returncode == 0,
+            result.returncode in expected_codes,
             f"{binary} exits with {result.returncode}: {result.stderr.strip()[-400:]}",
         )
 
