@@ -11,7 +11,7 @@ use pastnet_evidence::{Rating, Record, Registry, Sensor, SeriesEffect, SeriesEnt
 use pastnet_protocol::{Decimal, SensorId};
 use pastnet_rows::{get_unit_sizes, intersect_ranges, list_descriptions, parse_rate};
 
-use crate::void_series::{SensorRecord, get_command_key, list_site_void_copies};
+use crate::void_series::{SensorRecord, get_command_key, has_void_source, list_site_void_copies};
 
 /// A series record of one device.
 #[derive(Clone, Copy)]
@@ -451,6 +451,7 @@ impl<'a> SiteSeries<'a> {
 
     /// Returns whether each withdrawn record of the rating or shift `entry` on `sensor` belongs to a later
     /// addition: the command that withdrew it also withdrew one on a device that keeps an earlier one.
+    /// The records of [`has_void_source`] do not count.
     fn are_only_repetitions_withdrawn(&self, sensor: SensorId, entry: &SeriesEntry) -> bool {
         let registry = self.registry;
         let list_withdrawn_records = |sensor: SensorId| {
@@ -477,8 +478,9 @@ impl<'a> SiteSeries<'a> {
             }
         }
         are_tied(entry, entry)
+            && !commands.is_empty()
             && list_withdrawn_records(sensor)
-                .filter(|item| registry.is_record_effective(item.record))
+                .filter(|item| !has_void_source(registry, sensor, item.record))
                 .all(|item| list_commands(sensor, item).any(|command| commands.contains(&command)))
     }
 

@@ -4,6 +4,7 @@
 //! that an operator has added again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use pastnet_evidence::{Hash, Record, RecordBody, Registry, SeriesEffect, SeriesEntry};
 use pastnet_protocol::{CellId, SensorId};
@@ -75,6 +76,12 @@ fn find_rename_source<'a>(
             && find_renamed_record(registry, sensor, source).is_some_and(|it| it.record == record)
     })?;
     (list_device_records(registry, sensor).into_iter()).find(|item| item.record == source)
+}
+
+/// Returns whether `record` is void, or corrections have signed it in place of a void record.
+pub(crate) fn has_void_source(registry: &Registry, sensor: SensorId, record: &Record) -> bool {
+    let find_source = |record: &&Record| Some(find_rename_source(registry, sensor, record)?.record);
+    successors(Some(record), find_source).any(|record| !registry.is_record_effective(record))
 }
 
 /// Returns the signer and the issue time, which are equal in the records that one command signs for an entry.
@@ -214,7 +221,13 @@ impl<'a> EntryIndex<'a> {
         let Some(&original) = originals.first() else {
             return Vec::new();
         };
-        let latest = find_latest_record(registry, original);
+        let mut latest = find_latest_record(registry, original);
+        // A withdrawn record takes no further name, but a void repetition that is in force does.
+        if latest.is_withdrawn
+            && let Some(repetition) = records.iter().find(|record| is_renamed_void(record))
+        {
+            latest = find_latest_record(registry, *repetition);
+        }
         let mut copies = self.records[&encode_entry(latest.entry)].clone();
         copies.retain(|copy| !copy.0.is_withdrawn && is_effective(copy));
         let revocation = registry.get_revocation_body(originals[0].0.record.get_signer());

@@ -1180,6 +1180,41 @@ fn void_repetition_does_not_survive_the_withdrawal_of_a_renamed_rating() {
     }
 }
 
+#[test]
+fn void_repetition_does_not_survive_a_rename_after_the_withdrawal_of_the_first() {
+    let mut fixture = Fixture::new();
+    let (key, root_key) = (fixture.issue_operator_key(), fixture.cell.root_key.clone());
+    let ratings = ["1", "2", "1"].map(|text| create_rating(text, "m"));
+    (fixture.apply_change_with_key(&key, |it| it.add_series_entries(&ratings))).unwrap();
+    (fixture.amend_sensor(DEVICE, create_site("wier"), Some(0), false)).unwrap();
+    let records = fixture.cell.registry.list_series_records(DEVICE);
+    let first = records.iter().find(|stored| stored.withdrawal.is_none());
+    let first = first.unwrap().record.clone();
+    (fixture.apply_change_with_key(&root_key, |it| it.withdraw_series_record(&first, "wrong")))
+        .unwrap();
+    (fixture.amend_sensor(DEVICE, create_site("weir"), Some(0), false)).unwrap();
+    fixture.void_key(&key);
+    assert_eq!(fixture.list_entries(DEVICE), []);
+}
+
+#[test]
+#[should_panic(expected = "the equal rating was withdrawn too")]
+fn withdrawal_keeps_an_equal_rating_after_a_rename() {
+    let mut fixture = Fixture::new();
+    let ratings = ["1", "2", "1"].map(|text| create_rating(text, "m"));
+    fixture.add_entries(&ratings);
+    fixture.withdraw_entry(&ratings[1]).unwrap();
+    (fixture.amend_sensor(DEVICE, create_site("weir"), Some(0), false)).unwrap();
+    let (record, root_key) = (
+        fixture.find_record(&fixture.list_entries(DEVICE)[1]),
+        fixture.cell.root_key.clone(),
+    );
+    (fixture.apply_change_with_key(&root_key, |it| it.withdraw_series_record(&record, "wrong")))
+        .unwrap();
+    let record_count = fixture.list_entries(DEVICE).len();
+    assert_eq!(record_count, 1, "the equal rating was withdrawn too");
+}
+
 /// Gives a second device the ratings 2, 1 and 2. It gets 1 as a late copy, and the last is the repair
 /// of that tie. `key` signs the original of 2. Returns that device.
 fn create_repaired_tie(fixture: &mut Fixture, key: &RecordKey) -> SensorId {
