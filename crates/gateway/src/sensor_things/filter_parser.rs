@@ -195,6 +195,10 @@ impl<'a> Parser<'a> {
             match orders {
                 [Some(Equal)] => return Ok(is_equal),
                 [Some(Less), Some(Greater), None] => return Ok(Filter::Not(is_equal.into())),
+                [Some(Greater)] | [Some(Less), Some(Equal)] => {
+                    let greatest_id = format!("{id}{}", hex::encode([u8::MAX; 12]));
+                    return build_comparison(path, orders, Scalar::Text(greatest_id));
+                }
                 _ => {}
             }
         }

@@ -190,6 +190,12 @@ fn a_forgery_with_a_colliding_digest_takes_no_page_position_and_no_observation_i
             let ids = list_members(page["value"].as_array().unwrap(), "/@iot.id");
             assert_eq!(ids, std::slice::from_ref(expected));
         }
+        for operator in ["lt", "le", "gt", "ge"] {
+            let [actual, expected] = [short_id, text].map(|id| {
+                fetch_json(&format!("{OBSERVATIONS}?$filter=id {operator} '{id}'"))["value"].take()
+            });
+            assert_eq!(actual, expected, "{operator}");
+        }
     }
 
     // A cursor of release 0.4.0 continues, unless it matches several of the selected readings.
