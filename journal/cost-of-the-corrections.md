@@ -31,3 +31,15 @@ Three alternating runs of 0.4.0 and of 5feb4547 on an idle machine with 32 cores
 The run with 90,000 readings/s took 10 s longer than the others, at the same cost per reading. That was not traced.
 
 The receive time now includes the wait for witnesses (L23). With that wait in its model, `segment_size` gives 0.58 instead of 0.53 bytes per reading for the sample series.
+
+`basin-field.toml` in the simulator, seed 0. Both runs verified every reading and violated no rule.
+
+| | 0.4.0 | 5feb4547 |
+|---|---|---|
+| Seen within 60 s | 99.9994% | 99.9995% |
+| Seen, p99 | 31.9 s | 31.7 s |
+| Ack p99 | 11.4 s | 11.5 s |
+| Radio bytes per reading | 93.8 | 93.8 |
+| Read by the sweeps, bytes per reading | 35.6 | 37.4 |
+
+At 5feb4547 the other basin scenarios pass with seed 0. `basin-soak` was stopped after 670 of its 3,600 simulated seconds, which had taken 35 minutes and 10 GB on a shared machine.
