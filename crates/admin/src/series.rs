@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use pastnet_client::list_site_cells;
 use pastnet_deployment::{
     SiteSeries, describe_unused_records, has_root_record, list_defined_sensors,
     list_series_conflicts, list_series_sites, require_no_conflicts,
@@ -44,25 +43,11 @@ impl Session {
     /// Fetches the records of the cells that have a device of one of `sites`.
     pub fn refresh_sites(&self, sites: &[&str]) -> Result<()> {
         let is_known = |site: &&str| !self.get_registry().list_site_sensors(site).is_empty();
-        self.refresh_series_cells(sites)?;
+        self.run_refresh(self.client.refresh_sites(sites))?;
         for site in sites {
             ensure!(is_known(site), "site {site:?} is not in the registry");
         }
         Ok(())
-    }
-
-    /// Fetches the records of the cells that have a device of one of `sites`, or a former one with its records.
-    fn refresh_series_cells(&self, sites: &[impl AsRef<str>]) -> Result<()> {
-        if sites.is_empty() {
-            return Ok(());
-        }
-        self.run_refresh(self.client.refresh_required_cells(|registry| {
-            let mut cells = list_site_cells(registry, sites)?;
-            let former_sensors =
-                (sites.iter()).flat_map(|site| registry.list_former_site_sensors(site.as_ref()));
-            cells.extend(former_sensors.map(|sensor| sensor.cell()));
-            Some(cells)
-        }))
     }
 
     /// Signs `entries`, and returns their new records once their cells have attested them. The caller
@@ -155,7 +140,7 @@ impl Session {
         for _ in 0..MAX_COMPLETION_ROUNDS {
             let registry = self.get_registry();
             sites.retain(|site| !registry.list_site_sensors(site).is_empty());
-            self.refresh_series_cells(&Vec::from_iter(&sites))?;
+            self.run_refresh(self.client.refresh_sites(&Vec::from_iter(&sites)))?;
             let registry = self.get_registry();
             sites.retain(|site| !SiteSeries::new(&registry, site).is_complete());
             if sites.is_empty() {

@@ -179,11 +179,7 @@ impl SeriesAmendment {
                 let old_name = (entry.site.clone(), entry.variable.clone());
                 let channels = list_entry_channels(&series, &transitions, entry);
                 let new_name = find_entry_name(&all_transitions, &channels, entry)
-                    .filter(|new_name| is_correction && *new_name != old_name)
-                    // A site without a device is still in use if it has records in force.
-                    .filter(|(new_site, _)| {
-                        new_site == site || SiteSeries::new(registry, new_site).entries.is_empty()
-                    });
+                    .filter(|new_name| is_correction && *new_name != old_name);
                 let applied_ms = series.get_applied_range_ms(entry);
                 let mut applied = (channels.iter())
                     .filter(|it| !intersect_ranges(&it.range_ms, &applied_ms).is_empty());
@@ -353,10 +349,7 @@ impl ChangeBuilder {
             (amendment.renames).get(&(entry.site.clone(), entry.variable.clone()))
         };
         let sites = amendment.renames.keys().map(|(site, _)| site);
-        let sensors = sites.flat_map(|site| {
-            (registry.list_site_sensors(site).into_iter())
-                .chain(registry.list_former_site_sensors(site))
-        });
+        let sensors = sites.flat_map(|site| registry.list_site_sensors(site));
         let is_renamed = |entry: &SeriesEntry| get_new_name(entry).is_some();
         let sensors = sensors.collect();
         let overruled = OverruledRatings::new(registry, &sensors);

@@ -259,7 +259,6 @@ impl SiteDevice<'_> {
 pub struct SiteSeries<'a> {
     registry: &'a Registry,
     /// Ascending by their first record, so a device with the originals precedes those with copies.
-    /// Those of [`Registry::list_former_site_sensors`] are last, since they get no later record.
     pub(crate) devices: Vec<SiteDevice<'a>>,
     /// One record of each distinct entry, in stored order. Of tied entries, only the one that applies.
     pub(crate) entries: Vec<DeviceRecord<'a>>,
@@ -268,7 +267,7 @@ pub struct SiteSeries<'a> {
 }
 
 impl<'a> SiteSeries<'a> {
-    /// Reads the records of `site`, also from the devices that a correction has removed from it.
+    /// Reads the records of the devices that have served at `site`.
     pub fn new(registry: &'a Registry, site: &str) -> Self {
         Self::with_amendments(registry, site, &AmendedSensors::new(), &[])
     }
@@ -282,9 +281,6 @@ impl<'a> SiteSeries<'a> {
     ) -> Self {
         let mut ids = BTreeSet::from_iter(registry.list_site_sensors(site));
         ids.extend(joining);
-        let mut former_ids = registry.list_former_site_sensors(site);
-        former_ids.retain(|id| !ids.contains(id));
-        ids.extend(&former_ids);
         let overruled = OverruledRatings::new(registry, &ids);
         let mut void_copies = list_site_void_copies(registry, &ids);
         void_copies.retain(|(item, _)| item.entry.site == site);
@@ -293,21 +289,12 @@ impl<'a> SiteSeries<'a> {
             let mut descriptions = (amended.get(&id).cloned())
                 .unwrap_or_else(|| list_installed_descriptions(registry, id));
             descriptions.retain(|(_, description)| description.site == site);
-            let (mut withdrawn, mut records): (Vec<_>, Vec<_>) =
-                (list_device_records(registry, id))
-                    .into_iter()
-                    .filter(|item| {
-                        item.entry.site == site && registry.is_record_effective(item.record)
-                    })
-                    .filter(|item| !overruled.contains_record(item.record))
-                    .filter(|item| !void_ids.contains(&item.record.id()))
-                    .partition(|item| item.is_withdrawn);
-            if former_ids.contains(&id) {
-                // An entry that is added again is not signed for this device, so its withdrawal is no conflict.
-                withdrawn.clear();
-                records
-                    .retain(|item| !matches!(item.entry.effect, SeriesEffect::MeterChange { .. }));
-            }
+            let (withdrawn, records): (Vec<_>, Vec<_>) = (list_device_records(registry, id))
+                .into_iter()
+                .filter(|item| item.entry.site == site && registry.is_record_effective(item.record))
+                .filter(|item| !overruled.contains_record(item.record))
+                .filter(|item| !void_ids.contains(&item.record.id()))
+                .partition(|item| item.is_withdrawn);
             SiteDevice {
                 id,
                 descriptions,
@@ -316,10 +303,7 @@ impl<'a> SiteSeries<'a> {
                 withdrawn_entries: withdrawn.iter().map(|item| item.entry).collect(),
             }
         }));
-        devices.sort_by_key(|device| {
-            let first_order = device.records.first().map(DeviceRecord::get_order);
-            (former_ids.contains(&device.id), first_order)
-        });
+        devices.sort_by_key(|device| device.records.first().map(DeviceRecord::get_order));
         let mut entries = Vec::<DeviceRecord<'_>>::new();
         for (index, device) in devices.iter().enumerate() {
             for item in &device.records {
@@ -394,20 +378,6 @@ impl<'a> SiteSeries<'a> {
                     let variables = description.variables.iter();
                     let matching = variables.filter(|variable| variable.name == entry.variable);
                     units.extend(matching.map(|variable| variable.unit.as_str()));
-                }
-            }
-        }
-        // An entry that only former devices have was signed for values in their unit.
-        let holders = (self.devices.iter()).filter(|device| device.has_record_of(entry));
-        if !units.is_empty() && holders.clone().all(|device| device.descriptions.is_empty()) {
-            for device in holders {
-                for (range_ms, description) in list_descriptions(self.registry, device.id) {
-                    let service_ms = description.installed_at_ms..device.end_of_service_ms;
-                    if overlaps(&intersect_ranges(&range_ms, &service_ms)) {
-                        let variables = description.variables.iter();
-                        let matching = variables.filter(|variable| variable.name == entry.variable);
-                        units.extend(matching.map(|variable| variable.unit.as_str()));
-                    }
                 }
             }
         }

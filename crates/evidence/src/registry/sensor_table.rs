@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, RandomState};
 use pastnet_protocol::SensorId;
 
 use super::Registry;
-use crate::{FieldValue, Hash, Record, RecordBody, Sensor, SensorBatch};
+use crate::{Hash, Record, RecordBody, Sensor, SensorBatch};
 
 /// What a batch rests on, in ascending order of precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -198,13 +198,6 @@ impl SensorIndex {
                     .by_site
                     .push((index.hasher.hash_one(&version.site), id));
             }
-            // A correction removes a site from the sensor's versions.
-            let amendments = registry.list_amendments(id);
-            let original = (registry.get_original_sensor(id)).filter(|_| !amendments.is_empty());
-            let amended_sites = (amendments.iter()).flat_map(|it| list_amended_sites(it, id));
-            for site in amended_sites.chain(original.map(|sensor| &sensor.site)) {
-                index.by_site.push((index.hasher.hash_one(site), id));
-            }
             (index.successors).extend(sensor.predecessor.map(|predecessor| (predecessor, id)));
         }
         index.by_name.sort_unstable();
@@ -218,25 +211,10 @@ impl SensorIndex {
         list_candidates(&self.by_name, self.hasher.hash_one(name))
     }
 
-    /// Iterates over the sensors that may have served at `site`, or had it before a correction.
+    /// Iterates over the sensors that may have served at `site`.
     pub fn list_site_candidates(&self, site: &str) -> impl Iterator<Item = SensorId> {
         list_candidates(&self.by_site, self.hasher.hash_one(site))
     }
-}
-
-/// Iterates over the sites that the amendment `record` gives to `sensor`.
-fn list_amended_sites(record: &Record, sensor: SensorId) -> impl Iterator<Item = &String> {
-    let amended_sensors = match record.get_body() {
-        RecordBody::Amendment(amendment) => &amendment.sensors[..],
-        _ => &[],
-    };
-    (amended_sensors.iter())
-        .filter(move |amended| amended.sensor == sensor)
-        .flat_map(|amended| &amended.changes)
-        .filter_map(|value| match value {
-            FieldValue::Site(site) => Some(site),
-            _ => None,
-        })
 }
 
 fn list_candidates(entries: &[(u64, SensorId)], hash: u64) -> impl Iterator<Item = SensorId> {

@@ -185,18 +185,6 @@ impl Registry {
         sensors
     }
 
-    /// Returns, ascending, the sensors that have a series record of `site`, and that a correction has
-    /// removed from [`Self::list_site_sensors`].
-    pub fn list_former_site_sensors(&self, site: &str) -> Vec<SensorId> {
-        let has_site =
-            |record: &Record| (record.get_series_entry()).is_some_and(|it| it.site == site);
-        let is_former = |id: &SensorId| {
-            (self.list_sensor_versions(*id)).all(|(_, sensor)| sensor.site != site)
-                && self.list_all_series_records(*id).iter().any(has_site)
-        };
-        Vec::from_iter((self.get_sensor_index().list_site_candidates(site)).filter(is_former))
-    }
-
     /// Returns the device that replaced `sensor`.
     pub fn get_successor(&self, sensor: SensorId) -> Option<SensorId> {
         self.get_sensor_index().successors.get(&sensor).copied()

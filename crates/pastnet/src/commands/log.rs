@@ -67,8 +67,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             Some(sensors.into_iter().flat_map(list_sensor_records).collect())
         }
         (_, Some(site), _) => {
-            let mut devices = registry.list_site_sensors(site);
-            devices.extend(registry.list_former_site_sensors(site));
+            let devices = registry.list_site_sensors(site);
             ensure!(!devices.is_empty(), "site {site:?} is not in the registry");
             Some(devices.into_iter().flat_map(list_sensor_records).collect())
         }
