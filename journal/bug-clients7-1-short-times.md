@@ -8,3 +8,4 @@
 - **Test.** `two_series_are_refused_whatever_the_form_of_their_times` and `summary_row_is_refused_whatever_the_form_of_the_times` in
   `crates/table/tests/logger.rs`. The case passed.
 - **Cost.** As with ISO dates, a file is refused if its time of day is in a column with an unknown name. Rename that column to `time`.
+- **Later.** The detection was narrowed; see `bug-totals8-3-one-series-refused.md`.

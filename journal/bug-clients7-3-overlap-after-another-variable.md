@@ -5,4 +5,4 @@
 - **Cause.** A replay gives the sensor's other variables missing values, so the channel no longer ended with the start of the file.
 - **Fix.** `repeats_readings` also compares the channel and the file without their missing values.
 - **Test.** `script_cannot_replay_an_overlap_after_another_variable` in `crates/pastnet/tests/query.rs`. The case passed on real processes.
-- **Cost.** None.
+- **Cost.** False overlaps; see `bug-totals8-6-false-overlaps.md`.

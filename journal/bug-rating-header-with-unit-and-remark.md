@@ -5,4 +5,4 @@
 - **Cause.** `list_columns` dropped the bracket if the name ended with a unit.
 - **Fix.** Such a header is refused, unless the bracket repeats the unit.
 - **Test.** `remark_in_a_header_is_no_unit_of_discharge` in `crates/table/tests/series_files.rs`.
-- **Cost.** A harmless remark, such as a datum, must be removed too.
+- **Cost.** An unknown harmless remark must be removed too; see `bug-rating-header-with-datum.md`.

@@ -381,6 +381,7 @@ fn script_cannot_replay_the_same_values_twice() {
     assert_eq!(list_verdicts(&cluster, "sensor-0").len(), 6);
     assert!(replay("4\n5\n6\n", &["--yes"]));
     assert!(replay("7\n7\n", &[]) && replay("7\n7\n8\n", &[]));
+    assert!(replay("7\n7\nNAN\nNAN\n", &[]));
 }
 
 #[test]

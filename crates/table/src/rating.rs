@@ -27,6 +27,9 @@ const STAGE_NAMES: [&str; 9] = [
     "gh",
     "h",
 ];
+/// The words of a remark that names a datum or the US gallon, and so cannot scale a unit.
+const NEUTRAL_WORDS: &str =
+    "above ahd amsl asl datum gage gauge local msl navd navd88 ngvd ngvd29 us 29 88 1929 1988";
 const DISCHARGE_NAMES: [&str; 6] = ["discharge", "dep", "flow", "streamflow", "flowrate", "q"];
 /// The units of stage with their normalized spellings, and the rates whose slash a column name such
 /// as `flow_m3s` omits. [`normalize_rate_unit`] knows the other spellings of rates.
@@ -100,6 +103,7 @@ pub fn read_rating(path: &Path, options: &RatingOptions) -> Result<Rating, Serie
         let name = table.header.get_cell(column.index);
         if let (Some(unit), Some(remark)) = (&column.unit, split_unit(name).1)
             && *unit != normalize_unit(remark)
+            && !is_neutral_remark(remark)
         {
             return Err(SeriesFileError::new(
                 &table.header,
@@ -194,6 +198,11 @@ fn split_unit(text: &str) -> (&str, Option<&str>) {
         }
         None => (text, None),
     }
+}
+
+fn is_neutral_remark(remark: &str) -> bool {
+    (remark.split_whitespace().map(normalize_name))
+        .all(|word| NEUTRAL_WORDS.split(' ').any(|neutral| neutral == word))
 }
 
 /// Splits `text` at the last word `in`, in any letter case.

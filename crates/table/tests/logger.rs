@@ -513,6 +513,9 @@ fn summary_row_is_refused_whatever_the_form_of_the_times() {
 fn separate_parts_of_a_time_are_no_second_series() {
     for (names, date) in [
         ("Date,Hour", "202701{day}"),
+        ("Date,Hour Ending", "{day}-Jan-2027"),
+        ("DATE,HOUR_LST", "202701{day}"),
+        ("Year,JD,Time", "2027,{day}"),
         ("Date,HrMn", "{day}-Jan-2027"),
         ("Year,Month,Day,Hr", "2027,1,{day}"),
         ("Year,JulianDay,Time", "2027,{day}"),
@@ -523,5 +526,17 @@ fn separate_parts_of_a_time_are_no_second_series() {
         });
         let text = format!("{names},value\n{}", String::from_iter(rows));
         assert_eq!(parse_values(&text, "value").unwrap().len(), 72, "{names}");
+    }
+}
+
+#[test]
+fn sparse_date_duration_and_year_are_no_time_column() {
+    for text in [
+        "Date,Hour,value\n07-Jan-2027,0,1\n,1,1\n,2,1\n",
+        "Pump run time (min),value\n5,1\n,1\n0,1\n",
+        "Year,yday,value\n2026,1,1\n2026,2,1\n2026,3,1\n",
+    ] {
+        let column = LoggerColumn::parse(text, "value", &ColumnOptions::default()).unwrap();
+        assert_eq!(column.times, [""; 3], "{text}");
     }
 }

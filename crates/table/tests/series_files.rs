@@ -411,6 +411,8 @@ fn remark_in_a_header_is_no_unit_of_discharge() {
     assert!(parse("Stage,Discharge (buckets)", Some("buckets")).is_ok());
     for header in [
         "Stage,Discharge cfs (thousands)",
+        "Stage,Discharge cfs (x1000)",
+        "Stage ft (NAVD88) (tenths),Discharge cfs",
         "Stage,flow_cfs [m3/s]",
         "Stage ft (tenths),Discharge cfs",
     ] {
@@ -418,6 +420,10 @@ fn remark_in_a_header_is_no_unit_of_discharge() {
             let error = parse(header, unit).unwrap_err();
             assert!(error.contains("states both"), "{error}");
         }
+    }
+    for stage in ["Stage ft (NAVD88)", "Gage height ft (gage datum)"] {
+        let rating = parse(&format!("{stage},Flow gpm (US)"), None).unwrap();
+        assert_eq!(rating, parse("Stage ft,Flow gpm", None).unwrap());
     }
     assert!(parse("Stage_ft (feet),Discharge cfs (ft3/s)", None).is_ok());
 }

@@ -26,6 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const IDENTIFYING_VALUE_COUNT: usize = 1024;
 /// A steady signal continues across files, so an overlap counts only with this many distinct values.
 const MIN_OVERLAP_VALUE_COUNT: usize = 2;
+/// The number of different values that identify a file from which missing values were removed.
+const MIN_FILTERED_VALUE_COUNT: usize = 4;
 const EXAMPLES: &str = "\
 Examples:
   pastnet replay samples/usgs_03287500_iv.rdb --sensor sensor-0 --column 02_00060
@@ -283,6 +285,8 @@ fn repeats_readings(
 /// Compares the values of a sensor's channel with the first values of a file.
 struct OverlapMatcher {
     skips_missing: bool,
+    /// Whether a run of `first_values` anywhere in the channel identifies the file.
+    is_identifying: bool,
     first_values: Vec<Option<Decimal>>,
     /// The numbers of `first_values` up to each row that has the previous file's last time.
     last_time_lengths: BTreeSet<usize>,
@@ -303,8 +307,15 @@ impl OverlapMatcher {
                 last_time_lengths.insert(first_values.len());
             }
         }
+        let is_filtered = skips_missing
+            && (column.values.iter().take(first_values.len() + 1)).any(Option::is_none);
+        let distinct_count = (0..first_values.len())
+            .filter(|&index| !first_values[..index].contains(&first_values[index]))
+            .count();
         Self {
             skips_missing,
+            is_identifying: first_values.len() > 1
+                && (!is_filtered || distinct_count >= MIN_FILTERED_VALUE_COUNT),
             first_values,
             last_time_lengths,
             latest_values: VecDeque::new(),
@@ -320,7 +331,7 @@ impl OverlapMatcher {
         if self.latest_values.len() > self.first_values.len() {
             self.latest_values.pop_front();
         }
-        self.first_values.len() > 1 && self.latest_values == self.first_values
+        self.is_identifying && self.latest_values == self.first_values
     }
 
     /// Returns whether the channel ends with a start of `first_values` that identifies the file.

@@ -152,7 +152,9 @@ impl LoggerColumn {
         let rows = rows::list_data_rows(table, column_index, options)?;
         let rows = series::select_series(table, rows, column_index, &options.row_filters)?;
         let sentinels = Sentinels::new(rows.iter().map(|row| row.get_cell(column_index)), options);
-        let time_indices = time_columns::list_time_columns(table, rows[0], column_index);
+        let (mut time_indices, part_indices) =
+            time_columns::list_time_columns(table, rows[0], column_index);
+        time_indices.extend(part_indices);
         let mut column = Self {
             name: table.header.get_cell(column_index).to_owned(),
             values: Vec::with_capacity(rows.len()),

@@ -45,7 +45,7 @@ pub fn select_series<'a>(
             });
         }
     }
-    let time_indices = list_time_columns(table, rows[0], value_index);
+    let (time_indices, part_indices) = list_time_columns(table, rows[0], value_index);
     let other_indices = (0..table.header.cells.len())
         .filter(|index| *index != value_index && time_indices.binary_search(index).is_err());
     let count_distinct = |indices: &[usize]| {
@@ -76,6 +76,7 @@ pub fn select_series<'a>(
         };
         let is_series_column = SERIES_COLUMN_NAMES.contains(&normalize_name(name).as_str())
             || !time_indices.is_empty()
+                && part_indices.binary_search(&index).is_err()
                 && (splits_times()
                     || has_cycle(&time_groups, index)
                     || has_contained_run(&rows, &time_indices, index));
