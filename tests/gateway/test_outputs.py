@@ -42,6 +42,7 @@ SERIES_COLUMNS = ["qualifier", "corrected_value", "rating"]
 COLUMNS += SERIES_COLUMNS
 FLAG = 'ice, "thin"'
 MIXED_UNITS_PATTERN = re.compile(r"the (?:shift|offset) (\w+) .* has one number for values in the")
+ORPHANED_RECORD_PATTERN = re.compile(r"the \w+ (\w+) of .* would be on no sensor of that site")
 
 
 def format_time(time_s: float) -> str:
@@ -273,9 +274,10 @@ class SeriesHistory(History):
         )
 
     def run_signed(self, *arguments: str) -> str:
-        """First withdraws each record in force that the command would apply to two units.
+        """First withdraws each record in force that the command would apply to two units, or
+        leave on no sensor of its site.
 
-        Returns nothing if the command's own record is refused for that cause.
+        Returns nothing if the command's own record is refused for two units.
         """
         while True:
             print(format_time(time.time()), *arguments)
@@ -284,6 +286,8 @@ class SeriesHistory(History):
                 return result.stdout
             print(result.stderr)
             refusal = MIXED_UNITS_PATTERN.search(result.stderr)
+            if not refusal and "--correct-past" in arguments:
+                refusal = ORPHANED_RECORD_PATTERN.search(result.stderr)
             assert refusal, result.stderr
             if not self.is_record_in_force(refusal[1]):
                 assert arguments[0] == "annotate" or arguments[:2] == ("rating", "shift")

@@ -13,7 +13,7 @@ use pastnet_rows::{are_stage_units_compatible, intersect_ranges};
 use crate::change::ChangeBuilder;
 use crate::series::list_selected_records;
 use crate::site_series::{
-    AmendedSensors, OverruledRatings, SiteSeries, are_units_equal, depends_on_unit,
+    AmendedSensors, OverruledRatings, SiteSeries, are_equivalent, are_units_equal, depends_on_unit,
     describe_record, list_installed_descriptions, require_no_conflicts,
 };
 use crate::void_series::list_site_void_copies;
@@ -117,6 +117,28 @@ fn agrees_with_rename<T: PartialEq>((old, new): (&T, &T), (old_name, new_name): 
     (old == old_name) == (new == new_name) && (old != new_name || old_name == new_name)
 }
 
+/// Returns whether `sensor` has `site` in a version that no correction in `amendments` replaces.
+fn has_uncorrected_site(
+    registry: &Registry,
+    amendments: &SensorAmendments,
+    sensor: SensorId,
+    site: &str,
+) -> bool {
+    let is_other_site = |value: &FieldValue| matches!(value, FieldValue::Site(new) if new != site);
+    let corrected_from_ms = (amendments.iter())
+        .filter(|(_, sensors)| {
+            sensors
+                .get(&sensor)
+                .into_iter()
+                .flatten()
+                .any(is_other_site)
+        })
+        .find_map(|(corrected_from_ms, _)| *corrected_from_ms)
+        .unwrap_or(u64::MAX);
+    (registry.list_sensor_versions(sensor))
+        .any(|(from_ms, version)| version.site == site && from_ms < corrected_from_ms)
+}
+
 /// What amendments do to the series records of their sensors.
 pub struct SeriesAmendment {
     amended: AmendedSensors,
@@ -127,8 +149,9 @@ pub struct SeriesAmendment {
 }
 
 impl SeriesAmendment {
-    /// Fails if `amendments` give one entry values in two units. Unless `keeps_records`, it also fails
-    /// if an entry loses readings that it cannot follow, or if its numbers get another unit.
+    /// Fails if `amendments` give one entry values in two units, or leave it on no device of its site.
+    /// Unless `keeps_records`, it also fails if an entry loses readings that it cannot follow, or if
+    /// its numbers get another unit.
     pub fn plan(
         registry: &Registry,
         amendments: &SensorAmendments,
@@ -164,6 +187,7 @@ impl SeriesAmendment {
             Vec::from_iter(sensors.flat_map(|id| list_transitions(registry, &amended, id)))
         };
         let (mut renames, mut problems) = (BTreeMap::new(), Vec::new());
+        let mut orphaned_records = Vec::new();
         for (site, sensors) in &site_sensors {
             let series = SiteSeries::new(registry, site);
             if series.entries.is_empty() {
@@ -202,10 +226,45 @@ impl SeriesAmendment {
                     .contains_key(&(conflict.entry.site.clone(), conflict.entry.variable.clone()))
             }))?;
             let sensors = Vec::from_iter(sensors.iter().copied());
-            let conflicts =
-                SiteSeries::with_amendments(registry, site, &amended, &sensors).list_conflicts();
+            let amended_series = SiteSeries::with_amendments(registry, site, &amended, &sensors);
+            let conflicts = amended_series.list_conflicts();
             require_no_conflicts(conflicts.iter().filter(|it| !previous.contains(it)))?;
+
+            // A site's entries are read from its devices, so one of them must keep or get each entry.
+            let remaining_devices =
+                Vec::from_iter(amended_series.devices.iter().filter(|device| {
+                    !device.descriptions.is_empty()
+                        || has_uncorrected_site(registry, amendments, device.id, site)
+                }));
+            let mut copies = amended_series.list_missing_copies();
+            copies.retain(|(_, devices)| {
+                (joining.iter()).any(|(new_site, id)| new_site == site && devices.contains(id))
+            });
+            for item in &series.entries {
+                let entry = item.entry;
+                let new_name = renames.get(&(entry.site.clone(), entry.variable.clone()));
+                // A meter change describes its device, and is never copied.
+                let is_kept = matches!(entry.effect, SeriesEffect::MeterChange { .. })
+                    || new_name.is_some_and(|(new_site, _)| new_site != site)
+                    || remaining_devices
+                        .iter()
+                        .any(|device| device.has_entry(entry))
+                    || copies.iter().any(|(copy, _)| are_equivalent(copy, entry));
+                if !is_kept {
+                    let record = describe_record(item);
+                    orphaned_records
+                        .push(format!("the {record} would be on no sensor of that site"));
+                }
+            }
         }
+        ensure!(
+            orphaned_records.is_empty(),
+            "this correction removes the last sensor that has these records from their site:\n{}\n\
+             If another sensor took the site's readings at that time, correct both sensors in one command. \
+             Otherwise `pastnet withdraw` these records, and add them again once the right sensor has \
+             the site. To rename a site with its records, correct all its sensors to a name that is not in use",
+            orphaned_records.join("\n")
+        );
         ensure!(
             keeps_records || problems.is_empty(),
             "this amendment changes the meaning of records in force:\n{}\n\

@@ -244,7 +244,7 @@ pub(crate) struct SiteDevice<'a> {
 
 impl SiteDevice<'_> {
     /// Returns whether the device has `entry`, and no later entry that is tied with it.
-    fn has_entry(&self, entry: &SeriesEntry) -> bool {
+    pub(crate) fn has_entry(&self, entry: &SeriesEntry) -> bool {
         let mut entries = self.records.iter().map(|item| item.entry);
         (entries.rfind(|other| are_equivalent(other, entry) || are_tied(other, entry)))
             .is_some_and(|latest| are_equivalent(latest, entry))

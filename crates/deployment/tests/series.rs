@@ -258,15 +258,21 @@ fn amendment_that_an_entry_cannot_follow_is_refused() {
     for (value, corrected_from_ms) in [
         (create_site("weir"), None),
         (create_site("weir"), Some(START_MS + 1)),
-        (create_site("site of sensor-1"), Some(0)),
+        (create_site("site of sensor-1"), Some(START_MS + 1)),
         (FieldValue::Variable(0, "level".to_owned()), None),
     ] {
         let result = fixture.amend_sensor(DEVICE, value, corrected_from_ms, false);
         assert_refused(result, "--keep-records");
     }
-    fixture
-        .amend_sensor(DEVICE, create_site("site of sensor-1"), Some(0), true)
-        .unwrap();
+    // Release 0.4.0 signed this correction without a check of the records.
+    let amendment = pastnet_evidence::SensorAmendment {
+        sensor: DEVICE,
+        changes: vec![create_site("site of sensor-1")],
+    };
+    let result = fixture.apply_change_with_key(&fixture.cell.root_key.clone(), |builder| {
+        builder.amend_sensors(vec![amendment], Some(0), "typo")
+    });
+    result.unwrap();
     assert_eq!(fixture.list_entries(DEVICE), entries);
     assert_eq!(describe_unused_records(&fixture.cell.registry).len(), 1);
     fixture.withdraw_entry(&entries[0]).unwrap();
@@ -299,8 +305,56 @@ fn rating_does_not_follow_a_device_to_an_existing_site() {
         .unwrap();
     assert_refused(
         fixture.amend_sensor(DEVICE, create_site(other_site), Some(0), false),
-        "--keep-records",
+        "on no sensor of that site",
     );
+}
+
+#[test]
+fn correction_that_leaves_a_record_on_no_device_is_refused() {
+    let other_site = create_site("site of sensor-1");
+    let exclusion = create_entry(SeriesEffect::Exclude);
+    for entry in [create_rating("2", "m"), create_offset("1"), exclusion] {
+        let mut fixture = Fixture::new();
+        fixture.add_entries(std::slice::from_ref(&entry));
+        let record_id = hex::encode(&fixture.find_record(&entry).id()[..6]);
+        for keeps_records in [false, true] {
+            let result = fixture.amend_sensor(DEVICE, other_site.clone(), Some(0), keeps_records);
+            let message = result.unwrap_err().to_string();
+            assert!(message.contains(&record_id), "{message}");
+            assert!(!message.contains("--keep-records"), "{message}");
+        }
+        fixture.withdraw_entry(&entry).unwrap();
+        (fixture.amend_sensor(DEVICE, other_site.clone(), Some(0), false)).unwrap();
+    }
+}
+
+#[test]
+fn correction_is_refused_if_the_remaining_device_lacks_an_ended_record() {
+    let mut fixture = Fixture::new();
+    fixture.add_entries(&[SeriesEntry {
+        to_ms: Some(START_MS + 1000),
+        ..create_entry(SeriesEffect::Exclude)
+    }]);
+    (fixture.amend_sensor(SensorId::new(CELL, 1), create_site(SITE), None, false)).unwrap();
+    let result = fixture.amend_sensor(DEVICE, create_site("site of sensor-2"), Some(0), true);
+    assert_refused(result, "on no sensor of that site");
+}
+
+#[test]
+fn correction_is_accepted_if_a_device_keeps_or_gets_the_records() {
+    let mut fixture = Fixture::new();
+    let (other, other_site) = (SensorId::new(CELL, 1), "site of sensor-1");
+    let entries = [create_entry(SeriesEffect::Exclude)];
+    fixture.add_entries(&entries);
+    for (site, corrected_from_ms) in [(SITE, 0), (other_site, 1)] {
+        let sensors = [(DEVICE, other_site), (other, site)];
+        let sensors = sensors.map(|(id, site)| (id, vec![create_site(site)]));
+        let amendments = SensorAmendments::from([(Some(corrected_from_ms), sensors.into())]);
+        SeriesAmendment::plan(&fixture.cell.registry, &amendments, fixture.now_ms, true).unwrap();
+    }
+    (fixture.amend_sensor(other, create_site(SITE), Some(0), false)).unwrap();
+    (fixture.amend_sensor(DEVICE, create_site(other_site), Some(0), true)).unwrap();
+    assert_eq!(fixture.list_entries(other), entries);
 }
 
 #[test]
