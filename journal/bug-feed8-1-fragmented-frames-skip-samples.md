@@ -8,6 +8,7 @@ at 5 s, and 19 of 210 in 500 s at 10 s. With release 0.4.0 they skipped none at 
 **Cause.** A relay gives a receipt [only for the second reassembly](bug-sensors-9-mixed-fragments.md). While the link is down, one frame without a receipt is in flight, and
 its second copy waits for the whole timeout of 4 to 17.4 s. Custody is therefore slower than sampling.
 
-**Status.** Open.
+**Status.** Open. An attempt had the sensor send a fragmented block in two requests at once while the link is down, except on LoRa. The case then skipped 0 of 580 samples,
+and 279 with the firmware of release 0.4.0. It is not included, because its run of `basin-jam` had not finished.
 
 **Test.** The case `feed8-1`.

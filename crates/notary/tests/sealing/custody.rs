@@ -471,7 +471,7 @@ fn custody_keys_are_valid_after_the_relay_was_off_for_a_night() {
     assert!(relay.restart().run_radio(90).1 > 0);
 }
 
-/// Gives a station without a backhaul one reading's frames in fragments, for five minutes.
+/// Gives a station one reading's frames in fragments, for five minutes. Its backhaul carries only custody keys.
 fn assert_fragmented_frame_gets_a_receipt(is_member: bool) {
     let class = SensorClass {
         count: 2,
@@ -503,24 +503,54 @@ fn assert_fragmented_frame_gets_a_receipt(is_member: bool) {
     let values = [Some(Decimal::new(i64::MAX / 2, 0)); 8];
     sensor.take_reading(now.wall_ms, &values).unwrap();
     let (source, mut frame) = (SocketAddr::from(([127, 0, 0, 1], 0)), [0; MAX_FRAME_BYTES]);
-    let is_receipt = |output: &Output| {
-        matches!(output, Output::Radio { datagram, .. }
-            if Reply::parse(datagram).is_ok_and(|reply| matches!(reply.body, ReplyBody::CustodyReceipt(_))))
-    };
-    let mut outputs = Vec::new();
+    let mut receipt_count = 0;
     for _ in 0..300 {
         sensor.handle_timeout(now.wall_ms);
         sensor.skip_persist();
         if let Some(transmission) = sensor.poll_transmit(now.wall_ms, &mut frame) {
             let frame = &frame[..transmission.length];
+            assert!(frame.len() > MAX_FRAGMENT_BYTES);
             split_datagram(id, frame, MAX_FRAGMENT_BYTES, |datagram| {
                 (relay.handle_input(now, Input::Radio { source, datagram })).unwrap()
             });
         }
-        outputs.extend(run_node(&mut relay, &mut now, Input::Timeout, 1000));
+        for output in run_node(&mut relay, &mut now, Input::Timeout, 1000) {
+            match output {
+                Output::Radio { datagram, .. } => {
+                    let outcome = sensor.handle_datagram(now.wall_ms, &datagram, |_| {});
+                    receipt_count += usize::from(outcome == ReplyOutcome::CustodyReceipt);
+                }
+                Output::Peer {
+                    station: member,
+                    message,
+                } if matches!(
+                    PeerMessage::decode(&message),
+                    Some(PeerMessage::CustodyKeyRequest(_))
+                ) =>
+                {
+                    let mut node = open_node(&provisioned, member, &MemoryFileSystem::new(1), now);
+                    let request = Input::Peer {
+                        station,
+                        message: &message,
+                    };
+                    for output in run_node(&mut node, &mut now, request, 0) {
+                        if let Output::Peer { message, .. } = &output
+                            && let Some(PeerMessage::CustodyKeys(_)) = PeerMessage::decode(message)
+                        {
+                            let answer = Input::Peer {
+                                station: member,
+                                message,
+                            };
+                            relay.handle_input(now, answer).unwrap();
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
     }
     assert!(relay.get_status(now).relay.spooled_frames > 0);
-    assert!(outputs.iter().any(is_receipt), "the relay gave no receipt");
+    assert!(receipt_count > 0, "the sensor accepted no receipt");
 }
 
 #[test]
