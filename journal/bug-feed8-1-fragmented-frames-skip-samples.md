@@ -8,7 +8,13 @@ at 5 s, and 19 of 210 in 500 s at 10 s. With release 0.4.0 they skipped none at 
 **Cause.** A relay gives a receipt [only for the second reassembly](bug-sensors-9-mixed-fragments.md). While the link is down, one frame without a receipt is in flight, and
 its second copy waits for the whole timeout of 4 to 17.4 s. Custody is therefore slower than sampling.
 
-**Status.** Open. An attempt had the sensor send a fragmented block in two requests at once while the link is down, except on LoRa. The case then skipped 0 of 580 samples,
-and 279 with the firmware of release 0.4.0. It is not included, because its run of `basin-jam` had not finished.
+**Fix.** While the link is down, the sensor sends a fragmented block without a receipt in two requests at once. The first does not count as a failure. The relay is unchanged, so
+a receipt still needs two reassemblies. The tester's case now skips 0 of 580 samples, through members and through other relays.
 
-**Test.** The case `feed8-1`.
+**Still open.** Earlier firmware cannot be changed (279 of 580 skipped), and LoRa lacks the airtime for the copy. A receipt for the first reassembly would lose readings silently,
+whereas a later reading reports skipped samples.
+
+**Tests.** `sensor_with_fragmented_frames_skips_no_sample_while_stations_spool_them` skipped 443 of 600 samples without the fix. The case `feed8-1` shows the earlier firmware.
+The two tests `*_gives_a_receipt_for_a_fragmented_frame` matched only the untagged receipt, and now require one that the sensor accepts.
+
+**Cost.** After eight consecutive timeouts, also in a jam, such a sensor sends two frames per timeout instead of one.

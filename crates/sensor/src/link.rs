@@ -184,6 +184,15 @@ impl Link {
             > 0
     }
 
+    /// While the link is down, stops waiting for the frame in flight without counting a failure, and returns it.
+    pub fn cancel_outage_attempt(&mut self) -> Option<Attempt> {
+        let is_down = self.is_down();
+        let attempt = (self.attempts.iter_mut())
+            .find(|attempt| is_down && attempt.state == AttemptState::InFlight)?;
+        attempt.state = AttemptState::TimedOut;
+        Some(*attempt)
+    }
+
     /// The slots that the next frame excludes. Individual shares are requested from all slots,
     /// because a captured relay can get honest ones excluded by corrupting their shares.
     pub fn get_excluded_slots(&self) -> u16 {

@@ -30,6 +30,8 @@ pub(crate) enum NewestFrame {
         is_retry: bool,
         is_retransmission: bool,
     },
+    /// A fragmented request in an outage, whose second copy is due.
+    FirstCopy,
 }
 
 #[derive(Clone, Copy)]

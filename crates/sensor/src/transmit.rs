@@ -86,6 +86,9 @@ impl Sensor {
         if now < self.get_airtime_release_time() {
             return None;
         }
+        if let Some(transmission) = self.send_second_copy(now, output) {
+            return Some(transmission);
+        }
         let is_repeat_due = now >= self.stream.repeat_at;
         let selection = self.select_blocks(now);
         // Blocks that were due at the end of their burst have since become a backlog, which waits for
@@ -305,6 +308,7 @@ impl Sensor {
                 });
                 (frame?, None)
             }
+            NewestFrame::FirstCopy => return None,
         };
         self.charge_airtime(now, &output[..frame.length]);
         Some(Transmission {
@@ -427,11 +431,49 @@ impl Sensor {
             },
             repeat_at,
         );
+        if self.needs_second_copy(&attempt, frame.length) {
+            self.stream.newest_frame = NewestFrame::FirstCopy;
+        }
         Transmission {
             length: frame.length,
             is_retransmission,
             streamed_index: None,
         }
+    }
+
+    /// Whether `attempt` is a fragmented frame that needs a custody receipt, which a relay gives only
+    /// for the second reassembly of a block. LoRa lacks the airtime for a copy.
+    fn needs_second_copy(&self, attempt: &Attempt, frame_bytes: usize) -> bool {
+        self.link.is_down()
+            && frame_bytes > self.config.max_frame_bytes.into()
+            && self.config.spreading_factor == 0
+            && !self.config.emulates_release_0_2
+            && (self.iter_buffer()).any(|entry| {
+                attempt.indices().contains(&entry.index) && !entry.has_flag(FLAG_IN_CUSTODY)
+            })
+    }
+
+    /// Sends the blocks of a [`NewestFrame::FirstCopy`] again without waiting for its timeout. The copy is
+    /// a new request, because relays drop an identical frame.
+    fn send_second_copy(
+        &mut self,
+        now: u64,
+        output: &mut [u8; MAX_FRAME_BYTES],
+    ) -> Option<Transmission> {
+        if !matches!(self.stream.newest_frame, NewestFrame::FirstCopy) {
+            return None;
+        }
+        let transmission = self.link.cancel_outage_attempt().map(|attempt| {
+            let selection = FrameBlocks {
+                first_index: attempt.first_index,
+                max_block_count: attempt.block_count,
+                is_backlog: false,
+            };
+            self.request_ack(now, &selection, output)
+        });
+        // The second copy is not repeated.
+        (self.stream).schedule_repetition(NewestFrame::Streamed { block_count: 0 }, u64::MAX);
+        transmission
     }
 
     /// Encodes as many blocks of `attempt` as fit. Returns the frame, and the attempt that awaits its ack.

@@ -3,6 +3,7 @@
 The sensors hear three relays outside their cell, whose members are down for OUTAGE_S, which outlasts the buffer.
 control: the radio has no size limit.
 members: the sensors hear three surviving members instead. $SAMPLE_PERIOD and $OUTAGE_S override the defaults.
+released: the sensors are those of $PASTNET_PREVIOUS_BINARY.
 """
 
 import json
@@ -37,7 +38,11 @@ def main():
     if any((station in members) != has_members for station in audible_stations):
         raise RuntimeError(f"unexpected members {members}")
     options = [] if "control" in sys.argv[1:] else ["--max-frame-bytes", 51]
+    station_binary = cluster.binary
+    if "released" in sys.argv[1:]:
+        cluster.binary = os.environ["PASTNET_PREVIOUS_BINARY"]
     fleet = cluster.start_fleet("--duration", f"{OUTAGE_S + 25}s", "--json", *options)
+    cluster.binary = station_binary
     time.sleep(20)
     stopped = [station for station in members if station not in audible_stations]
     cluster.kill_stations(*stopped)

@@ -1,6 +1,6 @@
 //! A mock cell that stores frames, checks witnesses and answers with configurable faults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_protocol::{
     BlockDigest, BlockRef, CustodyKey, Frame, FrameMode, GapCheck, MAX_REPLY_BYTES, Payload,
@@ -43,6 +43,8 @@ pub struct MockCell {
     pub spools_backlog: bool,
     /// The same for the frames with one of these origins.
     pub spooling_slots: u16,
+    /// The first indices of the fragmented frames that were spooled. Only a second copy gets a receipt.
+    reassembled_indices: BTreeSet<u32>,
     /// No frame reaches the cell. This function, which has no key, writes its reply instead.
     pub forge_reply: Option<fn(&Frame<'_>, &mut [u8]) -> usize>,
     /// How far the time in each ack is behind.
@@ -64,6 +66,7 @@ impl MockCell {
             is_spooling: false,
             spools_backlog: false,
             spooling_slots: 0,
+            reassembled_indices: BTreeSet::new(),
             forge_reply: None,
             clock_lag_ms: 0,
         }
@@ -138,6 +141,11 @@ impl MockCell {
             !frame.is_empty() && self.blocks[&first_index].timestamp_ms + 60_000 < wall_ms;
         let is_origin_spooling = self.spooling_slots >> frame.origin() & 1 != 0;
         if self.is_spooling || is_origin_spooling || (self.spools_backlog && is_backlog) {
+            if datagram.len() > self.config.max_frame_bytes.into()
+                && self.reassembled_indices.insert(first_index)
+            {
+                return None;
+            }
             let key = CustodyKey::derive(frame.origin(), &get_link_key(frame.origin()));
             let length = match frame.ack_request().needs_receipt_tag {
                 true => encode_tagged_receipt(&frame, &key, &mut reply),

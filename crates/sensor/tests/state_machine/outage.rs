@@ -178,6 +178,29 @@ fn custody_receipts_allow_eviction_but_are_not_acks() {
 }
 
 #[test]
+fn sensor_with_fragmented_frames_skips_no_sample_while_stations_spool_them() {
+    for sample_period_ms in [1_000, 5_000, 10_000] {
+        let config = SensorConfig {
+            max_frame_bytes: 51,
+            window_length: 1,
+            ..SensorConfig::new(create_config().sensor, Quorum::default(), sample_period_ms)
+        };
+        let mut harness = Harness::with_config(config, 0);
+        harness.run_for(60_000);
+        assert!(harness.frames.last().unwrap().len() > 51);
+        harness.cell.is_spooling = true;
+        harness.run_for(600 * sample_period_ms);
+        assert_eq!(harness.skipped_count, 0, "period {sample_period_ms} ms");
+        harness.cell.is_spooling = false;
+        harness.shut_down();
+        assert_eq!(
+            harness.list_verification_delays().len(),
+            harness.taken.len()
+        );
+    }
+}
+
+#[test]
 fn sensor_without_a_clock_accepts_custody_receipts_and_skips_no_sample() {
     // With an `earlier_ms` of 0 the sensor has never had an ack.
     for earlier_ms in [0, 60_000] {
