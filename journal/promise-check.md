@@ -438,3 +438,16 @@ needed guessing and were fixed:
 - A stopped cluster gave no pointer to `status` and `up`.
 - `verify` with a mistyped path said "the exhibit is rejected", a wrong fingerprint read like tampering, and nothing said where to
   find the fingerprint. `withdraw` did not say which id it takes.
+
+## Repeat for release 0.5.0
+
+An independent tester (a model instance) recorded 46e1c794 at 300 stations on one machine, with its own recorder and a checker of 45 rules. The faults were kills, pauses,
+partitions, lost disks and wrong clocks, and two cells had captured members. Each run ended by killing all stations and erasing two disks of each cell.
+
+| Sensors | Duration | Faults | Readings, all acked | Lost, or with a wrong verdict |
+|---|---|---|---|---|
+| 6,000 | 110 s | 88 | 52,233 | 0 |
+| 15,000 | 80 s | 130 | 200,279 | 0 |
+
+The rules cover about 65 of the 233 promises. One answer of a gateway had an as-of time that was 43 minutes old, while a member's clock was at 1970; it lacked no acked reading.
+The gateway kept a later `received_at` than `query` for 450 and 409 rows (J33). No run had 40,000 sensors or a replacement.

@@ -77,7 +77,7 @@ impl CustodyKeys {
     }
 
     /// Returns the key for the receipt of `frame`. The link tag selects among fetched keys, so a wrong
-    /// one costs only retransmissions.
+    /// one invalidates only its share of the receipts.
     pub fn find_key(&mut self, io: &RelayIo<'_>, frame: &Frame<'_>) -> Option<CustodyKey> {
         self.derive_key(io, frame.sensor()).or_else(|| {
             let keys = self.fetched_keys.get(&frame.sensor())?;
