@@ -25,4 +25,4 @@ The check also runs at each device's installation, so its result does not depend
 Twelve of the 32 random cases with series records give their devices unequal ones, and now expect 3 from both verifiers. Their rows and totals must still match.
 
 Version 4 first kept its exit code and got a notice, but a maker can choose that version. It now exits with 3 too: release 0.4.0 also meant to sign each record for all
-devices of a site, so a difference is a wrong total there as well. `version_4_exhibit_with_unequal_records_gets_exit_code_3` was an expected failure until then.
+devices of a site, so a difference is a defect there as well, although [not always a wrong total](bug-last9-5-right-old-exhibit-refused.md). `version_4_exhibit_with_unequal_records_gets_exit_code_3` was an expected failure until then.

@@ -218,18 +218,32 @@ impl<'a> EntryIndex<'a> {
                 }
             }
         }
-        let Some(&original) = originals.first() else {
-            return Vec::new();
-        };
-        let mut latest = find_latest_record(registry, original);
-        // A withdrawn record takes no further name, but a void repetition that is in force does.
-        if latest.is_withdrawn
-            && let Some(repetition) = records.iter().find(|record| is_renamed_void(record))
-        {
-            latest = find_latest_record(registry, *repetition);
+        // A rename misses the devices that have left the site, so the originals can have several names.
+        let mut latest_records = BTreeMap::new();
+        for &original in originals {
+            let mut latest = find_latest_record(registry, original);
+            // A withdrawn record takes no further name, but a void repetition that is in force does.
+            if latest.is_withdrawn
+                && let Some(repetition) = records.iter().find(|record| is_renamed_void(record))
+            {
+                latest = find_latest_record(registry, *repetition);
+            }
+            (latest_records.entry(encode_entry(latest.entry))).or_insert(latest);
         }
+        (latest_records.into_values())
+            .flat_map(|latest| self.list_named_copies(originals, latest))
+            .collect()
+    }
+
+    /// Returns the copies in force of the void `originals` that have the names of `latest`.
+    fn list_named_copies(
+        &self,
+        originals: &[SensorRecord<'a>],
+        latest: DeviceRecord<'a>,
+    ) -> Vec<SensorRecord<'a>> {
+        let registry = self.registry;
         let mut copies = self.records[&encode_entry(latest.entry)].clone();
-        copies.retain(|copy| !copy.0.is_withdrawn && is_effective(copy));
+        copies.retain(|copy| !copy.0.is_withdrawn && registry.is_record_effective(copy.0.record));
         let revocation = registry.get_revocation_body(originals[0].0.record.get_signer());
         let exempt_cells = revocation.map_or(&[][..], |it| &it.exempt_cells);
         if let Some(index) =

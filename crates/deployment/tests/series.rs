@@ -1142,6 +1142,20 @@ fn void_repetition_does_not_survive_a_rename_after_the_withdrawal_of_the_first()
 }
 
 #[test]
+fn void_offset_does_not_survive_a_rename_that_missed_a_former_device() {
+    let mut fixture = Fixture::new();
+    let key = fixture.issue_operator_key();
+    let device = fixture.replace_sensor(DEVICE, "new");
+    let entries = [create_entry(SeriesEffect::Offset("1000".parse().unwrap()))];
+    (fixture.apply_change_with_key(&key, |it| it.add_series_entries(&entries))).unwrap();
+    (fixture.amend_sensor(DEVICE, create_site("site of sensor-1"), Some(0), true)).unwrap();
+    (fixture.amend_sensor(device, create_site("weir"), Some(0), false)).unwrap();
+    assert_eq!(fixture.list_entries(device)[0].site, "weir");
+    fixture.void_key(&key);
+    assert_eq!(fixture.list_entries(device), []);
+}
+
+#[test]
 #[should_panic(expected = "the equal rating was withdrawn too")]
 fn withdrawal_keeps_an_equal_rating_after_a_rename() {
     let mut fixture = Fixture::new();

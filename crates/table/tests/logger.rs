@@ -530,6 +530,18 @@ fn separate_parts_of_a_time_are_no_second_series() {
 }
 
 #[test]
+fn daily_cycle_beside_a_short_date_and_an_hour_is_no_second_series() {
+    for cells in [["OFF", "ON"], ["-2", "-1"]] {
+        let rows = (0..240).map(|hour| {
+            let cell = cells[usize::from((7..19).contains(&(hour % 24)))];
+            format!("202701{},{},{cell},1\n", 10 + hour / 24, hour % 24)
+        });
+        let text = format!("Date,Hour,state,value\n{}", String::from_iter(rows));
+        assert_eq!(parse_values(&text, "value").unwrap().len(), 240);
+    }
+}
+
+#[test]
 fn sparse_date_duration_and_year_are_no_time_column() {
     for text in [
         "Date,Hour,value\n07-Jan-2027,0,1\n,1,1\n,2,1\n",

@@ -28,6 +28,9 @@ const SERIES_COLUMN_NAMES: [&str; 16] = [
     "variable",
 ];
 
+/// The number of distinct values in a column of hours.
+const HOUR_COUNTS: std::ops::RangeInclusive<usize> = 12..=25;
+
 /// Returns the `rows` that match all `filters`, unless they still hold several series.
 pub fn select_series<'a>(
     table: &Table,
@@ -45,14 +48,20 @@ pub fn select_series<'a>(
             });
         }
     }
-    let (time_indices, part_indices) = list_time_columns(table, rows[0], value_index);
-    let other_indices = (0..table.header.cells.len())
-        .filter(|index| *index != value_index && time_indices.binary_search(index).is_err());
+    let (mut time_indices, part_indices) = list_time_columns(table, rows[0], value_index);
     let count_distinct = |indices: &[usize]| {
         let get_cells =
             |row: &&'a Row| Vec::from_iter(indices.iter().map(|&index| row.get_cell(index)));
         rows.iter().map(get_cells).collect::<HashSet<_>>().len()
     };
+    // A column of hours completes a short date. A code of a few series has fewer values.
+    let hour_index = part_indices.iter().copied().find(|&index| {
+        HOUR_COUNTS.contains(&count_distinct(&[index]))
+            && count_distinct(&[time_indices[0], index]) * 10 >= rows.len() * 9
+    });
+    time_indices.extend(hour_index);
+    let other_indices = (0..table.header.cells.len())
+        .filter(|index| *index != value_index && !time_indices.contains(index));
     // A change of daylight saving time or an overlapping download repeats only few of the times.
     let time_count = count_distinct(&time_indices);
     let repeats_times = time_count * 3 <= rows.len() * 2;
