@@ -14,6 +14,9 @@ a receipt still needs two reassemblies. The tester's case now skips 0 of 580 sam
 **Still open.** Earlier firmware cannot be changed (279 of 580 skipped), and LoRa lacks the airtime for the copy. A receipt for the first reassembly would lose readings silently,
 whereas a later reading reports skipped samples.
 
+Packet loss defeats the fix (copy9-3): at 20%, with a period of 1 s, the tester measured 57% skipped samples, against 59% before it and 46% with 0.4.0. A receipt needs
+four packets and the reply, and each miss costs a timeout. No case asserts that.
+
 **Tests.** `sensor_with_fragmented_frames_skips_no_sample_while_stations_spool_them` skipped 443 of 600 samples without the fix. The case `feed8-1` shows the earlier firmware.
 The two tests `*_gives_a_receipt_for_a_fragmented_frame` matched only the untagged receipt, and now require one that the sensor accepts.
 

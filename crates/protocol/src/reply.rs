@@ -116,7 +116,10 @@ pub fn encode_custody_receipt(frame: &Frame<'_>, output: &mut [u8]) -> usize {
 
 /// Like [`encode_custody_receipt`] with a [`ReceiptTag`] under `key`, for a frame that asks for one.
 pub fn encode_tagged_receipt(frame: &Frame<'_>, key: &CustodyKey, output: &mut [u8]) -> usize {
-    let (mut writer, tag) = (ByteWriter::new(output), key.compute_tag(&frame.digest()));
+    let (mut writer, tag) = (
+        ByteWriter::new(output),
+        key.compute_tag(&frame.digest(), frame.link_tag()),
+    );
     write_reply_header(&mut writer, TYPE_TAGGED_RECEIPT, frame.sensor());
     writer.write_bytes(&frame.link_tag());
     writer.write_u8(tag.slot);

@@ -215,7 +215,8 @@ impl Sensor {
         }
         let layout = self.config.layout();
         let link_keys = self.memory.split(&layout).link_keys;
-        let is_authentic = tag.is_some_and(|tag| tag.is_valid(link_keys, &attempt.digest));
+        let is_authentic =
+            tag.is_some_and(|tag| tag.is_valid(link_keys, &attempt.digest, link_tag));
         if !self.config.emulates_release_0_2 {
             self.stream.set_flag(HAS_RECEIPT, true);
             if !is_authentic {
