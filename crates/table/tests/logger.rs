@@ -542,6 +542,14 @@ fn daily_cycle_beside_a_short_date_and_an_hour_is_no_second_series() {
 }
 
 #[test]
+fn numeric_site_code_beside_a_short_date_is_no_hour() {
+    let rows = (0..120).map(|index| format!("202701{},{},1\n", 10 + index / 12, index % 12));
+    let text = format!("Date,site_no,value\n{}", String::from_iter(rows));
+    let result = LoggerColumn::parse(&text, "value", &ColumnOptions::default());
+    assert!(matches!(result, Err(LoggerFileError::SeveralSeries { .. })));
+}
+
+#[test]
 fn sparse_date_duration_and_year_are_no_time_column() {
     for text in [
         "Date,Hour,value\n07-Jan-2027,0,1\n,1,1\n,2,1\n",

@@ -56,9 +56,8 @@ def create_receipt(frame):
         digest = blake3.blake3(padded, key=b"pastnet short frame digest, v. 1").digest()
     else:
         digest = blake3.blake3(body).digest()
-    message = ((b"" if IS_CONTROL else key).ljust(32, b"\0") + b"\x11" + digest[:16]).ljust(
-        64, b"\0"
-    )
+    padded_key = (b"" if IS_CONTROL else key).ljust(32, b"\0")
+    message = (padded_key + b"\x11" + digest[:16] + frame[-4:]).ljust(64, b"\0")
     tag = blake3.blake3(message, key=b"pastnet radio protocol version 1").digest()[:4]
     return b"\x75" + sensor + frame[-4:] + bytes([slot]) + tag
 

@@ -28,8 +28,8 @@ const SERIES_COLUMN_NAMES: [&str; 16] = [
     "variable",
 ];
 
-/// The number of distinct values in a column of hours.
-const HOUR_COUNTS: std::ops::RangeInclusive<usize> = 12..=25;
+/// The normalized names of columns that hold the time of day beside a short date.
+const HOUR_COLUMN_NAMES: [&str; 7] = ["hh", "hour", "hourending", "hourlst", "hr", "hrmn", "time"];
 
 /// Returns the `rows` that match all `filters`, unless they still hold several series.
 pub fn select_series<'a>(
@@ -54,10 +54,9 @@ pub fn select_series<'a>(
             |row: &&'a Row| Vec::from_iter(indices.iter().map(|&index| row.get_cell(index)));
         rows.iter().map(get_cells).collect::<HashSet<_>>().len()
     };
-    // A column of hours completes a short date. A code of a few series has fewer values.
+    // Only its name tells a column of hours from a numeric code of the series.
     let hour_index = part_indices.iter().copied().find(|&index| {
-        HOUR_COUNTS.contains(&count_distinct(&[index]))
-            && count_distinct(&[time_indices[0], index]) * 10 >= rows.len() * 9
+        HOUR_COLUMN_NAMES.contains(&normalize_name(table.header.get_cell(index)).as_str())
     });
     time_indices.extend(hour_index);
     let other_indices = (0..table.header.cells.len())
