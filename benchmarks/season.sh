@@ -16,12 +16,13 @@ root=$(build_history --days "$days" --sample-period-ms "$sample_period_ms" --sea
 python3 benchmarks/season_records.py "$directory/raw" "$days" | build_history --add-series-records
 "$pastnet" up --no-gateway >/dev/null 2>&1
 "$pastnet" publish >/dev/null
-compromise=$(date -u -d "-$((days / 3)) days" +%FT%TZ)
+compromise=$(date -u -d "-$((days / 3)) days -12 hours" +%FT%TZ)
 for number in 7 27 47; do
     "$pastnet" declare --sensor sensor-$number --at "$compromise" --reason stolen --yes >/dev/null 2>&1
 done
 "$pastnet" up >/dev/null 2>&1
-range=(--from "$(date -u -d "-$((days - 1)) days" +%F)" --to "$(date -u -d '-1 day' +%F)")
+# The archive must reach a day beyond the range, which ends at midnight in Denver, whatever the time of day.
+range=(--from "$(date -u -d "-$((days - 1)) days" +%F)" --to "$(date -u -d '-36 hours' +%F)")
 
 archive=$PASTNET_DEPLOYMENT/gateway/archive
 until [ "$(find "$archive" -name '*.checkpoint' 2>/dev/null | wc -l)" -ge $((24 * days - 3)) ]; do sleep 1; done

@@ -7,4 +7,4 @@ activate_python_environment verifier/requirements.txt
 require_debian_packages /usr/bin/time time
 # A release build of the example would replace the programs that the other checks are running.
 export HISTORY_BUILDER=${HISTORY_BUILDER:-cargo run --quiet --locked -p pastnet --example build_history --}
-SECOND_VERIFIER="python verifier/verify_exhibit.py" timeout 30m benchmarks/season.sh 7 600000 1
+SECOND_VERIFIER="python verifier/verify_exhibit.py" timeout 30m benchmarks/season.sh 8 600000 1

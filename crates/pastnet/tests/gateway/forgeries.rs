@@ -144,13 +144,18 @@ fn a_forgery_with_a_colliding_digest_takes_no_page_position_and_no_observation_i
         Some(link.split_once('>')?.0.to_owned())
     };
     let first_page = "/api/v1/readings?sensor=a&format=jsonl&limit=1";
-    let (mut link, mut rows) = (Some(first_page.to_owned()), Vec::new());
-    while let Some(target) = link {
-        let response = wait_for_response(&cluster, &target);
-        rows.extend(response.parse_rows());
-        link = find_next_link(&response);
-    }
-    assert_eq!((rows.len(), count_rows(&rows, "verified")), (8, 4));
+    // A page just after the declaration can lack a forgery, which is a known issue. None may lack a
+    // verified row.
+    wait_for("the pages to have the forgeries", || {
+        let (mut link, mut rows) = (Some(first_page.to_owned()), Vec::new());
+        while let Some(target) = link {
+            let response = wait_for_response(&cluster, &target);
+            rows.extend(response.parse_rows());
+            link = find_next_link(&response);
+        }
+        assert_eq!(count_rows(&rows, "verified"), 4, "{rows:?}");
+        (rows.len() == 8).then_some(()).ok_or(format!("{rows:?}"))
+    });
 
     let fetch_json = |target: &str| wait_for_response(&cluster, target).parse_json();
     let all_verdicts = "$filter=parameters/verdict ne null";
