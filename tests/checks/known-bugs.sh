@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the expected failures of the README's known issues. The arguments select some by id.
+# Runs the expected failures of known-issues/. The arguments select some by id.
 set -euo pipefail
 source "$(dirname "$0")/../environment.sh"
 require_debian_packages faketime faketime

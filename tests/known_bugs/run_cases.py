@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Runs the expected failures of cases.txt on real processes.
+"""Runs the expected failures of known-issues/ on real processes.
 
 Each script asserts the right behaviour. It exits with 1 if it observes its bug, with 0 if it does
 not, and with 2 if its setup fails. This program fails if a `steady` case shows its bug in none of
 its attempts, so that the list of known issues cannot go out of date.
 
-With --fixed it runs the cases of fixed bugs instead, which must pass. Some need release 0.4.0 as
+With --fixed it runs the cases of fixed bugs in cases.txt instead, which must pass. Some need release 0.4.0 as
 $PASTNET_PREVIOUS_BINARY.
 """
 
@@ -15,6 +15,7 @@ import os
 import subprocess
 import sys
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -37,7 +38,11 @@ class Case:
 def read_cases() -> list[Case]:
     lines = (DIRECTORY / "cases.txt").read_text().splitlines()
     rows = [line.split() for line in lines if line and not line.startswith("#")]
-    return [Case(row[0], row[1], [str(DIRECTORY / row[2]), *row[3:]]) for row in rows]
+    cases = [Case(row[0], "fixed", row[1:]) for row in rows]
+    for path in sorted((REPOSITORY / "known-issues").glob("*.toml")):
+        for case in tomllib.loads(path.read_text()).get("cases", []):
+            cases.append(Case(case["id"], case["kind"], case["command"].split()))
+    return cases
 
 
 def run_script(command: list[str], log_path: Path) -> str:
@@ -48,6 +53,7 @@ def run_script(command: list[str], log_path: Path) -> str:
         "PYTHONPATH": str(DIRECTORY),
         "PYTHONDONTWRITEBYTECODE": "1",
     }
+    command = [str(DIRECTORY / command[0]), *command[1:]]
     with log_path.open("w") as log:
         exit_code = subprocess.run(
             ["timeout", "--kill-after=60", str(TIMEOUT_S), sys.executable, *command],
