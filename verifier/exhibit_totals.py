@@ -42,11 +42,15 @@ GALLON = 231 * Fraction("0.0254") ** 3
 VOLUMES = {
     ("m3", "cubicmetre", "cubicmeter"): Fraction(1),
     ("l", "litre", "liter"): Fraction(1, 1000),
+    ("kL", "kilolitre", "kiloliter"): Fraction(1),
     ("ML", "megalitre", "megaliter"): Fraction(1000),
     ("ft3", "cf", "cuft", "cubicfoot", "cubicfeet"): CUBIC_FOOT,
+    ("CCF", "hcf", "100cf", "100ft3", "hundredcubicfeet"): 100 * CUBIC_FOOT,
     ("gal", "gallon"): GALLON,
+    ("kgal", "1000gal", "1000gallon", "thousandgallon"): 1000 * GALLON,
     ("Mgal", "milliongallon"): 1_000_000 * GALLON,
     ("acre-ft", "acft", "af", "acrefoot", "acrefeet"): 43_560 * CUBIC_FOOT,
+    ("acre-in", "acin", "acreinch", "acreinches"): 3630 * CUBIC_FOOT,
 }
 DURATIONS = {
     ("s", "sec", "second"): 1,

@@ -14,16 +14,29 @@ const GALLON: u64 = 3_785_411_784;
 pub const DAY_MS: u64 = 86_400_000;
 
 /// The spellings of each volume, the printed one first, and its size in nanolitres.
-const VOLUMES: [(&[&str], u64); 7] = [
+const VOLUMES: [(&[&str], u64); 11] = [
     (&["m3", "cubicmetre", "cubicmeter"], 1000 * LITRE),
     (&["l", "litre", "liter"], LITRE),
+    (&["kL", "kilolitre", "kiloliter"], 1000 * LITRE),
     (&["ML", "megalitre", "megaliter"], 1_000_000 * LITRE),
     (&["ft3", "cf", "cuft", "cubicfoot", "cubicfeet"], CUBIC_FOOT),
+    (
+        &["CCF", "hcf", "100cf", "100ft3", "hundredcubicfeet"],
+        100 * CUBIC_FOOT,
+    ),
     (&["gal", "gallon"], GALLON),
+    (
+        &["kgal", "1000gal", "1000gallon", "thousandgallon"],
+        1000 * GALLON,
+    ),
     (&["Mgal", "milliongallon"], 1_000_000 * GALLON),
     (
         &["acre-ft", "acft", "af", "acrefoot", "acrefeet"],
         43_560 * CUBIC_FOOT,
+    ),
+    (
+        &["acre-in", "acin", "acreinch", "acreinches"],
+        3630 * CUBIC_FOOT,
     ),
 ];
 const DURATIONS_MS: [(&[&str], u64); 4] = [
@@ -150,6 +163,27 @@ pub fn normalize_rate_unit(unit: &str) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn meter_units_have_their_defined_sizes() {
+        for (spellings, expected_litres) in [
+            (["CCF", "ccf", "HCF"], 2_831.684_659_2),
+            (["kgal", "KGal", "1000 gallons"], 3_785.411_784),
+            (["kL", "kl", "kilolitres"], 1000.0),
+            (["acre-in", "ac-in", "acre inches"], 102_790.153_128_96),
+        ] {
+            for spelling in spellings {
+                let unit: VolumeUnit = spelling.parse().unwrap();
+                assert_eq!(unit.nanolitres as f64 / 1e9, expected_litres, "{spelling}");
+                assert_eq!(unit.to_string(), spellings[0]);
+            }
+        }
+        assert_eq!(parse_rate("kL/d"), parse_rate("m3/d"));
+        // `MCF` means a thousand or a million cubic feet, and `kcfs` is a rate.
+        for unit in ["MCF", "kcfs"] {
+            assert!(unit.parse::<VolumeUnit>().is_err(), "{unit}");
+        }
+    }
 
     #[test]
     fn rates_have_their_defined_sizes() {

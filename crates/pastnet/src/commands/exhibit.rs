@@ -55,7 +55,7 @@ pub struct Arguments {
     /// What that variable is: `rate`, a volume per time, or `counter`, a cumulative volume
     #[arg(long, value_name = "KIND", default_value = "rate", requires = "total")]
     kind: TotalKind,
-    /// Unit of the totals: m3, l, ML, ft3, gal, Mgal or acre-ft
+    /// Unit of the totals: m3, l, kL, ML, ft3, CCF, gal, kgal, Mgal, acre-ft or acre-in
     #[arg(long, value_name = "UNIT", default_value = "m3", requires = "total")]
     unit: VolumeUnit,
     /// Also give a total for each `hour`, `day`, `week`, `month` or `year`

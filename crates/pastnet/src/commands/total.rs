@@ -61,7 +61,7 @@ pub struct Arguments {
     kind: TotalKind,
     #[command(flatten)]
     range: TimeRangeArguments,
-    /// m3, l, ML, ft3, gal, Mgal or acre-ft
+    /// m3, l, kL, ML, ft3, CCF, gal, kgal, Mgal, acre-ft or acre-in
     #[arg(long, value_name = "UNIT", default_value = "m3")]
     unit: VolumeUnit,
     /// One row for each `hour`, `day`, `week`, `month` or `year`, instead of one for the whole range
