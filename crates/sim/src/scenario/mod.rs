@@ -99,6 +99,8 @@ pub struct SensorClass {
     pub max_frame_bytes: Option<u16>,
     /// Whether the sensors run the firmware of release 0.2.0, with that release's default window.
     pub emulates_release_0_2: bool,
+    /// Whether the sensors run the firmware of release 0.5.0.
+    pub emulates_release_0_5: bool,
 }
 
 impl SensorClass {
@@ -123,6 +125,7 @@ impl Default for SensorClass {
             blocks_per_ack: None,
             max_frame_bytes: None,
             emulates_release_0_2: false,
+            emulates_release_0_5: false,
         }
     }
 }

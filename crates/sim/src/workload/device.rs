@@ -2,10 +2,11 @@
 
 use anyhow::Result;
 use pastnet_protocol::{Decimal, Frame, MAX_FRAME_BYTES, StationId};
-use pastnet_sensor::{Error, MAX_STATE_BYTES, RequestTimer, Sensor, SensorConfig, TakenReading};
+use pastnet_sensor::{Error, MAX_STATE_BYTES, RequestTimer, Sensor, TakenReading};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use super::firmware::{Firmware, load_firmware};
 use crate::history::{Event, Reading, Rule};
 use crate::recorder::Recorder;
 use crate::topology::SensorPlan;
@@ -25,7 +26,7 @@ pub struct Environment<'a> {
 pub struct Device {
     pub plan: SensorPlan,
     /// `None` while the power is off.
-    sensor: Option<Box<Sensor>>,
+    sensor: Option<Box<dyn Firmware>>,
     flash: Vec<u8>,
     /// The true time of the last boot, and the time that the local clock showed then.
     boot_ms: u64,
@@ -81,11 +82,7 @@ impl Device {
     pub fn power_on(&mut self, now_ms: u64, local_ms: u64) -> Result<()> {
         self.steps_until_power_loss = None;
         if self.sensor.is_none() && !self.is_destroyed {
-            let mut sensor = Box::new(self.read_flash()?);
-            sensor.reconfigure(SensorConfig {
-                emulates_release_0_2: self.plan.class.emulates_release_0_2,
-                ..*sensor.config()
-            })?;
+            let sensor = load_firmware(&self.flash, &self.plan.class)?;
             self.local_boot_ms = local_ms;
             (self.sensor, self.boot_ms, self.is_closed) = (Some(sensor), now_ms, false);
         }
@@ -123,13 +120,13 @@ impl Device {
 
     pub fn handle_timeout(&mut self, now_ms: u64, environment: &mut Environment<'_>) {
         let local_ms = self.to_local_time(now_ms);
-        let is_sample_due = |sensor: &Sensor| {
+        let is_sample_due = |sensor: &dyn Firmware| {
             sensor
                 .get_next_sample_time()
                 .is_some_and(|due_ms| due_ms <= local_ms)
         };
         if now_ms < self.end_ms && self.sensor.as_deref().is_some_and(is_sample_due) {
-            self.take_measurement(now_ms, Sensor::take_sample, environment);
+            self.take_measurement(now_ms, <dyn Firmware>::take_sample, environment);
         }
         let Some(sensor) = &mut self.sensor else {
             return;
@@ -158,7 +155,7 @@ impl Device {
             return;
         };
         let key_epoch = sensor.key_epoch();
-        let outcome = sensor.handle_datagram(local_ms, datagram, |index| {
+        let outcome = sensor.handle_datagram(local_ms, datagram, &mut |index| {
             environment.recorder.record_event(Event::Acked {
                 sensor: self.plan.name.clone(),
                 index,
@@ -185,7 +182,7 @@ impl Device {
                     .as_ref()
                     .is_some_and(|sensor| sensor.can_take_reading(self.plan.class.channels))
             {
-                self.take_measurement(now_ms, Sensor::take_reading, environment);
+                self.take_measurement(now_ms, <dyn Firmware>::take_reading, environment);
             }
         }
         self.flush(now_ms, environment);
@@ -194,7 +191,11 @@ impl Device {
     fn take_measurement(
         &mut self,
         now_ms: u64,
-        take: impl FnOnce(&mut Sensor, u64, &[Option<Decimal>]) -> Result<TakenReading, Error>,
+        take: impl FnOnce(
+            &mut (dyn Firmware + 'static),
+            u64,
+            &[Option<Decimal>],
+        ) -> Result<TakenReading, Error>,
         Environment {
             recorder, random, ..
         }: &mut Environment<'_>,
@@ -210,9 +211,9 @@ impl Device {
             })
             .collect();
         let name = self.plan.name.clone();
-        let first_buffered_index = get_first_buffered_index(sensor);
-        let result = take(sensor, local_ms, &values);
-        for index in first_buffered_index..get_first_buffered_index(sensor) {
+        let first_buffered_index = sensor.get_first_buffered_index();
+        let result = take(sensor.as_mut(), local_ms, &values);
+        for index in first_buffered_index..sensor.get_first_buffered_index() {
             recorder.record_event(Event::Evicted {
                 sensor: name.clone(),
                 index,
@@ -267,12 +268,12 @@ impl Device {
                     .record_transmission(&transmission, now_ms);
                 let frame = &frame[..transmission.length];
                 tracing::trace!(target: "radio", "{} -> {}", self.plan.name, describe_frame(frame));
-                sensor.split_frame(frame, |packet| {
+                sensor.split_frame(frame, &mut |packet| {
                     environment.frames.push((None, packet.to_vec()))
                 });
                 continue;
             }
-            self.flash = save_state(sensor);
+            self.flash = save_state(sensor.as_mut());
             for reading in self.unpersisted.drain(..) {
                 self.last_timestamp_ms = reading.timestamp_ms;
                 let deferral = sensor.is_deferred(reading.index).then(|| Event::Deferred {
@@ -311,11 +312,7 @@ fn describe_frame(bytes: &[u8]) -> String {
     )
 }
 
-fn get_first_buffered_index(sensor: &Sensor) -> u32 {
-    sensor.next_index() - sensor.buffered_block_count()
-}
-
-fn save_state(sensor: &mut Sensor) -> Vec<u8> {
+fn save_state(sensor: &mut dyn Firmware) -> Vec<u8> {
     let mut bytes = [0; MAX_STATE_BYTES];
     let length = sensor.save_state(&mut bytes);
     bytes[..length].to_vec()

@@ -4,6 +4,7 @@
 mod declarations;
 mod device;
 mod field;
+mod firmware;
 mod lora;
 mod queries;
 mod radio;

@@ -70,6 +70,8 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             blocks_per_ack,
             max_frame_bytes,
             emulates_release_0_2: seed % 5 == 4,
+            // Two of five seeds mix this release with the present firmware.
+            emulates_release_0_5: seed % 5 == if class == "slow" { 2 } else { 3 },
         };
     let scenario = Scenario {
         version: SCENARIO_VERSION,

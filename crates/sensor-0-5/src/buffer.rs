@@ -1,0 +1,328 @@
+//! The outage buffer: a queue of blocks with consecutive indices.
+//!
+//! An entry is a header byte, the fields that differ from the previous entry's (the timestamp
+//! interval and the payload's first byte), the rest of the payload, and the witnesses. A regular
+//! reading with a 2-byte value therefore takes 3 bytes plus its witnesses. Deferred witnesses are
+//! not stored.
+
+use pastnet_protocol::bytes::{ByteReader, ByteWriter, get_varint_length};
+use pastnet_protocol::{
+    BlockRef, MAX_PAYLOAD_BYTES, MAX_SLOTS, MAX_WITNESS_LENGTH, Payload, ReadingRef, WindowLayout,
+};
+
+pub(crate) const FLAG_ACKED: u8 = 0x80;
+pub(crate) const FLAG_IN_CUSTODY: u8 = 0x40;
+const FLAG_INTERVAL: u8 = 0x20;
+const FLAG_FIRST_BYTE: u8 = 0x10;
+/// The header's low nibble is the length of the rest of the payload; this value means that a
+/// length byte follows.
+const LONG_LENGTH: u8 = 0x0f;
+/// Precedes the length byte of an entry from which on [`Context::is_deferring`] is inverted.
+const DEFERRAL_MARK: u8 = 0xff;
+const _: () = assert!(MAX_PAYLOAD_BYTES < DEFERRAL_MARK as usize);
+static DEFERRED_WITNESSES: [u8; MAX_SLOTS * MAX_WITNESS_LENGTH] = [0; _];
+
+/// The fields that the next entry is encoded against.
+#[derive(Clone, Copy)]
+#[repr(Rust, packed)]
+pub(crate) struct Context {
+    pub next_index: u32,
+    pub timestamp_ms: u64,
+    pub interval_ms: u64,
+    pub first_byte: u8,
+    /// Whether witnesses are deferred wherever [`WindowLayout::can_defer`].
+    pub is_deferring: bool,
+}
+
+impl Context {
+    /// The context of a sensor that has no block yet.
+    pub const fn new(next_index: u32) -> Self {
+        Self {
+            next_index,
+            timestamp_ms: 0,
+            interval_ms: 0,
+            first_byte: 0,
+            is_deferring: false,
+        }
+    }
+}
+
+/// The bookkeeping of the queue. Its bytes are in [`crate::memory::Memory`].
+#[derive(Clone, Copy)]
+pub(crate) struct Buffer {
+    /// The context before the oldest entry.
+    pub front: Context,
+    /// The context after the newest entry.
+    pub back: Context,
+    pub used_bytes: u16,
+}
+
+/// A decoded entry.
+#[derive(Clone, Copy)]
+pub(crate) struct BufferEntry<'a> {
+    pub index: u32,
+    flags: u8,
+    pub timestamp_ms: u64,
+    /// The time since the previous block.
+    pub interval_ms: u64,
+    first_byte: u8,
+    payload_tail: &'a [u8],
+    witnesses: &'a [u8],
+    pub is_deferred: bool,
+}
+
+impl<'a> BufferEntry<'a> {
+    pub fn has_flag(&self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
+
+    /// Whether the block is acked or in custody.
+    pub fn is_delivered(&self) -> bool {
+        self.has_flag(FLAG_ACKED | FLAG_IN_CUSTODY)
+    }
+
+    pub fn get_stored_witness_bytes(&self) -> usize {
+        usize::from(!self.is_deferred) * self.witnesses.len()
+    }
+
+    pub fn has_values(&self) -> bool {
+        !self.payload_tail.is_empty()
+            || Payload::decode(&[self.first_byte]).is_ok_and(|payload| !payload.is_closing())
+    }
+
+    /// Joins the payload in `scratch`.
+    pub fn to_block<'b>(self, scratch: &'b mut [u8; MAX_PAYLOAD_BYTES]) -> BlockRef<'b>
+    where
+        'a: 'b,
+    {
+        let payload = &mut scratch[..=self.payload_tail.len()];
+        payload[0] = self.first_byte;
+        payload[1..].copy_from_slice(self.payload_tail);
+        BlockRef {
+            reading: ReadingRef {
+                index: self.index,
+                timestamp_ms: self.timestamp_ms,
+                payload,
+            },
+            witnesses: self.witnesses,
+        }
+    }
+}
+
+/// An offset between two entries.
+#[derive(Clone, Copy)]
+struct Cursor {
+    context: Context,
+    offset: usize,
+}
+
+impl Cursor {
+    /// Decodes the next entry of `bytes`. Returns `None`, without moving, at the end or if the
+    /// entry is malformed.
+    #[inline]
+    fn read_entry<'a>(
+        &mut self,
+        bytes: &'a [u8],
+        layout: &WindowLayout,
+    ) -> Option<BufferEntry<'a>> {
+        let mut reader = ByteReader::new(&bytes[self.offset..]);
+        let mut context = self.context;
+        let flags = reader.read_u8().ok()?;
+        if flags & FLAG_INTERVAL != 0 {
+            context.interval_ms = reader.read_varint().ok()?;
+        }
+        if flags & FLAG_FIRST_BYTE != 0 {
+            context.first_byte = reader.read_u8().ok()?;
+        }
+        let tail_length = match flags & LONG_LENGTH {
+            LONG_LENGTH => match reader.read_u8().ok()? {
+                DEFERRAL_MARK => {
+                    context.is_deferring ^= true;
+                    reader.read_u8().ok()?
+                }
+                length => length,
+            },
+            length => length,
+        };
+        if usize::from(tail_length) >= MAX_PAYLOAD_BYTES {
+            return None;
+        }
+        let index = context.next_index;
+        context.next_index = index.checked_add(1)?;
+        context.timestamp_ms = context.timestamp_ms.checked_add(context.interval_ms)?;
+        let witness_bytes = layout.get_witness_bytes(index);
+        let is_deferred = context.is_deferring && layout.can_defer(index);
+        let entry = BufferEntry {
+            is_deferred,
+            index,
+            flags,
+            timestamp_ms: context.timestamp_ms,
+            interval_ms: context.interval_ms,
+            first_byte: context.first_byte,
+            payload_tail: reader.read_bytes(tail_length.into()).ok()?,
+            witnesses: match is_deferred {
+                true => &DEFERRED_WITNESSES[..witness_bytes],
+                false => reader.read_bytes(witness_bytes).ok()?,
+            },
+        };
+        self.context = context;
+        self.offset = bytes.len() - reader.remaining().len();
+        Some(entry)
+    }
+}
+
+impl Buffer {
+    pub const fn new(front: Context) -> Self {
+        Self {
+            front,
+            back: front,
+            used_bytes: 0,
+        }
+    }
+
+    /// Rebuilds the bookkeeping of stored `bytes`, or returns `None` if they are malformed.
+    pub fn restore(front: Context, bytes: &[u8], layout: &WindowLayout) -> Option<Self> {
+        let mut cursor = Self::new(front).get_front_cursor();
+        while cursor.read_entry(bytes, layout).is_some() {}
+        (cursor.offset == bytes.len()).then_some(Self {
+            front,
+            back: cursor.context,
+            used_bytes: bytes.len() as u16,
+        })
+    }
+
+    pub fn block_count(&self) -> u32 {
+        self.back.next_index - self.front.next_index
+    }
+
+    fn get_front_cursor(&self) -> Cursor {
+        Cursor {
+            context: self.front,
+            offset: 0,
+        }
+    }
+
+    /// The entries from the oldest to the newest.
+    pub fn iter<'a>(
+        &self,
+        memory: &'a [u8],
+        layout: WindowLayout,
+    ) -> impl Iterator<Item = BufferEntry<'a>> + Clone + use<'a> {
+        let bytes = &memory[..self.used_bytes.into()];
+        let mut cursor = self.get_front_cursor();
+        core::iter::from_fn(move || cursor.read_entry(bytes, &layout))
+    }
+
+    /// The size of the entry that [`Self::push`] would write for `reading`.
+    pub fn get_entry_bytes(
+        &self,
+        reading: &ReadingRef<'_>,
+        layout: &WindowLayout,
+        is_deferring: bool,
+    ) -> usize {
+        let has_mark = is_deferring != self.back.is_deferring;
+        let has_witnesses = !(is_deferring && layout.can_defer(reading.index));
+        let interval_ms = reading.timestamp_ms - self.back.timestamp_ms;
+        usize::from(interval_ms != self.back.interval_ms) * get_varint_length(interval_ms)
+            + usize::from(reading.payload[0] != self.back.first_byte)
+            + usize::from(has_mark)
+            + usize::from(has_mark || reading.payload.len() > LONG_LENGTH.into())
+            + reading.payload.len()
+            + usize::from(has_witnesses) * layout.get_witness_bytes(reading.index)
+    }
+
+    /// Appends the block with the next index. It must fit, and its timestamp must not be earlier
+    /// than the newest entry's. `block.witnesses` is empty if they are deferred.
+    pub fn push(&mut self, memory: &mut [u8], block: BlockRef<'_>, is_deferring: bool) {
+        let payload_tail = &block.reading.payload[1..];
+        let context = Context {
+            next_index: block.reading.index + 1,
+            timestamp_ms: block.reading.timestamp_ms,
+            interval_ms: block.reading.timestamp_ms - self.back.timestamp_ms,
+            first_byte: block.reading.payload[0],
+            is_deferring,
+        };
+        let has_interval = context.interval_ms != self.back.interval_ms;
+        let has_first_byte = context.first_byte != self.back.first_byte;
+        let has_mark = is_deferring != self.back.is_deferring;
+        let short_length = match has_mark {
+            true => LONG_LENGTH,
+            false => LONG_LENGTH.min(payload_tail.len() as u8),
+        };
+        let flags =
+            FLAG_INTERVAL * u8::from(has_interval) + FLAG_FIRST_BYTE * u8::from(has_first_byte);
+        let mut writer = ByteWriter::new(&mut memory[self.used_bytes.into()..]);
+        writer.write_u8(flags | short_length);
+        if has_interval {
+            writer.write_varint(context.interval_ms);
+        }
+        if has_first_byte {
+            writer.write_u8(context.first_byte);
+        }
+        if has_mark {
+            writer.write_u8(DEFERRAL_MARK);
+        }
+        if short_length == LONG_LENGTH {
+            writer.write_u8(payload_tail.len() as u8);
+        }
+        writer.write_bytes(payload_tail);
+        writer.write_bytes(block.witnesses);
+        self.used_bytes += writer.offset() as u16;
+        self.back = context;
+    }
+
+    /// Sets `flag` on the entries in `indices`, and calls `on_change` for each that lacked it.
+    pub fn set_flag(
+        &self,
+        memory: &mut [u8],
+        layout: &WindowLayout,
+        (indices, flag): (core::ops::Range<u32>, u8),
+        mut on_change: impl FnMut(&BufferEntry<'_>),
+    ) {
+        let bytes = &mut memory[..self.used_bytes.into()];
+        let mut cursor = self.get_front_cursor();
+        while cursor.context.next_index < indices.end {
+            let header_offset = cursor.offset;
+            let Some(entry) = cursor.read_entry(bytes, layout) else {
+                return;
+            };
+            if entry.index >= indices.start && !entry.has_flag(flag) {
+                on_change(&entry);
+                bytes[header_offset] |= flag;
+            }
+        }
+    }
+
+    /// Removes the oldest entries while they are acked, and also those in custody until
+    /// `required_bytes` are free. Evicts none of the latter if that does not free enough. Returns
+    /// whether `required_bytes` are free.
+    pub fn release(
+        &mut self,
+        memory: &mut [u8],
+        layout: &WindowLayout,
+        required_bytes: usize,
+    ) -> bool {
+        let used_bytes = usize::from(self.used_bytes);
+        let missing_bytes = (used_bytes + required_bytes).saturating_sub(memory.len());
+        let mut cursor = self.get_front_cursor();
+        let mut new_front = cursor;
+        while let Some(entry) = cursor.read_entry(&memory[..used_bytes], layout) {
+            let can_evict = new_front.offset < missing_bytes && entry.has_flag(FLAG_IN_CUSTODY);
+            if !can_evict && !entry.has_flag(FLAG_ACKED) {
+                break;
+            }
+            new_front = cursor;
+        }
+        if new_front.offset < missing_bytes {
+            return false;
+        }
+        if new_front.offset > 0 {
+            let retained_bytes = used_bytes - new_front.offset;
+            memory.copy_within(new_front.offset..used_bytes, 0);
+            memory[retained_bytes..used_bytes].fill(0);
+            self.front = new_front.context;
+            self.used_bytes = retained_bytes as u16;
+        }
+        true
+    }
+}

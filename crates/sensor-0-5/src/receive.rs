@@ -1,0 +1,268 @@
+//! Handling of acks, gap reports, custody receipts, rekey messages and their fragments.
+
+use pastnet_protocol::chain::advance_chains;
+use pastnet_protocol::{
+    Ack, Fragment, LinkTag, MAX_RANGE_BLOCKS, MAX_REPLY_BYTES, REKEY_MESSAGE_BYTES, ReceiptTag,
+    Reply, ReplyBody,
+};
+
+use crate::buffer::{FLAG_ACKED, FLAG_IN_CUSTODY};
+use crate::clock::Clock;
+use crate::link::{AttemptKind, AttemptState};
+use crate::stream::{HAS_ACKED_BLOCK, HAS_RECEIPT};
+use crate::{ReplyOutcome, Sensor};
+
+impl Sensor {
+    /// Processes one datagram from the radio, which may be anything. Calls `on_acked` with the
+    /// index of each reading with values that is now saved. Acks are not persisted by themselves,
+    /// so after a restart an index can be reported again.
+    pub fn handle_datagram(
+        &mut self,
+        now: u64,
+        datagram: &[u8],
+        mut on_acked: impl FnMut(u32),
+    ) -> ReplyOutcome {
+        self.ensure_started(now);
+        let previous_estimate_ms = self.clock.get_estimate_ms(now);
+        let outcome = self.handle_reply(now, datagram, &mut on_acked);
+        self.shift_service_end(now, previous_estimate_ms);
+        outcome.unwrap_or(ReplyOutcome::Ignored)
+    }
+
+    fn handle_reply(
+        &mut self,
+        now: u64,
+        datagram: &[u8],
+        on_acked: &mut impl FnMut(u32),
+    ) -> Option<ReplyOutcome> {
+        (Reply::parse(datagram).ok())
+            .filter(|reply| reply.sensor == self.config.sensor)
+            .and_then(|reply| match reply.body {
+                ReplyBody::Ack(ack) => self.handle_ack(now, &ack, on_acked),
+                ReplyBody::CustodyReceipt(link_tag) => self.handle_custody_receipt(link_tag, None),
+                ReplyBody::TaggedReceipt(link_tag, tag) => {
+                    self.handle_custody_receipt(link_tag, Some(tag))
+                }
+                ReplyBody::GapReport(index) => self.handle_gap_report(index),
+                ReplyBody::Fragment(fragment) => self.handle_fragment(now, &fragment, on_acked),
+                ReplyBody::Rekey(message) => self.handle_rekey(now, message),
+            })
+    }
+
+    fn handle_fragment(
+        &mut self,
+        now: u64,
+        fragment: &Fragment<'_>,
+        on_acked: &mut impl FnMut(u32),
+    ) -> Option<ReplyOutcome> {
+        if !self.can_reassemble() {
+            return None;
+        }
+        let Some(reassembled) = fragment.reassemble(self.memory.get_reassembly_buffer()) else {
+            return Some(ReplyOutcome::Fragment);
+        };
+        let mut copy = [0; MAX_REPLY_BYTES];
+        let datagram = &mut copy[..reassembled.len()];
+        datagram.copy_from_slice(reassembled);
+        // Fragments of a fragment would recurse.
+        Fragment::parse(datagram).err()?;
+        self.handle_reply(now, datagram, on_acked)
+    }
+
+    /// A report is unauthenticated. It can only end the streaming of blocks, which happens once for
+    /// each, and start the repetition of frames.
+    fn handle_gap_report(&mut self, index: u32) -> Option<ReplyOutcome> {
+        if !(self.buffer.front.next_index..self.stream.end_index).contains(&index) {
+            return None;
+        }
+        // The answer to a request may only mean that notaries have restarted.
+        if !self.link.cancel_range_attempts() {
+            if let Some(origin) = self.stream.get_origin(index) {
+                self.link.router.record_failure(origin);
+            }
+            // A report of the newest block answers its own frame, which a station thus has heard.
+            if index + 1 < self.stream.end_index {
+                self.stream.record_loss();
+            }
+        }
+        self.stream.truncate(index);
+        // Otherwise the blocks would count as delivered again before their retransmission.
+        self.link.resume();
+        Some(ReplyOutcome::GapReport)
+    }
+
+    fn find_attempt(&self, link_tag: LinkTag) -> Option<usize> {
+        (self.link.attempts.iter()).position(|attempt| {
+            attempt.state != AttemptState::Unused && attempt.link_tag == link_tag
+        })
+    }
+
+    fn handle_ack(
+        &mut self,
+        now: u64,
+        ack: &Ack<'_>,
+        mut on_acked: impl FnMut(u32),
+    ) -> Option<ReplyOutcome> {
+        let attempt_index = self.find_attempt(ack.link_tag)?;
+        if ack.is_negative() {
+            self.link.handle_negative_ack(attempt_index);
+            return Some(ReplyOutcome::NegativeAck);
+        }
+        let (attempt, was_synchronizing) =
+            (self.link.attempts[attempt_index], self.is_synchronizing());
+        let (layout, quorum) = (self.config.layout(), self.config.quorum);
+        let regions = self.memory.split_mut(&layout);
+        let valid_slots = ack.get_valid_slots(regions.link_keys, &attempt.digest);
+        let round_trip_ms = now.saturating_sub(attempt.sent_at);
+        if (valid_slots.count_ones() as usize) < quorum.size() {
+            if attempt.kind == AttemptKind::Challenge {
+                let times_ms = (ack.stated_time_ms, round_trip_ms);
+                (self.clock).apply_time_proof(now, times_ms, valid_slots, &self.config);
+            }
+            // A captured relay hears every frame and answers first. If each of its forgeries caused
+            // a retransmission, they would displace the frames whose genuine acks are on their way.
+            if !core::mem::replace(&mut self.link.requests_individual_shares, true) {
+                self.link.handle_negative_ack(attempt_index);
+            }
+            return Some(ReplyOutcome::InvalidAck);
+        }
+        self.buffer.set_flag(
+            regions.buffer,
+            &layout,
+            (attempt.indices(), FLAG_ACKED),
+            |entry| {
+                if entry.has_values() {
+                    on_acked(entry.index);
+                }
+            },
+        );
+        self.buffer.release(regions.buffer, &layout, 0);
+        if self.buffer.block_count() == 0 {
+            self.stream.set_flag(HAS_RECEIPT, false);
+        }
+        if attempt.block_count > 0 {
+            self.stream.set_flag(HAS_ACKED_BLOCK, true);
+        }
+
+        for origin in (attempt.indices()).filter_map(|index| self.stream.get_origin(index)) {
+            self.link.router.record_success(origin);
+        }
+        self.link
+            .complete_attempt(attempt_index, round_trip_ms, valid_slots, &self.config);
+        if ack.has_individual_shares {
+            (self.link).update_exclusions(valid_slots, ack.slots & !valid_slots, quorum.f - 1);
+        }
+        let previous_estimate_ms = self.get_wall_ms(now).unwrap_or(0);
+        let apply_ack = if attempt.kind == AttemptKind::Challenge {
+            Clock::apply_recent_ack
+        } else {
+            Clock::apply_ack
+        };
+        apply_ack(
+            &mut self.clock,
+            now,
+            ack.stated_time_ms,
+            round_trip_ms,
+            &self.config,
+        );
+        if let Some(estimate_ms) = self.get_wall_ms(now)
+            && estimate_ms.abs_diff(previous_estimate_ms) > self.config.clock_tolerance_ms.into()
+        {
+            self.schedule_sample(estimate_ms);
+        }
+        if !self.clock.needs_synchronization() && !self.config.emulates_release_0_2 {
+            // Their timeouts would count as failures.
+            self.link
+                .cancel_attempts_before(self.buffer.front.next_index);
+        }
+        self.finish_key_proof(now);
+        self.emit_key_proof_blocks(now, was_synchronizing);
+        self.emit_closing_blocks(now);
+        Some(ReplyOutcome::Acked)
+    }
+
+    /// A valid `tag` proves only that some station sent the receipt, so the frame still times out and is
+    /// retransmitted. Anybody can send a receipt without one, which only makes later frames ask for tags.
+    fn handle_custody_receipt(
+        &mut self,
+        link_tag: LinkTag,
+        tag: Option<ReceiptTag>,
+    ) -> Option<ReplyOutcome> {
+        let attempt_index = self.find_attempt(link_tag)?;
+        let attempt = self.link.attempts[attempt_index];
+        if attempt.range_count > 0 {
+            return None;
+        }
+        let layout = self.config.layout();
+        let link_keys = self.memory.split(&layout).link_keys;
+        let is_authentic =
+            tag.is_some_and(|tag| tag.is_valid(link_keys, &attempt.digest, link_tag));
+        if !self.config.emulates_release_0_2 {
+            self.stream.set_flag(HAS_RECEIPT, true);
+            if !is_authentic {
+                return None;
+            }
+        }
+        // On a small radio a backlog takes many frames, possibly with no fresh one to reveal a failed origin.
+        let avoids_origin = self.is_backlog_long() && self.config.has_small_radio();
+        self.link.record_custody(attempt_index, avoids_origin);
+        let buffer = self.memory.split_mut(&layout).buffer;
+        self.buffer.set_flag(
+            buffer,
+            &layout,
+            (attempt.indices(), FLAG_IN_CUSTODY),
+            |_| {},
+        );
+        Some(ReplyOutcome::CustodyReceipt)
+    }
+
+    /// Whether more blocks are buffered than a gap report alone can turn into a backlog.
+    pub(crate) fn is_backlog_long(&self) -> bool {
+        self.buffer.block_count() > MAX_RANGE_BLOCKS.into()
+    }
+
+    /// The slot's open window mixes tags of both generations and fails at the new holder; the
+    /// other slots still cover its readings.
+    fn handle_rekey(
+        &mut self,
+        now: u64,
+        message: &[u8; REKEY_MESSAGE_BYTES],
+    ) -> Option<ReplyOutcome> {
+        let mut rekey_chain = self.rekey_chain.clone();
+        let (slot, keys) = (rekey_chain.open(message).ok()).filter(|_| !self.is_tampered())?;
+        self.erase_time_keys(now);
+        if usize::from(slot) >= self.config.quorum.slot_count() {
+            return None;
+        }
+        if keys.time_period > self.time_period {
+            // All time chains share one period. With a known clock it gets there soon, and the
+            // origin repeats the message. Without one, the authority's time is a lower bound.
+            if self.clock.is_known {
+                return None;
+            }
+            self.assume_time_period(now, keys.time_period);
+        }
+        let next_index = self.next_index();
+        let regions = self.memory.split_mut(&self.config.layout());
+        let slot_index = usize::from(slot);
+        regions.link_keys[slot_index] = keys.link_key;
+        regions.index_chains[slot_index] = keys.index_chain;
+        regions.time_chains[slot_index] = keys.time_chain;
+        advance_chains(
+            &mut regions.index_chains[slot_index..=slot_index],
+            keys.index,
+            next_index,
+        );
+        let time_chain = &mut regions.time_chains[slot_index..=slot_index];
+        advance_chains(time_chain, keys.time_period, self.time_period);
+        self.rekey_chain = rekey_chain;
+        if !self.config.emulates_release_0_2 {
+            self.clock.record_rekey(slot);
+            self.stream.record_rekey();
+        }
+        self.link.reset_slot(slot);
+        self.link.resume();
+        self.is_dirty = true;
+        Some(ReplyOutcome::Rekeyed)
+    }
+}

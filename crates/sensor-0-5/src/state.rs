@@ -1,0 +1,212 @@
+//! The stored form of a sensor: a version byte, varint fields, the rekey key, the used part of its
+//! memory, and a CRC-32C that detects torn writes.
+
+use crc::{CRC_32_ISCSI, Crc};
+use pastnet_protocol::bytes::{ByteReader, ByteWriter};
+use pastnet_protocol::{MAX_TIMESTAMP_MS, Quorum, RekeyChain, SensorId};
+
+use crate::buffer::{Buffer, Context};
+use crate::memory::{MEMORY_BYTES, get_secret_bytes};
+use crate::tamper::TamperState;
+use crate::{Error, MAX_STATE_BYTES, Result, Sensor, SensorConfig};
+
+/// Version 2 lacks the last field. Version 1 also lacks the two before it and the last four settings.
+const VERSION: u8 = 3;
+/// Version 3 in [`TamperState::RelativeService`]. Released firmware cannot load it, and no exported
+/// state has it.
+const RELATIVE_SERVICE_VERSION: u8 = 4;
+const FIELD_COUNT: usize = 30;
+const CHECKSUM_BYTES: usize = 4;
+const _: () = assert!(1 + FIELD_COUNT * 10 + 16 + MEMORY_BYTES + CHECKSUM_BYTES <= MAX_STATE_BYTES);
+/// Each stored state reserves this many attempt counter values, so a retransmission needs no write.
+const ATTEMPT_RESERVATION: u8 = 32;
+
+static CHECKSUM: Crc<u32> = Crc::<u32>::new(&CRC_32_ISCSI);
+
+impl Sensor {
+    /// Whether the state must be saved before the next transmission.
+    pub fn needs_persist(&self) -> bool {
+        self.is_dirty || self.reserved_attempt_count == 0
+    }
+
+    /// The number of times that this state has been saved. Of two stored copies the one with the
+    /// larger count is the newer.
+    pub fn save_count(&self) -> u64 {
+        self.save_count
+    }
+
+    /// Clears [`Self::needs_persist`] without saving, for a sensor that is never restarted.
+    pub fn skip_persist(&mut self) {
+        self.is_dirty = false;
+        self.reserved_attempt_count = ATTEMPT_RESERVATION;
+    }
+
+    /// Writes the state to `output`, returns its length, and clears [`Self::needs_persist`]. The
+    /// caller makes it durable before it sends another frame, and erases the previous copy, which
+    /// holds keys that the sensor has erased.
+    pub fn save_state(&mut self, output: &mut [u8; MAX_STATE_BYTES]) -> usize {
+        let mut writer = ByteWriter::new(output);
+        self.stream_state(|bytes| writer.write_bytes(bytes));
+        writer.offset()
+    }
+
+    /// Like [`Self::save_state`] without a buffer: passes the state to `write_bytes` in pieces.
+    pub fn stream_state(&mut self, mut write_bytes: impl FnMut(&[u8])) {
+        self.skip_persist();
+        self.save_count += 1;
+        let (config, front) = (&self.config, &self.buffer.front);
+        let fields: [u64; FIELD_COUNT] = [
+            config.sensor.0.into(),
+            config.quorum.f.into(),
+            config.quorum.k.into(),
+            config.window_length.into(),
+            config.witness_length.into(),
+            config.sample_period_ms,
+            config.clock_tolerance_ms.into(),
+            config.drift_ppm.into(),
+            config.relay_count.into(),
+            config.min_blocks_per_frame.into(),
+            config.max_blocks_per_frame.into(),
+            config.max_frame_bytes.into(),
+            config.erases_keys_ahead.into(),
+            config.blocks_per_ack.into(),
+            config.spreading_factor.into(),
+            config.duty_cycle_permille.into(),
+            config.has_tamper_input.into(),
+            front.next_index.into(),
+            front.timestamp_ms,
+            front.interval_ms,
+            front.first_byte.into(),
+            self.time_period.into(),
+            self.skipped_count.into(),
+            self.open_block_count.into(),
+            self.save_count,
+            self.attempt + u64::from(ATTEMPT_RESERVATION),
+            self.rekey_chain.key_epoch.into(),
+            self.service_end_period.into(),
+            self.is_tampered().into(),
+            front.is_deferring.into(),
+        ];
+        let used_bytes = get_secret_bytes(&config.layout()) + usize::from(self.buffer.used_bytes);
+        let mut header = [0; 1 + FIELD_COUNT * 10];
+        let mut writer = ByteWriter::new(&mut header);
+        writer.write_u8(match self.tamper_state {
+            TamperState::RelativeService => RELATIVE_SERVICE_VERSION,
+            TamperState::Intact | TamperState::Tampered => VERSION,
+        });
+        fields
+            .into_iter()
+            .for_each(|field| writer.write_varint(field));
+        let mut checksum = CHECKSUM.digest();
+        for bytes in [
+            writer.written(),
+            &self.rekey_chain.key,
+            &self.memory.0[..used_bytes],
+        ] {
+            checksum.update(bytes);
+            write_bytes(bytes);
+        }
+        write_bytes(&checksum.finalize().to_le_bytes());
+    }
+
+    /// Restores a sensor after a restart. Its clock is unknown and all buffered blocks are due.
+    pub fn load_state(bytes: &[u8]) -> Result<Self> {
+        let mut sensor = Self::BLANK;
+        sensor.restore_state(bytes)?;
+        Ok(sensor)
+    }
+
+    /// Like [`Self::load_state`] in place, for a device whose stack cannot hold a second sensor.
+    /// On `Err` the sensor is unchanged.
+    pub fn restore_state(&mut self, bytes: &[u8]) -> Result<()> {
+        let (bytes, checksum) = bytes.split_last_chunk().ok_or(Error::CorruptState)?;
+        match bytes.split_first() {
+            _ if CHECKSUM.checksum(bytes).to_le_bytes() != *checksum => Err(Error::CorruptState),
+            Some((&version @ 1..=RELATIVE_SERVICE_VERSION, fields)) => self
+                .read_fields(ByteReader::new(fields), version)
+                .map_err(|_| Error::CorruptState),
+            Some((&version, _)) => Err(Error::UnsupportedStateVersion(version)),
+            None => Err(Error::CorruptState),
+        }
+    }
+
+    fn read_fields(&mut self, mut reader: ByteReader<'_>, version: u8) -> Result<()> {
+        let config = read_config(&mut reader, version)?;
+        let mut front = Context {
+            next_index: reader.read_varint()?,
+            timestamp_ms: reader.read_varint()?,
+            interval_ms: reader.read_varint()?,
+            first_byte: reader.read_varint()?,
+            is_deferring: false,
+        };
+        let time_period = reader.read_varint()?;
+        let skipped_count = reader.read_varint()?;
+        let open_block_count = reader.read_varint()?;
+        let save_count = reader.read_varint()?;
+        let attempt = reader.read_varint()?;
+        let key_epoch = reader.read_varint()?;
+        let (service_end_period, is_tampered) = match version {
+            1 => (0, false),
+            _ => (reader.read_varint()?, reader.read_u8()? != 0),
+        };
+        front.is_deferring = version >= 3 && reader.read_u8()? != 0;
+        let rekey_chain = RekeyChain {
+            key_epoch,
+            key: reader.read_array()?,
+        };
+        let memory = reader.remaining();
+        reader.read_bytes(get_secret_bytes(&config.layout()))?;
+        let buffer = Buffer::restore(front, reader.remaining(), &config.layout())
+            .filter(|buffer| {
+                memory.len() <= MEMORY_BYTES && buffer.back.timestamp_ms <= MAX_TIMESTAMP_MS
+            })
+            .ok_or(Error::CorruptState)?;
+        self.reset(config, buffer, rekey_chain);
+        self.memory.0[..memory.len()].copy_from_slice(memory);
+        self.time_period = time_period;
+        self.skipped_count = skipped_count;
+        self.open_block_count = open_block_count;
+        self.save_count = save_count;
+        self.attempt = attempt;
+        self.service_end_period = service_end_period;
+        self.tamper_state = match version {
+            _ if is_tampered => TamperState::Tampered,
+            RELATIVE_SERVICE_VERSION => TamperState::RelativeService,
+            _ => TamperState::Intact,
+        };
+        Ok(())
+    }
+}
+
+fn read_config(reader: &mut ByteReader<'_>, version: u8) -> Result<SensorConfig> {
+    let mut config = SensorConfig {
+        sensor: SensorId(reader.read_varint()?),
+        quorum: Quorum::new(reader.read_varint()?, reader.read_varint()?)?,
+        window_length: reader.read_varint()?,
+        witness_length: reader.read_varint()?,
+        sample_period_ms: reader.read_varint()?,
+        clock_tolerance_ms: reader.read_varint()?,
+        drift_ppm: reader.read_varint()?,
+        relay_count: reader.read_varint()?,
+        min_blocks_per_frame: reader.read_varint()?,
+        max_blocks_per_frame: reader.read_varint()?,
+        max_frame_bytes: reader.read_varint()?,
+        erases_keys_ahead: reader.read_u8()? != 0,
+        blocks_per_ack: 1,
+        spreading_factor: 0,
+        duty_cycle_permille: 0,
+        has_tamper_input: false,
+        emulates_release_0_2: false,
+    };
+    if version == 1 {
+        let defaults = SensorConfig::new(config.sensor, config.quorum, config.sample_period_ms);
+        config.blocks_per_ack = defaults.blocks_per_ack;
+    } else {
+        config.blocks_per_ack = reader.read_varint()?;
+        config.spreading_factor = reader.read_varint()?;
+        config.duty_cycle_permille = reader.read_varint()?;
+        config.has_tamper_input = reader.read_u8()? != 0;
+    }
+    config.validate()?;
+    Ok(config)
+}
