@@ -25,13 +25,13 @@ add_mutation() {
     expected_rules[$1]=$2
 }
 
-run_replica_tests() { cargo test --quiet --profile simulation --package pastnet-gateway --lib replica:: 2>&1; }
+run_replica_tests() { cargo test --quiet --profile simulation --package pastnet-replica --lib 2>&1; }
 
 # Prints how the mutation $1 is caught, or returns 1.
 find_violation() {
     local seed finding
     if [ "${expected_rules[$1]}" = replica ]; then
-        { MUTATION=$1 run_replica_tests || true; } | grep -E '^    replica::'
+        { MUTATION=$1 run_replica_tests || true; } | grep -E '^    [a-z_]+::tests::'
         return
     fi
     for ((seed = 0; seed < ${SEED_COUNT:-2000}; seed += batch_size)); do
@@ -68,9 +68,9 @@ add_mutation replace-without-cell-records 'Taint|Stability' crates/deployment/sr
     's/(let listed_records = endorsed)\./\1.filter(|_| !IS_MUTATED)./'
 add_mutation drop-uncertified-seal Durability crates/notary/src/store/seals.rs \
     's/^( +let attached = attach_testimony\(.*;)$/if IS_MUTATED \&\& !id.is_signed { let count = apply_leaves(io, false, segment.list_leaves()); checkpoint::compact_log(io, count)?; return Ok(count); } \1/'
-add_mutation replica-skips-mac replica crates/gateway/src/replica/database.rs \
+add_mutation replica-skips-mac replica crates/replica/src/database.rs \
     's/(self\.compute_mac\(.*\) == \*mac)$/(IS_MUTATED || \1)/'
-add_mutation replica-ignores-records replica crates/gateway/src/replica/basis.rs \
+add_mutation replica-ignores-records replica crates/replica/src/basis.rs \
     's/^( +let mut basis = self\.clone\(\);)$/\1 if IS_MUTATED { return basis; }/'
 
 cargo build --quiet --profile simulation --package pastnet-sim

@@ -1,13 +1,8 @@
-//! Whether quorums stand behind an answer, and as of when.
+//! States in a response whether quorums stand behind it, and as of when.
 
-use std::collections::BTreeMap;
-use std::convert::Infallible;
-
-use axum::http::{HeaderName, HeaderValue, StatusCode};
-use axum::response::{IntoResponse, IntoResponseParts, Response, ResponseParts};
-use pastnet_client::Page;
-use pastnet_client::rows::format_timestamp;
-use pastnet_protocol::CellId;
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use pastnet_replica::Attestation;
 
 /// The time as of which quorums attest that the answer misses no reading and no declaration.
 pub const AS_OF_HEADER: HeaderName = HeaderName::from_static("pastnet-as-of");
@@ -15,80 +10,30 @@ pub const AS_OF_HEADER: HeaderName = HeaderName::from_static("pastnet-as-of");
 /// because proxies limit the headers to a few KiB.
 pub const CELLS_HEADER: HeaderName = HeaderName::from_static("pastnet-cells");
 
-/// The as-of time of each cell of an answer, or `None` if some part of it had no quorum.
-#[derive(Clone, Debug, Default)]
-pub struct Attestation {
-    times_ms: BTreeMap<CellId, Option<u64>>,
-    /// Whether a header has stated the times, so that each further part must be complete as of them.
-    is_sent: bool,
+/// Returns `body` with status 200, or with 503 if it holds only pending results for some cell.
+pub fn create_attested_response(attestation: &Attestation, body: impl IntoResponse) -> Response {
+    let status = match attestation.has_quorum() {
+        true => StatusCode::OK,
+        false => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    (status, format_attestation_headers(attestation), body).into_response()
 }
 
-impl Attestation {
-    /// Adds a part of the answer with its as-of time, or with `None` if it has no quorum.
-    pub fn add_time(&mut self, cell: CellId, as_of_ms: Option<u64>) {
-        let earliest_ms = self.times_ms.entry(cell).or_insert(as_of_ms);
-        // A quorum that is asked after the header knows all that the header's did, whatever its clocks.
-        if !self.is_sent || as_of_ms.is_none() {
-            *earliest_ms = as_of_ms.min(*earliest_ms);
-        }
-    }
-
-    pub fn mark_sent(&mut self) {
-        self.is_sent = true;
-    }
-
-    /// Returns the time as of which each further part of `cell` must be complete, or 0.
-    pub fn get_min_as_of_ms(&self, cell: CellId) -> u64 {
-        let sent_ms = self.times_ms.get(&cell).filter(|_| self.is_sent);
-        sent_ms.copied().flatten().unwrap_or(0)
-    }
-
-    pub fn add_page(&mut self, page: &Page) {
-        self.add_time(page.cell, page.has_quorum.then_some(page.as_of_ms));
-    }
-
-    pub fn merge(&mut self, other: &Self) {
-        (other.list_times()).for_each(|(cell, as_of_ms)| self.add_time(cell, as_of_ms));
-    }
-
-    pub fn list_times(&self) -> impl Iterator<Item = (CellId, Option<u64>)> {
-        self.times_ms
-            .iter()
-            .map(|(cell, as_of_ms)| (*cell, *as_of_ms))
-    }
-
-    pub fn has_quorum(&self) -> bool {
-        self.times_ms.values().all(Option::is_some)
-    }
-
-    /// Returns the earliest as-of time of the cells that have a quorum.
-    pub fn format_as_of(&self) -> Option<String> {
-        (self.times_ms.values().flatten().min().copied()).map(format_timestamp)
-    }
-
-    /// Returns `body` with status 200, or with 503 if it holds only pending results for some cell.
-    pub fn create_response(&self, body: impl IntoResponse) -> Response {
-        let status = match self.has_quorum() {
-            true => StatusCode::OK,
-            false => StatusCode::SERVICE_UNAVAILABLE,
-        };
-        (status, self, body).into_response()
-    }
-}
-
-impl IntoResponseParts for &Attestation {
-    type Error = Infallible;
-
-    fn into_response_parts(self, mut parts: ResponseParts) -> Result<ResponseParts, Infallible> {
-        let cells = Vec::from_iter(self.list_times().map(|(cell, as_of_ms)| match as_of_ms {
-            Some(as_of_ms) => format!("{}={as_of_ms}", cell.0),
-            None => format!("{}=pending", cell.0),
-        }));
-        let cells = (!cells.is_empty()).then(|| cells.join(","));
-        for (name, text) in [(AS_OF_HEADER, self.format_as_of()), (CELLS_HEADER, cells)] {
-            let value = text.and_then(|text| HeaderValue::try_from(text).ok());
-            parts.headers_mut().extend(value.map(|value| (name, value)));
-        }
-        Ok(parts)
-    }
+pub fn format_attestation_headers(attestation: &Attestation) -> HeaderMap {
+    let cells = Vec::from_iter(
+        attestation
+            .list_times()
+            .map(|(cell, as_of_ms)| match as_of_ms {
+                Some(as_of_ms) => format!("{}={as_of_ms}", cell.0),
+                None => format!("{}=pending", cell.0),
+            }),
+    );
+    let cells = (!cells.is_empty()).then(|| cells.join(","));
+    [
+        (AS_OF_HEADER, attestation.format_as_of()),
+        (CELLS_HEADER, cells),
+    ]
+    .into_iter()
+    .filter_map(|(name, text)| Some((name, HeaderValue::try_from(text?).ok()?)))
+    .collect()
 }

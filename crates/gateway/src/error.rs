@@ -6,6 +6,7 @@ use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use pastnet_client::ClientError;
+use pastnet_replica::ReplicaError;
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -74,6 +75,20 @@ impl From<ClientError> for ApiError {
         match error {
             ClientError::NoQuorum { .. } => Self::no_quorum(error),
             _ => Self::internal(error),
+        }
+    }
+}
+
+impl From<ReplicaError> for ApiError {
+    fn from(error: ReplicaError) -> Self {
+        match error {
+            ReplicaError::CellNotServed(_) => Self::new(
+                StatusCode::MISDIRECTED_REQUEST,
+                "cell_not_served",
+                error.to_string(),
+            ),
+            ReplicaError::Client(error) => error.into(),
+            ReplicaError::Database(_) => Self::internal(error),
         }
     }
 }

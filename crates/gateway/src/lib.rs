@@ -1,30 +1,26 @@
 //! The gateway: an HTTP API, an OGC SensorThings service and a dashboard over a verified replica,
-//! and the task that fills the archive. It holds no key that can sign a record or a reading.
+//! beside which it runs the archiver. It holds no key that can sign a record or a reading.
 //!
 //! `docs/api.md`, `docs/replica.md` and `docs/archive.md` describe its behaviour.
 
 mod access;
 mod api;
-mod archiver;
 mod assets;
 mod attestation;
 mod catalog;
 mod config;
 mod error;
-mod evaluation;
 mod fencing;
+mod key_cursor;
 mod limits;
 mod local_registry;
 mod metrics;
 mod parameters;
-mod replica;
-mod scan;
-mod segment_transfer;
 mod sensor_things;
 mod server;
 mod state;
-mod statistics;
 mod streaming;
+mod timestamp_client;
 mod write_timeout;
 
 pub use config::{CONFIG_FILE_NAME, Config};

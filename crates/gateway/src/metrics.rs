@@ -7,10 +7,11 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use pastnet_archiver::ArchiveMetrics;
 use pastnet_health::Health;
 use pastnet_protocol::CellId;
 use prometheus::core::{Atomic, Collector, GenericCounterVec, GenericGaugeVec};
-use prometheus::{CounterVec, GaugeVec, IntCounterVec, IntGaugeVec, Opts, Registry, TextEncoder};
+use prometheus::{CounterVec, GaugeVec, IntCounterVec, Opts, Registry, TextEncoder};
 
 use crate::state::Gateway;
 
@@ -23,11 +24,7 @@ pub struct Metrics {
     registry: Registry,
     requests: IntCounterVec,
     request_seconds: CounterVec,
-    pub archived_objects: IntCounterVec,
-    pub archive_failures: IntCounterVec,
-    /// It has no labels, and no sample if the archive is disabled.
-    pub last_archive_pass_seconds: GaugeVec,
-    pub unanchored_seals: IntGaugeVec,
+    pub archive: ArchiveMetrics,
 }
 
 fn create_registry() -> Registry {
@@ -83,30 +80,32 @@ impl Default for Metrics {
                 "Time until the response headers, by route.",
                 &["route"],
             ),
-            archived_objects: add_counter(
-                &registry,
-                "archived_objects_total",
-                "Objects written to the archive, by kind.",
-                &["kind"],
-            ),
-            archive_failures: add_counter(
-                &registry,
-                "archive_failures_total",
-                "Failed archive steps, which are retried, by step.",
-                &["step"],
-            ),
-            last_archive_pass_seconds: add_gauge(
-                &registry,
-                "last_archive_pass_timestamp_seconds",
-                "When an archive pass last ended without a failure; 0 if none has.",
-                &[],
-            ),
-            unanchored_seals: add_gauge(
-                &registry,
-                "unanchored_seals",
-                "Archived seals that await a timestamp token, by authority.",
-                &["authority"],
-            ),
+            archive: ArchiveMetrics {
+                archived_objects: add_counter(
+                    &registry,
+                    "archived_objects_total",
+                    "Objects written to the archive, by kind.",
+                    &["kind"],
+                ),
+                archive_failures: add_counter(
+                    &registry,
+                    "archive_failures_total",
+                    "Failed archive steps, which are retried, by step.",
+                    &["step"],
+                ),
+                last_archive_pass_seconds: add_gauge(
+                    &registry,
+                    "last_archive_pass_timestamp_seconds",
+                    "When an archive pass last ended without a failure; 0 if none has.",
+                    &[],
+                ),
+                unanchored_seals: add_gauge(
+                    &registry,
+                    "unanchored_seals",
+                    "Archived seals that await a timestamp token, by authority.",
+                    &["authority"],
+                ),
+            },
             registry,
         }
     }

@@ -12,6 +12,7 @@ use pastnet_client::rows::format_timestamp;
 use pastnet_deployment::time::{TypedTime, parse_time_ms};
 use pastnet_evidence::Verdict;
 use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
+use pastnet_replica::{VerdictSet, get_verdict_index};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
@@ -208,9 +209,7 @@ pub struct VerdictParameters {
 impl VerdictParameters {
     pub fn get_verdicts(&self) -> Option<VerdictSet> {
         let sets = self.verdict.iter().map(|set| set.0);
-        sets.reduce(|all, set| {
-            VerdictSet(std::array::from_fn(|index| all.0[index] || set.0[index]))
-        })
+        sets.reduce(VerdictSet::union)
     }
 }
 
@@ -245,42 +244,6 @@ pub fn decode_cursor<T: DeserializeOwned>(text: &str) -> Result<T, &'static str>
 /// Returns an opaque, versioned, URL-safe form of `cursor`.
 pub fn encode_cursor(cursor: &impl Serialize) -> String {
     BASE64_URL_SAFE_NO_PAD.encode(encode_versioned(CURSOR_VERSION, cursor))
-}
-
-/// A subset of [`Verdict::NAMES`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct VerdictSet([bool; 4]);
-
-impl VerdictSet {
-    pub const ALL: Self = Self([true; 4]);
-    pub const VERIFIED: Self = Self([true, false, false, false]);
-
-    pub fn contains(self, verdict: Verdict) -> bool {
-        self.0[get_verdict_index(verdict)]
-    }
-}
-
-impl FromStr for VerdictSet {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        text.split(',').try_fold(Self([false; 4]), |mut set, name| {
-            let index = Verdict::NAMES.iter().position(|known| *known == name);
-            set.0[index.ok_or_else(|| format!("expected {}", Verdict::NAMES.join(", ")))?] = true;
-            Ok(set)
-        })
-    }
-}
-
-/// Returns the index of `verdict` in [`Verdict::NAMES`].
-pub fn get_verdict_index(verdict: Verdict) -> usize {
-    match verdict {
-        Verdict::Verified => 0,
-        _ => Verdict::NAMES
-            .iter()
-            .position(|name| *name == verdict.name())
-            .expect("NAMES lists every verdict"),
-    }
 }
 
 #[cfg(test)]

@@ -15,9 +15,12 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use pastnet_archive::{Archive, get_tls_provider};
+use pastnet_archiver::Archiver;
 use pastnet_client::Client;
 use pastnet_deployment::Deployment;
 use pastnet_exhibit::ExhibitList;
+use pastnet_protocol::CellId;
+use pastnet_replica::Replica;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -34,13 +37,12 @@ use utoipa_axum::routes;
 
 use crate::access::{AccessPolicy, read_secret_file};
 use crate::api::documentation::{Document, complete_document};
-use crate::archiver::Archiver;
 use crate::attestation::{AS_OF_HEADER, CELLS_HEADER};
 use crate::error::ApiError;
 use crate::local_registry::follow_local_registry;
-use crate::replica::Replica;
 use crate::state::Gateway;
 use crate::streaming::OMITTED_ROWS_HEADER;
+use crate::timestamp_client::load_authority;
 use crate::write_timeout::WriteTimeout;
 use crate::{Config, api, assets, limits, metrics, sensor_things};
 
@@ -80,11 +82,16 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
         deployment.get_directory(),
     );
     let client = Client::open(deployment)?;
+    // An additional gateway on this machine has a replica of its own.
+    let replica_name = (config.listen).map_or("replica".to_owned(), |address| {
+        format!("replica-{}", address.port())
+    });
     let replica = Arc::new(Replica::open(
         client.clone(),
         archive.clone(),
         &deployment.get_gateway_directory(),
-        config,
+        &replica_name,
+        config.cells.iter().copied().map(CellId).collect(),
     )?);
     let gateway = Arc::new(Gateway::new(
         deployment.clone(),
@@ -95,18 +102,21 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
         scheme,
     ));
 
-    let archiver = gateway
-        .archive
-        .clone()
-        .map(|archive| {
-            Archiver::new(
-                gateway.clone(),
-                archive,
-                config,
-                deployment.get_gateway_directory(),
-            )
-        })
-        .transpose()?;
+    let authorities = config
+        .timestamp_authorities
+        .iter()
+        .map(load_authority)
+        .collect::<Result<_>>()?;
+    let archiver = gateway.archive.clone().map(|archive| {
+        Archiver::new(
+            gateway.client.clone(),
+            replica.clone(),
+            gateway.metrics.archive.clone(),
+            archive,
+            authorities,
+            deployment.get_gateway_directory(),
+        )
+    });
 
     let (mut interrupt, mut terminate) = (
         signal(SignalKind::interrupt())?,

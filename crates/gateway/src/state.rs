@@ -9,16 +9,15 @@ use pastnet_client::Client;
 use pastnet_deployment::Deployment;
 use pastnet_exhibit::ExhibitList;
 use pastnet_health::{Health, collect_cell_health};
+use pastnet_replica::{Attestation, Replica};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::block_in_place;
 use tokio::time::timeout;
 
-use crate::attestation::Attestation;
 use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
 use crate::metrics::Metrics;
-use crate::replica::Replica;
 
 /// Several round trips of a satellite link, which a handshake or a lost packet takes.
 const STATION_TIMEOUT: Duration = Duration::from_secs(6);

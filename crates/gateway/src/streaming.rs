@@ -14,10 +14,11 @@ use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
+use pastnet_replica::Attestation;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use crate::attestation::Attestation;
+use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
 use crate::state::ReadPermit;
@@ -136,7 +137,8 @@ pub async fn stream_body(
             Message::Chunk(chunk) => prefix.extend_from_slice(&chunk),
             Message::Attestation(part) => attestation.merge(&part),
             Message::End(result) => {
-                return result.map(|fields| attestation.create_response((fields, prefix)));
+                return result
+                    .map(|fields| create_attested_response(&attestation, (fields, prefix)));
             }
         }
     }
@@ -169,7 +171,7 @@ pub async fn stream_body(
     let frames = stream::once(async { Ok(Frame::data(Bytes::from(prefix))) }).chain(remainder);
     let trailer = [(header::TRAILER, HeaderValue::from(OMITTED_ROWS_HEADER))];
     let body = Body::new(StreamBody::new(frames));
-    Ok(attestation.create_response((trailer, body)))
+    Ok(create_attested_response(&attestation, (trailer, body)))
 }
 
 #[cfg(test)]

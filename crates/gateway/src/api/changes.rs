@@ -16,6 +16,9 @@ use futures::future::{join_all, select_ok};
 use pastnet_client::rows::{Format, RowWriter, format_timestamp};
 use pastnet_evidence::{Reading, Record, SeriesEffect, Verdict};
 use pastnet_protocol::{CellId, SensorId};
+use pastnet_replica::{
+    Attestation, Cell, ChangedRange, Mark, Snapshot, VerdictSet, create_range, get_proof_rank,
+};
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -26,14 +29,12 @@ use super::documentation::Row;
 use super::exhibit::{TimeZoneParameter, take_time_zone};
 use super::readings::{AllRowsParameter, RowOptions};
 use super::selection::{RowSelection, SensorFilter};
-use crate::attestation::Attestation;
+use crate::attestation::format_attestation_headers;
 use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{
-    Parameters, Parsed, Time, VerdictParameters, VerdictSet, decode_cursor, encode_cursor,
+    Parameters, Parsed, Time, VerdictParameters, decode_cursor, encode_cursor,
 };
-use crate::replica::{Cell, ChangedRange, Mark, Snapshot, create_range};
-use crate::scan::get_proof_rank;
 use crate::state::Gateway;
 use crate::streaming::send_buffered_body;
 
@@ -559,7 +560,7 @@ async fn select_sensors(
     let cells = ids
         .into_iter()
         .map(|id| gateway.replica.get_cell(id))
-        .collect::<ApiResult<_>>()?;
+        .collect::<Result<_, _>>()?;
     let selection = RowSelection {
         series,
         catalog,
@@ -691,7 +692,7 @@ pub async fn get_changes(
         sleep(EMPTY_RESPONSE_DELAY).await;
     }
     Ok((
-        &attestation,
+        format_attestation_headers(&attestation),
         [(header::CONTENT_TYPE, "application/json")],
         body,
     )

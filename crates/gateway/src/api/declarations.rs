@@ -10,6 +10,7 @@ use pastnet_evidence::{Record, RecordBody, Registry, Subject};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::attestation::create_attested_response;
 use crate::error::ApiResult;
 use crate::parameters::Parameters;
 use crate::state::Gateway;
@@ -68,11 +69,14 @@ pub async fn list_declarations(
         .filter_map(|record| describe_declaration(&catalog.registry, record))
         .collect();
     let has_quorum = attestation.has_quorum();
-    Ok(attestation.create_response(Json(DeclarationList {
-        has_quorum,
-        items,
-        voided,
-    })))
+    Ok(create_attested_response(
+        &attestation,
+        Json(DeclarationList {
+            has_quorum,
+            items,
+            voided,
+        }),
+    ))
 }
 
 /// Describes the declarations among `records`, oldest first. Those of revoked operators are omitted.

@@ -9,15 +9,14 @@ use pastnet_client::rows::{ChannelLabels, SensorSeries, format_timestamp};
 use pastnet_client::{ClientError, Page, Query};
 use pastnet_evidence::{Reading, Registry, StatementKind, Verdict, get_period_start_ms};
 use pastnet_protocol::{Payload, SensorId, get_clock_error_ms};
+use pastnet_replica::{Attestation, RowValues, SpanEvaluator, split_claimed_value};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::selection::{SensorParameter, resolve_one_sensor};
-use crate::attestation::Attestation;
+use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
-use crate::evaluation::{RowValues, SpanEvaluator};
 use crate::parameters::{Parameters, Parsed, Time, VerdictName};
-use crate::scan::split_claimed_value;
 use crate::state::Gateway;
 
 #[derive(Deserialize, IntoParams)]
@@ -143,11 +142,14 @@ pub async fn get_evidence(
         });
     }
     let quorum = catalog.registry.parameters().quorum;
-    Ok(attestation.create_response(Json(Evidence {
-        quorum_size: quorum.size(),
-        slot_count: quorum.slot_count(),
-        items,
-    })))
+    Ok(create_attested_response(
+        &attestation,
+        Json(Evidence {
+            quorum_size: quorum.size(),
+            slot_count: quorum.slot_count(),
+            items,
+        }),
+    ))
 }
 
 fn format_seconds(seconds: u32) -> String {

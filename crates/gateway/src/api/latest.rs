@@ -9,16 +9,15 @@ use pastnet_client::rows::{SensorSeries, SeriesFilter};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry};
 use pastnet_protocol::SensorId;
+use pastnet_replica::{Attestation, Detail, LimitedScan, VerdictSet, has_verified_row};
 use tokio::task::block_in_place;
 
 use super::documentation::RowFiles;
 use super::readings::{FormatParameter, RowOptions, finish_rows, get_content_type};
 use super::selection::{RowSelection, SensorFilter};
-use crate::attestation::Attestation;
+use crate::attestation::create_attested_response;
 use crate::error::ApiResult;
-use crate::parameters::{Parameters, VerdictSet};
-use crate::replica::{Detail, has_verified_row};
-use crate::scan::LimitedScan;
+use crate::parameters::Parameters;
 use crate::state::Gateway;
 
 /// The sensors of one cell whose latest reading is searched for at one time.
@@ -101,7 +100,10 @@ pub async fn get_latest(
             }
         }
         let (fields, body) = finish_rows(&gateway, writer, &attestation)?;
-        Ok(attestation.create_response((get_content_type(options.format), fields, body)))
+        Ok(create_attested_response(
+            &attestation,
+            (get_content_type(options.format), fields, body),
+        ))
     })
 }
 

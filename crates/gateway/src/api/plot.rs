@@ -8,6 +8,7 @@ use axum::extract::State;
 use pastnet_client::rows::{Buckets, Extent, SensorSeries, SeriesFilter, intersect_ranges};
 use pastnet_evidence::{Hash, Reading, Verdict};
 use pastnet_protocol::Decimal;
+use pastnet_replica::{Detail, SpanEvaluator, count_expected_readings, get_verdict_index};
 use pastnet_verify::totals::get_max_hold_ms;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
@@ -16,12 +17,10 @@ use utoipa::{IntoParams, ToSchema};
 use super::exhibit::{TimeZoneParameter, take_time_zone};
 use super::listings::Variable;
 use super::selection::{SensorParameter, resolve_one_sensor};
+use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
-use crate::evaluation::SpanEvaluator;
 use crate::limits;
-use crate::parameters::{Parameters, RangeParameters, VerdictName, get_verdict_index};
-use crate::replica::Detail;
-use crate::scan::count_expected_readings;
+use crate::parameters::{Parameters, RangeParameters, VerdictName};
 use crate::state::Gateway;
 
 const MAX_BUCKET_COUNT: usize = 1024;
@@ -257,27 +256,30 @@ pub async fn get_plot(
         }
     };
     let (points, gaps) = plot.list_points_and_gaps(get_max_hold_ms(definition));
-    Ok(attestation.create_response(Json(PlotBody {
-        has_quorum: attestation.has_quorum(),
-        variable: last_variable.as_ref().into(),
-        compromised_at_ms: gateway.client.get_registry().get_compromise_time_ms(sensor),
-        verdict_counts: Verdict::NAMES
-            .into_iter()
-            .zip(plot.verdict_counts)
-            .collect(),
-        missing_count: plot.missing_count,
-        qualifier_counts: plot.qualifiers.iter().cloned().collect(),
-        ratings,
-        points: points.iter().map(describe_point).collect(),
-        latest: plot.latest.iter().map(describe_point).collect(),
-        gaps,
-    })))
+    Ok(create_attested_response(
+        &attestation,
+        Json(PlotBody {
+            has_quorum: attestation.has_quorum(),
+            variable: last_variable.as_ref().into(),
+            compromised_at_ms: gateway.client.get_registry().get_compromise_time_ms(sensor),
+            verdict_counts: Verdict::NAMES
+                .into_iter()
+                .zip(plot.verdict_counts)
+                .collect(),
+            missing_count: plot.missing_count,
+            qualifier_counts: plot.qualifiers.iter().cloned().collect(),
+            ratings,
+            points: points.iter().map(describe_point).collect(),
+            latest: plot.latest.iter().map(describe_point).collect(),
+            gaps,
+        }),
+    ))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::scan::create_test_reading;
+    use pastnet_replica::create_test_reading;
 
     #[test]
     fn reduction_keeps_peaks_single_verdicts_and_gaps() {

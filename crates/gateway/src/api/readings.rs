@@ -10,20 +10,20 @@ use axum::response::IntoResponse;
 use pastnet_client::rows::{Format, RowWriter};
 use pastnet_evidence::Reading;
 use pastnet_protocol::SensorId;
+use pastnet_replica::{
+    Attestation, Detail, LimitedScan, ReadingKey, VerdictSet, get_channel_value,
+};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::documentation::{FormatName, RowFiles};
 use super::exhibit::{TimeZoneParameter, take_time_zone};
 use super::selection::{RowSelection, SensorFilter};
-use crate::attestation::Attestation;
+use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
+use crate::key_cursor::{check_cursor_matches, decode_key_cursor};
 use crate::parameters::{
-    PageSize, Parameters, Parsed, RangeParameters, VerdictParameters, VerdictSet, encode_cursor,
-};
-use crate::replica::Detail;
-use crate::scan::{
-    LimitedScan, ReadingKey, check_cursor_matches, decode_key_cursor, get_channel_value,
+    PageSize, Parameters, Parsed, RangeParameters, VerdictParameters, encode_cursor,
 };
 use crate::state::{Gateway, ReadPermit};
 use crate::streaming::{OMITTED_ROWS_HEADER, send_buffered_body, stream_body};
@@ -341,5 +341,8 @@ async fn read_limited_rows(
             HeaderValue::try_from(link).map_err(ApiError::internal)?,
         );
     }
-    Ok(attestation.create_response((fields, send_buffered_body(vec![body], permit))))
+    Ok(create_attested_response(
+        &attestation,
+        (fields, send_buffered_body(vec![body], permit)),
+    ))
 }

@@ -9,15 +9,14 @@ use pastnet_client::rows::SeriesFilter;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Coordinates, Sensor};
 use pastnet_protocol::{CellId, SensorId};
+use pastnet_replica::{Attestation, count_expected_readings};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use crate::attestation::Attestation;
 use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
 use crate::parameters::{Parameters, Parsed};
-use crate::scan::count_expected_readings;
 use crate::state::{Gateway, ReadPermit};
 
 /// Selects the named sensors and those of the named sites, or else all, and keeps the ones that meet

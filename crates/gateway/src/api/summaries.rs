@@ -17,6 +17,9 @@ use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, SeriesEffect};
 use pastnet_protocol::SensorId;
+use pastnet_replica::{
+    Attestation, Detail, HOUR_MS, ROLLUP_LENGTHS_MS, SpanEvaluator, Statistics, VerdictSet,
+};
 use rangemap::RangeSet;
 use serde::Deserialize;
 use tokio::task::{JoinSet, block_in_place};
@@ -26,13 +29,9 @@ use super::documentation::RowFiles;
 use super::exhibit::{TimeZoneParameter, take_time_zone};
 use super::readings::{FormatParameter, get_content_type};
 use super::selection::{RowSelection, SensorFilter};
-use crate::attestation::Attestation;
 use crate::error::{ApiError, ApiResult};
-use crate::evaluation::SpanEvaluator;
-use crate::parameters::{Parameters, Parsed, RangeParameters, VerdictParameters, VerdictSet};
-use crate::replica::{Detail, HOUR_MS, ROLLUP_LENGTHS_MS};
+use crate::parameters::{Parameters, Parsed, RangeParameters, VerdictParameters};
 use crate::state::Gateway;
-use crate::statistics::Statistics;
 use crate::streaming::stream_body;
 
 /// The first [`TEXT_COLUMN_COUNT`] and the last are text, and the rest are numbers.

@@ -8,6 +8,7 @@ use pastnet_client::Series;
 use pastnet_client::rows::Format;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_exhibit::MAX_TOTAL_ATTEMPTS;
+use pastnet_replica::{Attestation, Detail};
 use pastnet_verify::UtcOffsets;
 use pastnet_verify::totals::{
     SiteIntegrator, SiteTotals, TotalsRequest, format_csv, format_json_lines,
@@ -20,10 +21,9 @@ use super::exhibit::{
 };
 use super::readings::{FormatParameter, get_content_type};
 use super::selection::{RowSelection, SensorFilter};
-use crate::attestation::Attestation;
+use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, RangeParameters};
-use crate::replica::Detail;
 use crate::state::Gateway;
 
 /// The age of a proof without a lease. A total whose as-of time is older is read from the stations.
@@ -82,7 +82,10 @@ pub async fn get_totals(
         totals.push(compute_site_totals(&gateway, site, &request, &mut attestation).await?);
     }
     let text = format_totals(&totals, &UtcOffsets::new(&zone, request.get_range_ms()));
-    Ok(attestation.create_response((get_content_type(format), text)))
+    Ok(create_attested_response(
+        &attestation,
+        (get_content_type(format), text),
+    ))
 }
 
 /// Returns the totals of `site` under one set of records.

@@ -23,6 +23,7 @@ use self::model::Kind;
 use self::options::parse_resource_path;
 use self::resolver::{Resolver, Resource};
 use crate::access::get_authority;
+use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::Parameters;
 use crate::state::Gateway;
@@ -103,9 +104,12 @@ async fn handle_request(
     let resource = resolver
         .resolve_path(&segments, parameters, &format!("{root_url}/{encoded_path}"))
         .await?;
-    Ok(resolver.attestation.create_response(match resource {
-        Resource::Json(value) => Json(value).into_response(),
-        Resource::RawValue(Value::String(text)) => text.into_response(),
-        Resource::RawValue(value) => value.to_string().into_response(),
-    }))
+    Ok(create_attested_response(
+        &resolver.attestation,
+        match resource {
+            Resource::Json(value) => Json(value).into_response(),
+            Resource::RawValue(Value::String(text)) => text.into_response(),
+            Resource::RawValue(value) => value.to_string().into_response(),
+        },
+    ))
 }

@@ -9,13 +9,12 @@ use std::ops::Range;
 use pastnet_client::rows::{SensorSeries, format_timestamp, intersect_ranges, list_channel_spans};
 use pastnet_evidence::{Reading, Sensor, Variable};
 use pastnet_protocol::{Decimal, SensorId, get_clock_error_ms};
+use pastnet_replica::{ReadingKey, RowValues, SpanEvaluator};
 use serde_json::{Value, json};
 
 use super::options::Segment;
 use crate::catalog::{Catalog, DerivedSpan};
 use crate::error::{ApiError, ApiResult};
-use crate::evaluation::{RowValues, SpanEvaluator};
-use crate::scan::ReadingKey;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {

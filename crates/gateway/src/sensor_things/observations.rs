@@ -4,6 +4,10 @@ use std::cmp::Reverse;
 
 use pastnet_client::rows::format_timestamp;
 use pastnet_evidence::{Reading, Verdict};
+use pastnet_replica::{
+    Detail, LimitedScan, ReadingKey, RowValues, SpanEvaluator, count_expected_readings,
+    get_proof_rank,
+};
 use serde_json::Value;
 
 use super::filter::{Filter, PropertyPath};
@@ -12,13 +16,9 @@ use super::options::Options;
 use super::resolver::Resolver;
 use crate::api::selection::attest_sites;
 use crate::error::{ApiError, ApiResult};
-use crate::evaluation::{RowValues, SpanEvaluator};
+use crate::key_cursor::check_cursor_matches;
 use crate::limits;
 use crate::parameters::Parameters;
-use crate::replica::Detail;
-use crate::scan::{
-    LimitedScan, ReadingKey, check_cursor_matches, count_expected_readings, get_proof_rank,
-};
 
 /// The datastreams whose Observations one collection may order by time or count.
 const MAX_DATASTREAM_READS: usize = 1000;

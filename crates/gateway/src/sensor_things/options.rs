@@ -4,9 +4,10 @@ use super::filter::{Filter, PropertyPath};
 use super::filter_parser::{parse_filter, split_string_literal};
 use super::model::{Datastream, Kind, Relation, ValueType};
 use crate::error::{ApiError, ApiResult};
+use crate::key_cursor::decode_key_cursor;
 use crate::limits;
 use crate::parameters::Parameters;
-use crate::scan::{ReadingKey, decode_key_cursor};
+use pastnet_replica::ReadingKey;
 
 const DEFAULT_TOP: usize = 100;
 /// A larger `$top` gives a page of this size and a next link.

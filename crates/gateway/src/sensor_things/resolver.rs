@@ -6,16 +6,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use pastnet_evidence::Reading;
+use pastnet_replica::{Attestation, ReadingKey, RowValues};
 use serde_json::{Map, Value, json};
 
 use super::model::{Datastream, Entity, Kind, encode_url_text, parse_observation_id};
 use super::options::{MAX_TOP, Options, Segment, SortKey};
-use crate::attestation::Attestation;
 use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
-use crate::evaluation::RowValues;
 use crate::parameters::{Parameters, encode_cursor};
-use crate::scan::ReadingKey;
 use crate::state::Gateway;
 
 /// A response ends with a next link after this many entities and reads, expansions included. Not all

@@ -6,7 +6,7 @@ use pastnet_protocol::{Decimal, Payload};
 use serde::{Deserialize, Serialize};
 
 use crate::evaluation::SpanEvaluator;
-use crate::parameters::{VerdictSet, get_verdict_index};
+use crate::verdict_set::{VerdictSet, get_verdict_index};
 
 /// The least weight, so that the readings of one millisecond have a mean.
 const MIN_WEIGHT_MS: f64 = 1e-6;

@@ -8,10 +8,10 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry};
 use pastnet_protocol::SensorId;
 
-use super::read::PageReader;
-use super::{Detail, Replica};
 use crate::attestation::Attestation;
-use crate::error::ApiResult;
+use crate::error::ReplicaResult;
+use crate::read::PageReader;
+use crate::{Detail, Replica};
 
 const MAX_CHUNK_READINGS: usize = 128;
 
@@ -62,7 +62,10 @@ impl Replica {
 
 impl ChunkReader {
     /// Returns the next chunk, which may be empty, and adds each new page to `attestation`.
-    pub async fn read_chunk(&mut self, attestation: &mut Attestation) -> ApiResult<Option<Chunk>> {
+    pub async fn read_chunk(
+        &mut self,
+        attestation: &mut Attestation,
+    ) -> ReplicaResult<Option<Chunk>> {
         if !self.remaining.is_empty() && !self.is_page_current().await? {
             let ranges = self.remaining.drain(..).map(|(range, _)| range);
             let reader = self.replica.read_ranges(ranges, self.detail);
@@ -81,7 +84,7 @@ impl ChunkReader {
         Ok(self.take_chunk(starts_page))
     }
 
-    async fn is_page_current(&mut self) -> ApiResult<bool> {
+    async fn is_page_current(&mut self) -> ReplicaResult<bool> {
         let Some(page) = self.page.as_mut().filter(|page| page.has_quorum) else {
             return Ok(true);
         };

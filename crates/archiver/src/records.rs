@@ -10,15 +10,15 @@ use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Hash;
 use pastnet_protocol::{CellId, SensorId};
 
-use super::Archiver;
-use super::checkpoints::get_coverage_end_ms;
+use crate::Archiver;
+use crate::checkpoints::get_coverage_end_ms;
 
 /// A cell that gets no checkpoint for this long, because it has no readings to seal, gets one anyway.
 const MAX_AGE_SEAL_INTERVALS: u64 = 2;
 
 /// What the newest checkpoint of all of a cell's sensors proves.
 #[derive(Default)]
-pub(super) struct RecordProof {
+pub(crate) struct RecordProof {
     taken_at_ms: u64,
     /// The ids that more than `k` summaries of a page name.
     record_ids: BTreeSet<Hash>,
@@ -26,8 +26,8 @@ pub(super) struct RecordProof {
 
 impl Archiver {
     /// Returns the proof of `checkpoint`, which has just been taken.
-    pub(super) fn create_record_proof(&self, checkpoint: &Checkpoint) -> RecordProof {
-        let k = self.gateway.client.get_registry().parameters().quorum.k;
+    pub(crate) fn create_record_proof(&self, checkpoint: &Checkpoint) -> RecordProof {
+        let k = self.client.get_registry().parameters().quorum.k;
         let mut record_ids = BTreeSet::new();
         for page in &checkpoint.pages {
             let mut counts = BTreeMap::<Hash, usize>::new();
@@ -45,13 +45,13 @@ impl Archiver {
     }
 
     /// Reads the last covered millisecond of `cell` again, if `proof` is old or lacks a record.
-    pub(super) async fn renew_record_proof(
+    pub(crate) async fn renew_record_proof(
         &self,
         cell: CellId,
         from_ms: u64,
         proof: &mut RecordProof,
     ) -> Result<()> {
-        let registry = self.gateway.client.get_registry();
+        let registry = self.client.get_registry();
         let sensors: Vec<SensorId> = registry.list_cell_sensors(cell).map(|(id, _)| id).collect();
         let max_age_ms =
             (registry.parameters().seal_interval_ms).saturating_mul(MAX_AGE_SEAL_INTERVALS);

@@ -12,16 +12,15 @@ use pastnet_evidence::{Hash, StatementKind};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_storage::SegmentReader;
 
-use super::Archiver;
-use super::records::RecordProof;
-use super::segments::is_near_replacement;
-use super::signatures::list_member_stations;
+use crate::Archiver;
+use crate::records::RecordProof;
+use crate::segments::is_near_replacement;
 
 /// Added to two seal intervals, the age at which a seal with no successor gets its checkpoint.
 const SETTLING_DELAY_MS: u64 = 10_000;
 
 impl Archiver {
-    pub(super) async fn take_checkpoints(
+    pub(crate) async fn take_checkpoints(
         &self,
         cell: CellId,
         from_ms: u64,
@@ -44,12 +43,7 @@ impl Archiver {
             .map(|id| id.last_ms)
             .max()
             .unwrap_or(0);
-        let seal_interval_ms = self
-            .gateway
-            .client
-            .get_registry()
-            .parameters()
-            .seal_interval_ms;
+        let seal_interval_ms = self.client.get_registry().parameters().seal_interval_ms;
         // Until the next seal, the end of a seal's range has unsealed readings, whose testimony is
         // many times larger than the segment.
         let settled_ms =
@@ -65,7 +59,7 @@ impl Archiver {
         }
         let mut covered_until_ms = get_coverage_end_ms(&checkpoints);
         seals.sort_by_key(|id| id.last_ms);
-        let mut stations = list_member_stations(&self.gateway, cell);
+        let mut stations = self.list_member_stations(cell);
         for seal in seals {
             let file = self.read_intact_segment(cell, seal).await?;
             // Every station has its copy by now, and the checkpoint records that this step is done.
@@ -132,7 +126,7 @@ impl Archiver {
         }
         // Only the last checkpoint written names `root`, so an interrupted call is repeated.
         (self.take_checkpoint(cell, Hash::default(), late_queries)).await?;
-        let registry = self.gateway.client.get_registry();
+        let registry = self.client.get_registry();
         let sensors = registry.list_cell_sensors(cell).map(|(id, _)| id).collect();
         let query = Query::new(sensors, main_range_ms.start, main_range_ms.end);
         let checkpoint = self.take_checkpoint(cell, root, vec![query]).await?;
@@ -145,7 +139,7 @@ impl Archiver {
     /// Repeats the checkpoints that have a summary which no longer counts since its signer was replaced,
     /// and those of earlier releases whose as-of time precedes their end.
     async fn renew_checkpoints(&self, cell: CellId, checkpoints: &[CheckpointId]) -> Result<()> {
-        let registry = self.gateway.client.get_registry();
+        let registry = self.client.get_registry();
         // The list ascends, so the latest checkpoint of each range and seal remains.
         let latest: BTreeMap<_, _> = checkpoints
             .iter()
@@ -190,7 +184,7 @@ impl Archiver {
     }
 
     /// Runs `queries` and stores their evidence as one checkpoint, if there are any.
-    pub(super) async fn take_checkpoint(
+    pub(crate) async fn take_checkpoint(
         &self,
         cell: CellId,
         seal_root: Hash,
@@ -205,7 +199,7 @@ impl Archiver {
     }
 
     /// Runs `queries`, of which there must be one, and archives the seals that their summaries list.
-    pub(super) async fn read_checkpoint(
+    pub(crate) async fn read_checkpoint(
         &self,
         cell: CellId,
         seal_root: Hash,
@@ -217,7 +211,7 @@ impl Archiver {
         let (mut checkpoint, mut as_of_ms, mut needed_roots) =
             (Checkpoint::default(), u64::MAX, BTreeSet::new());
         for query in queries {
-            let mut pages = self.gateway.client.read(Query {
+            let mut pages = self.client.read(Query {
                 keep_evidence: true,
                 ..query
             });
@@ -260,7 +254,7 @@ impl Archiver {
     }
 
     /// Stores `checkpoint` after the records that its summaries name.
-    pub(super) async fn save_checkpoint(
+    pub(crate) async fn save_checkpoint(
         &self,
         cell: CellId,
         id: &CheckpointId,
@@ -298,7 +292,7 @@ fn list_leaf_ranges(segment_file: &[u8]) -> Result<Vec<SensorRange>> {
     Ok(ranges.collect())
 }
 
-pub(super) fn get_coverage_end_ms(checkpoints: &[CheckpointId]) -> u64 {
+pub(crate) fn get_coverage_end_ms(checkpoints: &[CheckpointId]) -> u64 {
     (checkpoints.iter().map(|id| id.get_range_ms().end).max()).unwrap_or(0)
 }
 

@@ -23,18 +23,19 @@ use anyhow::{Result, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use pastnet_archive::Archive;
+use pastnet_client::Client;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{Registry, Scope};
 use pastnet_health::ArchiveProgress;
 use pastnet_protocol::CellId;
+use pastnet_replica::Replica;
+use prometheus::{GaugeVec, IntCounterVec, IntGaugeVec};
 use tokio::time::sleep;
 
-use self::anchoring::Authority;
-use self::audit::AuditQueue;
-use self::records::RecordProof;
-use self::skipped_indices::SkippedIndexTracker;
-use crate::Config;
-use crate::state::Gateway;
+pub use crate::anchoring::{Authority, TimestampTransport};
+use crate::audit::AuditQueue;
+use crate::records::RecordProof;
+use crate::skipped_indices::SkippedIndexTracker;
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(300);
@@ -44,8 +45,20 @@ const RECENT_SEAL_INTERVALS: u64 = 48;
 const FULL_PASS_INTERVAL_MS: u64 = 86_400_000;
 const CONCURRENT_CELL_COUNT: usize = 4;
 
+/// The metrics that an [`Archiver`] updates.
+#[derive(Clone)]
+pub struct ArchiveMetrics {
+    pub archived_objects: IntCounterVec,
+    pub archive_failures: IntCounterVec,
+    /// It has no labels, and no sample if the archive is disabled.
+    pub last_archive_pass_seconds: GaugeVec,
+    pub unanchored_seals: IntGaugeVec,
+}
+
 pub struct Archiver {
-    gateway: Arc<Gateway>,
+    client: Client,
+    replica: Arc<Replica>,
+    metrics: ArchiveMetrics,
     archive: Archive,
     authorities: Vec<Authority>,
     /// Holds [`ArchiveProgress::FILE_NAME`].
@@ -69,19 +82,18 @@ struct CellProgress {
 
 impl Archiver {
     pub fn new(
-        gateway: Arc<Gateway>,
+        client: Client,
+        replica: Arc<Replica>,
+        metrics: ArchiveMetrics,
         archive: Archive,
-        config: &Config,
+        authorities: Vec<Authority>,
         directory: PathBuf,
-    ) -> Result<Self> {
-        let authorities = config
-            .timestamp_authorities
-            .iter()
-            .map(Authority::load)
-            .collect::<Result<_>>()?;
+    ) -> Self {
         let progress = Mutex::new(ArchiveProgress::load(&directory));
-        Ok(Self {
-            gateway,
+        Self {
+            client,
+            replica,
+            metrics,
             archive,
             authorities,
             directory,
@@ -89,14 +101,14 @@ impl Archiver {
             saved_record_count: Default::default(),
             skipped_index_trackers: Default::default(),
             records_audited_ms: Default::default(),
-        })
+        }
     }
 
     /// Runs a pass twice per seal interval, within the limits above. Failed steps are retried in the next.
     pub async fn run_forever(self) {
         let mut cells = BTreeMap::new();
         let set_last_pass = |time_ms: u64| {
-            let gauge = &self.gateway.metrics.last_archive_pass_seconds;
+            let gauge = &self.metrics.last_archive_pass_seconds;
             gauge
                 .with_label_values::<&str>(&[])
                 .set(time_ms as f64 / 1000.0);
@@ -123,27 +135,17 @@ impl Archiver {
                     .map(|authority| self.anchor_queued_seals(authority)),
             )
             .await;
-            let seal_interval = Duration::from_millis(
-                self.gateway
-                    .client
-                    .get_registry()
-                    .parameters()
-                    .seal_interval_ms,
-            );
+            let seal_interval =
+                Duration::from_millis(self.client.get_registry().parameters().seal_interval_ms);
             sleep((seal_interval / 2).clamp(MIN_PASS_INTERVAL, MAX_PASS_INTERVAL)).await;
         }
     }
 
     /// Returns whether every step succeeded.
     async fn run_pass(&self, cells: &mut BTreeMap<CellId, CellProgress>) -> bool {
-        let cell_scopes = self
-            .gateway
-            .replica
-            .list_cell_ids()
-            .into_iter()
-            .map(Scope::Cell);
+        let cell_scopes = self.replica.list_cell_ids().into_iter().map(Scope::Cell);
         let scopes = Vec::from_iter(cell_scopes.chain([Scope::Global]));
-        let has_quorum = self.gateway.client.refresh_registry(&scopes).await.is_ok();
+        let has_quorum = self.client.refresh_registry(&scopes).await.is_ok();
         let save_registry = async {
             if self.repair_registry().await? {
                 // The storage has lost objects, so any time may lack some.
@@ -158,7 +160,7 @@ impl Archiver {
         };
         let mut is_complete = self.report_step("registry", None, save_registry.await);
         let jobs = Vec::from_iter(
-            (self.gateway.replica.list_cell_ids().into_iter())
+            (self.replica.list_cell_ids().into_iter())
                 .map(|cell| (cell, cells.remove(&cell).unwrap_or_default())),
         );
         let mut results = (stream::iter(jobs).map(|(cell, mut progress)| async move {
@@ -177,7 +179,7 @@ impl Archiver {
     async fn run_cell_pass(&self, cell: CellId, progress: &mut CellProgress) -> bool {
         let now_ms = get_wall_time_ms();
         let is_full = now_ms >= progress.last_full_pass_ms + FULL_PASS_INTERVAL_MS;
-        let lookback_ms = get_lookback_ms(&self.gateway.client.get_registry(), cell);
+        let lookback_ms = get_lookback_ms(&self.client.get_registry(), cell);
         let from_ms = match is_full {
             true => 0,
             false => progress.last_pass_ms.saturating_sub(lookback_ms),
@@ -200,7 +202,7 @@ impl Archiver {
             Some(cell),
             self.copy_segments(cell, from_ms).await,
         );
-        if let Ok(replica) = self.gateway.replica.get_cell(cell) {
+        if let Ok(replica) = self.replica.get_cell(cell) {
             replica.has_archived_seals.send_replace(true);
         }
         is_complete &= self.report_step(
@@ -218,7 +220,7 @@ impl Archiver {
     /// Stores the records again that the archive has lost, and once in [`FULL_PASS_INTERVAL_MS`] the
     /// damaged ones. Returns whether there were any.
     async fn repair_registry(&self) -> Result<bool> {
-        let (registry, now_ms) = (self.gateway.client.get_registry(), get_wall_time_ms());
+        let (registry, now_ms) = (self.client.get_registry(), get_wall_time_ms());
         let mut repaired_count = 0;
         if registry.len() == *self.saved_record_count.lock().await {
             repaired_count += self.archive.save_registry(&registry).await?;
@@ -235,7 +237,7 @@ impl Archiver {
 
     async fn save_new_records(&self) -> Result<()> {
         let mut saved_record_count = self.saved_record_count.lock().await;
-        let registry = self.gateway.client.get_registry();
+        let registry = self.client.get_registry();
         if registry.len() > *saved_record_count {
             (0..self.archive.save_registry(&registry).await?)
                 .for_each(|_| self.count_object("record"));
@@ -251,8 +253,7 @@ impl Archiver {
                 cell = cell.map(|cell| cell.0),
                 "cannot archive {step}: {error:#}"
             );
-            self.gateway
-                .metrics
+            self.metrics
                 .archive_failures
                 .with_label_values(&[step])
                 .inc();
@@ -261,8 +262,7 @@ impl Archiver {
     }
 
     fn count_object(&self, kind: &str) {
-        self.gateway
-            .metrics
+        self.metrics
             .archived_objects
             .with_label_values(&[kind])
             .inc();

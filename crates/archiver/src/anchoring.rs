@@ -4,21 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use pastnet_anchor::{DigestBatch, MAX_TOKEN_BYTES, TimestampRequest, Token, TrustedRoots};
-use pastnet_archive::{DamagedToken, get_tls_provider};
+use anyhow::{Context, Result, anyhow};
+use futures::future::BoxFuture;
+use pastnet_anchor::{DigestBatch, TimestampRequest, Token, TrustedRoots};
+use pastnet_archive::DamagedToken;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Hash;
 use pastnet_evidence::read::SegmentId;
 use pastnet_protocol::CellId;
-use reqwest::Url;
-use reqwest::header::CONTENT_TYPE;
 use tokio::sync::Mutex;
 
-use super::Archiver;
-use crate::config::TimestampAuthority;
+use crate::Archiver;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// The pause after each request and after the start. Sectigo's public service asks for this much.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_BATCH_SEALS: usize = 1024;
@@ -34,51 +31,33 @@ struct SealQueue {
     next_request_at: Instant,
 }
 
+/// The connection to one RFC 3161 server.
+pub trait TimestampTransport: Send + Sync {
+    /// Sends the DER `request`, and returns the server's DER response.
+    fn send_request(&self, request: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>>>;
+}
+
+/// A timestamp authority, and the seals that await its token.
 pub struct Authority {
     name: String,
-    url: Url,
     roots: TrustedRoots,
-    http: reqwest::Client,
+    transport: Box<dyn TimestampTransport>,
     queue: Mutex<SealQueue>,
 }
 
 impl Authority {
-    pub fn load(config: &TimestampAuthority) -> Result<Self> {
-        let TimestampAuthority {
+    /// `name` is part of the tokens' file names, and each token must chain to `roots`.
+    pub fn new(name: String, roots: TrustedRoots, transport: Box<dyn TimestampTransport>) -> Self {
+        Self {
             name,
-            url,
-            root_certificates,
-        } = config;
-        let url = (Url::parse(url)
-            .ok()
-            .filter(|url| ["http", "https"].contains(&url.scheme())))
-        .with_context(|| {
-            format!("the url of timestamp authority {name} is not an http or https URL")
-        })?;
-        let describe_failure = || {
-            format!(
-                "cannot load root_certificates {}",
-                root_certificates.display()
-            )
-        };
-        let pem = std::fs::read(root_certificates).with_context(describe_failure)?;
-        let roots = TrustedRoots::from_pem(&pem).with_context(describe_failure)?;
-        get_tls_provider();
-        let http = reqwest::Client::builder()
-            .timeout(REQUEST_TIMEOUT)
-            .redirect(reqwest::redirect::Policy::none())
-            .build()?;
-        Ok(Self {
-            name: name.clone(),
-            url,
             roots,
-            http,
+            transport,
             queue: Mutex::new(SealQueue {
                 seals: BTreeMap::new(),
                 damaged_seals: BTreeSet::new(),
                 next_request_at: Instant::now() + MIN_REQUEST_INTERVAL,
             }),
-        })
+        }
     }
 
     /// Returns a token over `imprint` that is valid under the configured roots.
@@ -87,29 +66,7 @@ impl Authority {
             imprint,
             nonce: getrandom::u64().map_err(|error| anyhow!("no randomness: {error}"))?,
         };
-        let post = self
-            .http
-            .post(self.url.clone())
-            .header(CONTENT_TYPE, "application/timestamp-query")
-            .body(request.encode()?);
-        // The URL can hold a credential, so errors omit it.
-        let mut response = post
-            .send()
-            .await
-            .and_then(reqwest::Response::error_for_status)
-            .map_err(reqwest::Error::without_url)?;
-        let mut body = Vec::new();
-        while let Some(chunk) = response
-            .chunk()
-            .await
-            .map_err(reqwest::Error::without_url)?
-        {
-            body.extend_from_slice(&chunk);
-            ensure!(
-                body.len() <= MAX_TOKEN_BYTES,
-                "the response exceeds {MAX_TOKEN_BYTES} bytes"
-            );
-        }
+        let body = self.transport.send_request(request.encode()?).await?;
         let token = request.parse_response(&body)?;
         token.verify(&self.roots)?;
         Ok(token)
@@ -118,7 +75,7 @@ impl Authority {
 
 impl Archiver {
     /// Queues the seals of `cell` from `from_ms` on with each authority whose token they lack.
-    pub(super) async fn queue_unanchored_seals(&self, cell: CellId, from_ms: u64) -> Result<()> {
+    pub(crate) async fn queue_unanchored_seals(&self, cell: CellId, from_ms: u64) -> Result<()> {
         if self.authorities.is_empty() {
             return Ok(());
         }
@@ -149,12 +106,12 @@ impl Archiver {
     }
 
     /// Queues the seals that end in `window_ms` with each authority whose tokens of them are all damaged.
-    pub(super) async fn audit_tokens(&self, cell: CellId, window_ms: &Range<u64>) -> Result<()> {
+    pub(crate) async fn audit_tokens(&self, cell: CellId, window_ms: &Range<u64>) -> Result<()> {
         if self.authorities.is_empty() {
             return Ok(());
         }
         let ids = self.archive.list_tokens(cell, window_ms.clone()).await?;
-        let fingerprint = self.gateway.client.get_registry().fingerprint();
+        let fingerprint = self.client.get_registry().fingerprint();
         for ids in ids.chunk_by(|a, b| (a.seal, &a.authority) == (b.seal, &b.authority)) {
             let seal = ids[0].seal;
             let is_issuer = |authority: &&Authority| authority.name == ids[0].authority;
@@ -184,7 +141,7 @@ impl Archiver {
 
     /// Sends `authority` one request, if it has queued seals and its pause is over. After a failure
     /// the seals stay queued, so no pass needs to list them again.
-    pub(super) async fn anchor_queued_seals(&self, authority: &Authority) {
+    pub(crate) async fn anchor_queued_seals(&self, authority: &Authority) {
         let mut queue = authority.queue.lock().await;
         if Instant::now() >= queue.next_request_at {
             let result = self.anchor_batch(authority, &mut queue).await;
@@ -194,19 +151,14 @@ impl Archiver {
         self.report_queue_length(authority, queue.seals.len());
     }
 
-    pub(super) fn report_queue_length(&self, authority: &Authority, seal_count: usize) {
+    pub(crate) fn report_queue_length(&self, authority: &Authority, seal_count: usize) {
         let labels = [&authority.name];
-        (self
-            .gateway
-            .metrics
-            .unanchored_seals
-            .with_label_values(&labels))
-        .set(seal_count as i64);
+        (self.metrics.unanchored_seals.with_label_values(&labels)).set(seal_count as i64);
     }
 
     /// Timestamps the newest seals first, because a token bounds a seal's age only if it is prompt.
     async fn anchor_batch(&self, authority: &Authority, queue: &mut SealQueue) -> Result<()> {
-        let fingerprint = self.gateway.client.get_registry().fingerprint();
+        let fingerprint = self.client.get_registry().fingerprint();
         let mut members = Vec::new();
         for (&(seal, cell), digest) in queue.seals.iter_mut().rev().take(MAX_BATCH_SEALS) {
             if digest.is_none() {

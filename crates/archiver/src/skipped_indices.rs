@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use pastnet_archive::CheckpointId;
 use pastnet_client::Query;
 use pastnet_deployment::time::get_wall_time_ms;
@@ -13,10 +13,8 @@ use pastnet_protocol::{CellId, SensorId};
 use pastnet_storage::SegmentReader;
 use pastnet_verify::CERTIFICATION_DELAY_MS;
 
-use super::{Archiver, RECENT_SEAL_INTERVALS};
-use crate::attestation::Attestation;
-use crate::replica::Detail;
-use crate::scan::LimitedScan;
+use crate::{Archiver, RECENT_SEAL_INTERVALS};
+use pastnet_replica::{Attestation, Detail, LimitedScan};
 
 /// By how much the stations' clocks can lag the gateway's.
 const CLOCK_MARGIN_MS: u64 = 5_000;
@@ -42,7 +40,7 @@ impl PendingRead {
 
 /// Follows the indices of one cell's sensors. After a restart, the recent seals restore it.
 #[derive(Default)]
-pub(super) struct SkippedIndexTracker {
+pub(crate) struct SkippedIndexTracker {
     scanned_roots: BTreeSet<Hash>,
     /// The highest certified index of each sensor, and its timestamp.
     last_readings: BTreeMap<SensorId, (u32, u64)>,
@@ -120,7 +118,7 @@ impl SkippedIndexTracker {
 impl Archiver {
     /// Takes a further checkpoint for each recent one of `seals` that skips an index, once it is due.
     /// Each of `seals` must be among `checkpoints`, so that the archive's coverage does not change.
-    pub(super) async fn cover_skipped_indices(
+    pub(crate) async fn cover_skipped_indices(
         &self,
         cell: CellId,
         mut seals: Vec<SegmentId>,
@@ -172,7 +170,7 @@ impl Archiver {
 
     /// Returns the index and the timestamp of the last certified reading before `start`.
     async fn find_previous_reading(&self, start: &RunStart) -> Result<Option<(u32, u64)>> {
-        let registry = self.gateway.client.get_registry();
+        let registry = self.client.get_registry();
         let Some(definition) = registry.get_sensor(start.sensor) else {
             return Ok(None);
         };
@@ -187,9 +185,8 @@ impl Archiver {
         let mut attestation = Attestation::default();
         let is_earlier = |reading: &Reading| reading.is_certified() && reading.index < start.index;
         let readings = (scan
-            .collect_readings(&self.gateway.replica, &mut attestation, is_earlier)
-            .await)
-            .map_err(|error| anyhow!(error.message))?;
+            .collect_readings(&self.replica, &mut attestation, is_earlier)
+            .await)?;
         ensure!(attestation.has_quorum(), "the cell has no quorum");
         Ok((readings.first()).map(|reading| (reading.index, reading.timestamp_ms)))
     }

@@ -14,11 +14,11 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use super::basis::{Basis, UNCERTIFIED_MS, get_latest_time_ms};
-use super::change_history::{ChangeHistory, ChangedRange};
-use super::database::StoredValue;
-use super::history::HOUR_MS;
-use super::run::Run;
+use crate::basis::{Basis, UNCERTIFIED_MS, get_latest_time_ms};
+use crate::change_history::{ChangeHistory, ChangedRange};
+use crate::database::StoredValue;
+use crate::history::HOUR_MS;
+use crate::run::Run;
 
 /// A longer closed range without readings is stored as one range, and not as empty hours.
 const MAX_EMPTY_HOURS: u64 = 48;
@@ -481,8 +481,8 @@ pub mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
 
-    use super::super::history::Coverage;
     use super::*;
+    use crate::history::Coverage;
 
     /// Returns a reading that is pending in `state` 1, and verified with an ever earlier time in a later one.
     pub fn create_facts(index: u32, timestamp_ms: u64, state: u8) -> ReadingFacts {

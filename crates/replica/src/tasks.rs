@@ -15,8 +15,8 @@ use tokio::sync::Semaphore;
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::Instant;
 
-use super::cell::{Cell, PollStatus};
-use super::{Proof, create_range};
+use crate::cell::{Cell, PollStatus};
+use crate::{Proof, create_range};
 
 /// Below 5 s by the time that an answer takes to leave.
 const PROOF_LIFETIME_MS: u64 = 4750;
@@ -29,7 +29,7 @@ const MAX_UNSTORED_AGE: Duration = Duration::from_secs(300);
 const MAX_UNSTORED_BYTES: usize = 4096;
 /// Requests check the rest of a longer range.
 const MAX_CHECKED_READINGS: usize = 10_000;
-pub(super) const STORE_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const STORE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Starts to follow `cell` on `followers`. Its history comes from `archive` first, while it holds one of `imports`.
 pub async fn start_cell(
@@ -100,7 +100,7 @@ async fn follow_cell(cell: Arc<Cell>, open_ranges: Vec<SensorRange>, options: Fo
 
 impl Cell {
     /// Does the work that is due every [`STORE_INTERVAL`]. It blocks.
-    pub(super) fn store_changes(&self) {
+    pub(crate) fn store_changes(&self) {
         // Loading a range reopens its readings, before a request has to wait for that.
         let ranges = std::mem::take(&mut self.lock_state().unchecked_ranges);
         for range in ranges {

@@ -6,8 +6,7 @@ use pastnet_evidence::{Hash, Registry, Signature, SignatureVerifier, SlotSet, St
 use pastnet_protocol::{CellId, MAX_SLOTS, StationId};
 use pastnet_storage::{Segment, SegmentReader};
 
-use super::Archiver;
-use crate::state::Gateway;
+use crate::Archiver;
 
 impl Archiver {
     /// Adds the signatures in the copies of `stations` to the archived `file` of the seal `id`.
@@ -15,7 +14,7 @@ impl Archiver {
     ///
     /// Each station stores its own choice of `q` or `q + 1` signatures, so declarations can void one
     /// copy and not another.
-    pub(super) async fn merge_signatures(
+    pub(crate) async fn merge_signatures(
         &self,
         cell: CellId,
         id: SegmentId,
@@ -26,7 +25,7 @@ impl Archiver {
             return Ok(());
         }
         let (registry, reader, mut verifier) = (
-            self.gateway.client.get_registry(),
+            self.client.get_registry(),
             SegmentReader::from_bytes(file)?,
             SignatureVerifier::default(),
         );
@@ -44,7 +43,7 @@ impl Archiver {
             if count_trusted_signatures(&registry, cell, &id.root, &signatures) >= slot_count {
                 break;
             }
-            let response = self.gateway.client.request(station, &request).await;
+            let response = self.client.request(station, &request).await;
             stations.retain(|other| *other != station || response.is_ok());
             if let Ok(Response::SegmentChunk { bytes, .. }) = response
                 && let Ok(copy) = SegmentReader::from_bytes(&bytes)
@@ -60,16 +59,16 @@ impl Archiver {
         segment.set_signatures(signatures);
         self.archive.save_segment(cell, &segment).await
     }
-}
 
-pub(super) fn list_member_stations(gateway: &Gateway, cell: CellId) -> Vec<StationId> {
-    let registry = gateway.client.get_registry();
-    let members = registry.get_members(cell).unwrap_or_default();
-    members.iter().map(|member| member.station).collect()
+    pub(crate) fn list_member_stations(&self, cell: CellId) -> Vec<StationId> {
+        let registry = self.client.get_registry();
+        let members = registry.get_members(cell).unwrap_or_default();
+        members.iter().map(|member| member.station).collect()
+    }
 }
 
 /// Counts those of `signatures` of the statement with `root` that no declaration or retirement voids.
-pub(super) fn count_trusted_signatures<'a>(
+pub(crate) fn count_trusted_signatures<'a>(
     registry: &Registry,
     cell: CellId,
     root: &Hash,
@@ -84,7 +83,7 @@ pub(super) fn count_trusted_signatures<'a>(
 
 /// Returns one valid one of `signatures` of `statement` for each slot: an undeclared one if there is
 /// any, and of those the one with the earliest key period.
-pub(super) fn filter_signatures(
+pub(crate) fn filter_signatures(
     registry: &Registry,
     verifier: &mut SignatureVerifier,
     statement: &Statement,

@@ -22,10 +22,10 @@ use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
-use super::cell::{Cell, FORK_MARGIN_MS};
-use super::create_range;
-use super::database::StoredValue;
-use super::series::{Content, Series};
+use crate::cell::{Cell, FORK_MARGIN_MS};
+use crate::create_range;
+use crate::database::StoredValue;
+use crate::series::{Content, Series};
 
 /// The seals of one batch, whose leaves are held in memory together, up to one of these limits.
 const MAX_BATCH_SEALS: usize = 168;
@@ -189,7 +189,7 @@ impl Import {
 
 impl Cell {
     /// Returns the import of the sensors of which the replica may lack more than two seals.
-    pub(super) fn plan_import(&self, registry: &Registry, archive: Archive) -> Option<Import> {
+    pub(crate) fn plan_import(&self, registry: &Registry, archive: Archive) -> Option<Import> {
         let (now_ms, interval_ms) = (get_wall_time_ms(), registry.parameters().seal_interval_ms);
         let imported_ms =
             (self.lock_database().get_entry(0, 0)).map_or(0, |ImportedUntil(time_ms)| time_ms);

@@ -6,13 +6,11 @@ use std::sync::Arc;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{Reading, Sensor, Verdict, hash_leaf};
 use pastnet_protocol::{Decimal, Payload, SensorId};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::attestation::Attestation;
-use crate::error::{ApiError, ApiResult};
-use crate::parameters::decode_cursor;
-use crate::replica::{Detail, Replica};
+use crate::error::ReplicaResult;
+use crate::{Detail, Replica};
 
 const WINDOW_GROWTH_FACTOR: u64 = 8;
 
@@ -47,31 +45,6 @@ impl ReadingKey {
             digest_suffix,
             ..self
         }
-    }
-}
-
-/// Decodes a paging cursor, whose key may be short.
-pub fn decode_key_cursor<T: DeserializeOwned>(text: &str) -> Result<(T, ReadingKey), &'static str> {
-    decode_cursor(text).or_else(|_| {
-        let (series, timestamp_ms, index, payload_digest) = decode_cursor(text)?;
-        let key = ReadingKey {
-            timestamp_ms,
-            index,
-            payload_digest,
-            digest_suffix: None,
-        };
-        Ok((series, key))
-    })
-}
-
-/// Fails if the short key of a cursor matches several selected readings, since it does not tell which
-/// of them the client has.
-pub fn check_cursor_matches(match_count: usize) -> ApiResult<()> {
-    match match_count {
-        0 | 1 => Ok(()),
-        _ => Err(ApiError::invalid(
-            "the cursor is from an earlier release and matches several readings; start again at the first page",
-        )),
     }
 }
 
@@ -137,7 +110,7 @@ impl LimitedScan<'_> {
         replica: &Arc<Replica>,
         attestation: &mut Attestation,
         mut is_selected: impl FnMut(&Reading) -> bool,
-    ) -> ApiResult<Vec<Reading>> {
+    ) -> ReplicaResult<Vec<Reading>> {
         let mut readings: Vec<Reading> = Vec::new();
         let first_length_ms = self
             .definition
@@ -236,7 +209,7 @@ fn split_range(
         .collect()
 }
 
-#[cfg(test)]
+#[cfg(any(test, feature = "test-support"))]
 pub fn create_test_reading(
     index: u32,
     timestamp_ms: u64,

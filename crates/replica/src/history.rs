@@ -9,12 +9,12 @@ use pastnet_protocol::SensorId;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::basis::{Basis, get_latest_time_ms};
-use super::database::{Database, StoredValue};
-use super::run::Run;
-use super::series::needs_reopening;
-use crate::parameters::VerdictSet;
+use crate::basis::{Basis, get_latest_time_ms};
+use crate::database::{Database, StoredValue};
+use crate::run::Run;
+use crate::series::needs_reopening;
 use crate::statistics::Statistics;
+use crate::verdict_set::VerdictSet;
 
 pub const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: u64 = 24 * HOUR_MS;
@@ -339,9 +339,9 @@ impl<'a> History<'a> {
 mod tests {
     use pastnet_evidence::test_support::{CELL, SENSOR, START_MS, TestCell};
 
-    use super::super::series::Series;
-    use super::super::series::tests::create_facts;
     use super::*;
+    use crate::series::Series;
+    use crate::series::tests::create_facts;
 
     #[test]
     fn rollups_cover_whole_hours_and_days_and_follow_a_declaration() {

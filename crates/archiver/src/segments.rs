@@ -12,21 +12,23 @@ use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::{Segment, SegmentReader};
 use tokio::time::timeout;
 
-use super::Archiver;
-use super::signatures::{filter_signatures, list_member_stations};
-use crate::segment_transfer::{download_segment_file, list_station_segments};
+use crate::Archiver;
+use crate::signatures::filter_signatures;
+use pastnet_replica::{download_segment_file, list_station_segments};
 
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 /// After this many failed downloads, a station is not asked again in the pass.
 const MAX_STATION_FAILURES: usize = 3;
 
 impl Archiver {
-    pub(super) async fn copy_segments(&self, cell: CellId, from_ms: u64) -> Result<()> {
-        let registry = self.gateway.client.get_registry();
+    pub(crate) async fn copy_segments(&self, cell: CellId, from_ms: u64) -> Result<()> {
+        let registry = self.client.get_registry();
         let members = registry.get_members(cell).unwrap_or_default();
-        let listings = join_all(members.iter().map(|member| {
-            list_station_segments(&self.gateway.client, member.station, cell, from_ms)
-        }))
+        let listings = join_all(
+            members
+                .iter()
+                .map(|member| list_station_segments(&self.client, member.station, cell, from_ms)),
+        )
         .await;
         let answering: Vec<StationId> = (members.iter().zip(&listings))
             .filter_map(|(member, ids)| ids.is_ok().then_some(member.station))
@@ -89,15 +91,15 @@ impl Archiver {
     ) -> Result<()> {
         if !ids.is_empty() {
             // A cell that has lost seals may have lost the declarations that taint their readings.
-            let client = &self.gateway.client;
+            let client = &self.client;
             client.merge_archived_records(&self.archive.load_registry().await?, true);
             client.restore_records(cell, &[]).await?;
         }
         let (mut stations, mut refused_count) = (stations.to_vec(), 0);
-        let k = self.gateway.client.get_registry().parameters().quorum.k;
+        let k = self.client.get_registry().parameters().quorum.k;
         for &id in ids {
             let bytes = self.archive.read_segment(cell, &id).await?;
-            let client = &self.gateway.client;
+            let client = &self.client;
             let results = join_all(
                 stations
                     .iter()
@@ -140,7 +142,7 @@ impl Archiver {
     }
 
     /// Returns the archived file of the segment `id`, after repairing it if a checksum is wrong.
-    pub(super) async fn read_intact_segment(&self, cell: CellId, id: SegmentId) -> Result<Vec<u8>> {
+    pub(crate) async fn read_intact_segment(&self, cell: CellId, id: SegmentId) -> Result<Vec<u8>> {
         let file = self.archive.read_segment(cell, &id).await?;
         if (SegmentReader::from_bytes(&file).and_then(|reader| reader.verify_checksums())).is_ok() {
             return Ok(file);
@@ -149,10 +151,10 @@ impl Archiver {
     }
 
     /// Returns the archived segment `id`. If that is invalid, replaces it by a member's copy first.
-    pub(super) async fn repair_segment(&self, cell: CellId, id: SegmentId) -> Result<Segment> {
+    pub(crate) async fn repair_segment(&self, cell: CellId, id: SegmentId) -> Result<Segment> {
         let (file, registry) = (
             self.archive.read_segment(cell, &id).await?,
-            self.gateway.client.get_registry(),
+            self.client.get_registry(),
         );
         let verify = move || verify_segment(&registry, cell, id, &file);
         let error = match tokio::task::spawn_blocking(verify).await? {
@@ -160,7 +162,7 @@ impl Archiver {
             Err(error) => error,
         };
         let root = hex::encode(id.root);
-        let stations = list_member_stations(&self.gateway, cell);
+        let stations = self.list_member_stations(cell);
         let Some(segment) =
             (self.download_from_any(cell, id, &stations, &mut BTreeMap::new())).await
         else {
@@ -176,7 +178,7 @@ impl Archiver {
     }
 
     /// Returns the statement of an archived segment.
-    pub(super) async fn read_statement(&self, cell: CellId, id: &SegmentId) -> Result<Statement> {
+    pub(crate) async fn read_statement(&self, cell: CellId, id: &SegmentId) -> Result<Statement> {
         Ok(SegmentReader::from_bytes(&self.archive.read_segment(cell, id).await?)?.statement())
     }
 
@@ -202,7 +204,7 @@ impl Archiver {
                 Ok(copy) => best = best.into_iter().chain([copy]).min_by_key(|copy| copy.1),
                 Err(error) => {
                     *failure_count += 1;
-                    let name = get_station_name(&self.gateway.client.get_registry(), station);
+                    let name = get_station_name(&self.client.get_registry(), station);
                     tracing::warn!(
                         "{name} did not deliver segment {}: {error:#}",
                         hex::encode(id.root)
@@ -220,15 +222,15 @@ impl Archiver {
         cell: CellId,
         id: SegmentId,
     ) -> Result<(Segment, usize)> {
-        let file = download_segment_file(&self.gateway.client, station, cell, id).await?;
-        let registry = self.gateway.client.get_registry();
+        let file = download_segment_file(&self.client, station, cell, id).await?;
+        let registry = self.client.get_registry();
         tokio::task::spawn_blocking(move || verify_segment(&registry, cell, id, &file)).await?
     }
 }
 
 /// Returns whether a slot of `cell` got a new holder so close to `time_ms` that signatures of that time
 /// by the previous holder may no longer count.
-pub(super) fn is_near_replacement(registry: &Registry, cell: CellId, time_ms: u64) -> bool {
+pub(crate) fn is_near_replacement(registry: &Registry, cell: CellId, time_ms: u64) -> bool {
     let margin_ms = pastnet_evidence::KEY_PERIOD_MS + 3 * registry.parameters().seal_interval_ms;
     let members = registry.get_members(cell).unwrap_or_default();
     members

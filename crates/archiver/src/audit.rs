@@ -13,9 +13,9 @@ use pastnet_evidence::{
 use pastnet_protocol::{CellId, SensorId, StationId};
 use rangemap::RangeSet;
 
-use super::checkpoints::get_coverage_end_ms;
-use super::signatures::{count_trusted_signatures, list_member_stations};
-use super::{Archiver, RECENT_SEAL_INTERVALS};
+use crate::checkpoints::get_coverage_end_ms;
+use crate::signatures::count_trusted_signatures;
+use crate::{Archiver, RECENT_SEAL_INTERVALS};
 
 /// The length of the time window that is audited at once.
 const WINDOW_SEAL_INTERVALS: u64 = 8;
@@ -27,7 +27,7 @@ type SensorCoverage = BTreeMap<SensorId, RangeSet<u64>>;
 
 /// The time ranges of one cell that await an audit. Each is audited from its end backwards.
 #[derive(Default)]
-pub(super) struct AuditQueue {
+pub(crate) struct AuditQueue {
     /// The ranges that are recent at the start, that a new record concerns, or whose audit has failed.
     urgent_ranges_ms: VecDeque<Range<u64>>,
     /// The remainder of the present audit of the whole history.
@@ -117,7 +117,7 @@ impl AuditQueue {
 impl Archiver {
     /// Audits the next windows of `queue`. A window that fails is audited again in the next pass.
     /// The pass has covered the time from `from_ms` on.
-    pub(super) async fn audit_cell(
+    pub(crate) async fn audit_cell(
         &self,
         cell: CellId,
         from_ms: u64,
@@ -125,12 +125,12 @@ impl Archiver {
     ) -> Result<()> {
         let checkpoints = (self.archive.list_checkpoints(cell, from_ms..u64::MAX)).await?;
         if !checkpoints.is_empty() {
-            let registry = self.gateway.client.get_registry();
+            let registry = self.client.get_registry();
             queue.plan_ranges((&registry, cell), &checkpoints, from_ms == 0);
         }
         let mut windows_ms = Vec::new();
         let result = self.take_windows(cell, queue, &mut windows_ms).await;
-        let (mut result, mut stations) = (result, list_member_stations(&self.gateway, cell));
+        let (mut result, mut stations) = (result, self.list_member_stations(cell));
         for window_ms in windows_ms {
             let seals = (self.audit_segments(cell, &window_ms, &mut stations)).await;
             let checkpoints = self.audit_checkpoints(cell, &window_ms).await;
@@ -170,7 +170,7 @@ impl Archiver {
         cell: CellId,
         range_ms: &mut Range<u64>,
     ) -> Result<Range<u64>> {
-        let registry = self.gateway.client.get_registry();
+        let registry = self.client.get_registry();
         let length_ms =
             (registry.parameters().seal_interval_ms).saturating_mul(WINDOW_SEAL_INTERVALS);
         let end_ms = range_ms.end;
@@ -203,7 +203,7 @@ impl Archiver {
             let audit_segment = async {
                 let (segment, registry) = (
                     self.repair_segment(cell, id).await?,
-                    self.gateway.client.get_registry(),
+                    self.client.get_registry(),
                 );
                 if count_trusted_signatures(&registry, cell, &id.root, segment.signatures())
                     <= registry.parameters().quorum.k.into()
@@ -219,7 +219,7 @@ impl Archiver {
 
     /// Replaces the invalid checkpoints that overlap `window_ms`, and reads what none covers.
     async fn audit_checkpoints(&self, cell: CellId, window_ms: &Range<u64>) -> Result<()> {
-        let registry = self.gateway.client.get_registry();
+        let registry = self.client.get_registry();
         // A sensor's coverage must continue from the previous window, even before its installation.
         let listed_ms = window_ms.start.saturating_sub(1)..window_ms.end;
         let ids = (self.archive.list_current_checkpoints(cell, listed_ms)).await?;
@@ -259,7 +259,7 @@ impl Archiver {
         id: &CheckpointId,
         content: Result<Checkpoint>,
     ) -> Result<Checkpoint> {
-        let (registry, range_ms) = (self.gateway.client.get_registry(), id.get_range_ms());
+        let (registry, range_ms) = (self.client.get_registry(), id.get_range_ms());
         let sensors: Vec<SensorId> = match content {
             Ok(checkpoint) => (checkpoint.pages.iter())
                 .flat_map(|page| &page.ranges)

@@ -12,26 +12,26 @@ use pastnet_protocol::SensorId;
 use rangemap::RangeSet;
 use tokio::time::Instant;
 
-use super::basis::Basis;
-use super::history::{Coverage, History, load_hours};
-use super::series::{Content, has_verified_row, is_overlapping, needs_reopening};
-use super::{Cell, Proof};
 use crate::attestation::Attestation;
+use crate::basis::Basis;
+use crate::history::{Coverage, History, load_hours};
+use crate::series::{Content, has_verified_row, is_overlapping, needs_reopening};
 use crate::statistics::Statistics;
+use crate::{Cell, Proof};
 
 /// A reopened range that the follower has not delivered for this long is no longer served as `pending`.
 const MAX_REOPENED_AGE: Duration = Duration::from_secs(30);
 
 /// One cell under the registry as it was after `proof`.
 pub struct Snapshot<'a> {
-    pub(super) cell: &'a Cell,
+    pub(crate) cell: &'a Cell,
     pub registry: Arc<Registry>,
     /// Without one, every verdict is `pending`.
-    pub(super) proof: Option<Proof>,
+    pub(crate) proof: Option<Proof>,
     /// The time of the last change before the snapshot. `registry` has every record logged by then.
-    pub(super) logged_until_ms: u64,
+    pub(crate) logged_until_ms: u64,
     /// A lagging range that is complete only as of an earlier time counts as expired.
-    pub(super) min_as_of_ms: u64,
+    pub(crate) min_as_of_ms: u64,
 }
 
 /// What the replica has of a range.
@@ -42,11 +42,11 @@ pub struct LoadedRange {
     /// The end of the loaded part.
     pub until_ms: u64,
     /// The earliest time as of which a part is complete, apart from the following.
-    pub(super) as_of_ms: u64,
+    pub(crate) as_of_ms: u64,
     /// The parts that have not been read.
     pub unknown_ms: RangeSet<u64>,
     /// The parts whose readings are not complete as of a recent proof.
-    pub(super) expired_ms: RangeSet<u64>,
+    pub(crate) expired_ms: RangeSet<u64>,
     /// Whether a reading is `pending` only until the follower has looked for further evidence.
     pub has_reopened_part: bool,
 }
@@ -87,7 +87,7 @@ impl Snapshot<'_> {
     }
 
     /// Returns whether a lagging range that is complete as of `proof` may be served.
-    pub(super) fn accepts_proof(&self, proof: &Proof) -> bool {
+    pub(crate) fn accepts_proof(&self, proof: &Proof) -> bool {
         proof.is_recent() && proof.as_of_ms >= self.min_as_of_ms
     }
 

@@ -18,10 +18,10 @@ use pastnet_storage::Segment;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::cell::Cell;
-use super::create_range;
-use super::series::{Content, is_overlapping};
+use crate::cell::Cell;
+use crate::create_range;
 use crate::segment_transfer::{download_segment_file, list_station_segments};
+use crate::series::{Content, is_overlapping};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(200);
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);

@@ -12,10 +12,10 @@ use pastnet_protocol::SensorId;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
 
-use super::snapshot::Snapshot;
-use super::{Replica, create_range};
 use crate::attestation::Attestation;
-use crate::error::ApiResult;
+use crate::error::ReplicaResult;
+use crate::snapshot::Snapshot;
+use crate::{Replica, create_range};
 
 const PAGE_READINGS: usize = 50_000;
 /// Bounds the time that a page of empty ranges takes.
@@ -89,7 +89,10 @@ impl Replica {
 
 impl PageReader {
     /// Returns the next page, and adds it to `attestation`. Without a quorum, its readings are pending.
-    pub async fn read_page(&mut self, attestation: &mut Attestation) -> ApiResult<Option<Page>> {
+    pub async fn read_page(
+        &mut self,
+        attestation: &mut Attestation,
+    ) -> ReplicaResult<Option<Page>> {
         loop {
             if let Some(remote) = &mut self.remote {
                 match remote.next().await {
@@ -258,9 +261,9 @@ mod tests {
     use pastnet_evidence::test_support::{CELL, SENSOR, START_MS, TestCell};
     use pastnet_transport::{RequestClient, TransportKey};
 
-    use super::super::database::Database;
-    use super::super::{Cell, Proof};
     use super::*;
+    use crate::database::Database;
+    use crate::{Cell, Proof};
 
     const HEADER_MS: u64 = START_MS + 10_000;
 

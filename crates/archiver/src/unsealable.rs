@@ -9,20 +9,17 @@ use pastnet_evidence::read::{Request, Response, SensorRange};
 use pastnet_evidence::{Hash, hash_leaf};
 use pastnet_protocol::CellId;
 
-use super::Archiver;
+use crate::Archiver;
 
 impl Archiver {
     /// Returns each range before `to_ms` in which `cell` keeps such certificates, ascending in time,
     /// and the name that its checkpoint has in place of a seal's root.
-    pub(super) async fn list_unsealable_ranges(
+    pub(crate) async fn list_unsealable_ranges(
         &self,
         cell: CellId,
         to_ms: u64,
     ) -> Result<Vec<(SensorRange, Hash)>> {
-        let (client, request) = (
-            &self.gateway.client,
-            Request::ListUnsealable { cell, to_ms },
-        );
+        let (client, request) = (&self.client, Request::ListUnsealable { cell, to_ms });
         let registry = client.get_registry();
         let members = registry.get_members(cell).unwrap_or_default().iter();
         let responses = join_all(members.map(|member| client.request(member.station, &request)));

@@ -10,8 +10,8 @@ use std::sync::LazyLock;
 use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 
-use super::change_history::ChangedRange;
-use super::snapshot::Snapshot;
+use crate::change_history::ChangedRange;
+use crate::snapshot::Snapshot;
 
 /// Covers the differences of the stations' clocks, the life of a proof, and the time until every slot
 /// lists what one does.

@@ -14,12 +14,12 @@ use pastnet_protocol::{CellId, SensorId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::basis::{Basis, digest_captures};
-use super::database::Database;
-use super::history::History;
-use super::run::Run;
-use super::series::{Content, OpenRange, Series};
-use super::{Proof, lock_mutex};
+use crate::basis::{Basis, digest_captures};
+use crate::database::Database;
+use crate::history::History;
+use crate::run::Run;
+use crate::series::{Content, OpenRange, Series};
+use crate::{Proof, lock_mutex};
 
 /// Requests wait for a cell's first proof until this long after the start, and for a later one until
 /// [`RENEWAL_TIMEOUT`] after the expiry. After that, or once the polls have failed, none waits.
@@ -33,13 +33,13 @@ const EXTRA_POLL_BURST: u32 = 16;
 /// The follower rounds its times down to this.
 const CLOCK_RESOLUTION: Duration = Duration::from_millis(1);
 /// How long before the time of a declaration a fork may have begun.
-pub(super) const FORK_MARGIN_MS: u64 = 3_600_000;
+pub(crate) const FORK_MARGIN_MS: u64 = 3_600_000;
 /// Bounds the time for which one transaction keeps requests from the database.
 const MAX_SERIES_PER_TRANSACTION: usize = 128;
 
 /// The outcome of the polls so far.
 #[derive(Clone, Copy, Default)]
-pub(super) struct PollStatus {
+pub(crate) struct PollStatus {
     pub proof: Option<Proof>,
     /// The time that the quorum of `proof` took.
     pub latency: Duration,
@@ -50,7 +50,7 @@ pub(super) struct PollStatus {
 type LaggingRange = (Range<u64>, Option<Proof>);
 
 #[derive(Default)]
-pub(super) struct CellState {
+pub(crate) struct CellState {
     pub series: SensorMap<Series>,
     /// The length of the registry that the bases in `series` are of.
     pub registry_length: usize,
@@ -76,13 +76,13 @@ pub(super) struct CellState {
 
 pub struct Cell {
     pub id: CellId,
-    pub(super) client: Client,
+    pub(crate) client: Client,
     /// Lock this before `state`. Runs that were taken from `state` are stored under the same lock.
     database: Mutex<Database>,
     state: Mutex<CellState>,
-    pub(super) status: watch::Sender<PollStatus>,
+    pub(crate) status: watch::Sender<PollStatus>,
     /// Asks the follower to take `reopened_ranges`, and to poll at once.
-    pub(super) poll_request: Notify,
+    pub(crate) poll_request: Notify,
     /// Whether the archiver has tried to copy every seal that the stations had at its start.
     pub has_archived_seals: watch::Sender<bool>,
     started_at: Instant,
@@ -173,7 +173,7 @@ impl CellState {
 }
 
 impl Cell {
-    pub(super) fn new(id: CellId, client: Client, database: Database) -> Self {
+    pub(crate) fn new(id: CellId, client: Client, database: Database) -> Self {
         Self {
             id,
             client,
@@ -187,11 +187,11 @@ impl Cell {
         }
     }
 
-    pub(super) fn lock_state(&self) -> MutexGuard<'_, CellState> {
+    pub(crate) fn lock_state(&self) -> MutexGuard<'_, CellState> {
         lock_mutex(&self.state)
     }
 
-    pub(super) fn lock_database(&self) -> MutexGuard<'_, Database> {
+    pub(crate) fn lock_database(&self) -> MutexGuard<'_, Database> {
         lock_mutex(&self.database)
     }
 
@@ -266,7 +266,7 @@ impl Cell {
     }
 
     /// Loads the series of new sensors, and logs the effects of new records. Returns the registry.
-    pub(super) fn apply_records(&self) -> std::sync::Arc<Registry> {
+    pub(crate) fn apply_records(&self) -> std::sync::Arc<Registry> {
         let registry = self.client.get_registry();
         if self.lock_state().registry_length >= registry.len() {
             return registry;
@@ -371,7 +371,7 @@ impl Cell {
 
     /// Stores the series that have differed from their entries for `max_age`, and enough of the next
     /// ones that calls every `interval` write at an even rate.
-    pub(super) fn store_due_series(&self, max_age: Duration, interval: Duration) {
+    pub(crate) fn store_due_series(&self, max_age: Duration, interval: Duration) {
         let mut state = self.lock_state();
         let due_count =
             (state.store_queue).partition_point(|(changed_at, _)| changed_at.elapsed() >= max_age);
@@ -391,7 +391,7 @@ impl Cell {
         self.store_series(&sensors);
     }
 
-    pub(super) fn store_series(&self, sensors: &[SensorId]) {
+    pub(crate) fn store_series(&self, sensors: &[SensorId]) {
         for sensors in sensors.chunks(MAX_SERIES_PER_TRANSACTION) {
             let registry = self.client.get_registry();
             let cell_basis = Basis::from_cell(&registry, self.id);

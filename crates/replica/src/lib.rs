@@ -5,20 +5,27 @@
 //! nothing is missing or newly declared. [`import`] takes the history from the archive. Whatever the
 //! replica still lacks, a [`read::PageReader`] takes from the stations. `docs/replica.md` describes the whole.
 
+mod attestation;
 mod basis;
 mod cell;
 mod change_history;
 mod chunks;
 mod database;
+mod error;
+mod evaluation;
 mod feed;
 mod forks;
 mod history;
 mod import;
 mod read;
 mod run;
+mod scan;
+mod segment_transfer;
 mod series;
 mod snapshot;
+mod statistics;
 mod tasks;
+mod verdict_set;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -28,7 +35,6 @@ use std::thread::available_parallelism;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use axum::http::StatusCode;
 use futures::future::join_all;
 use pastnet_archive::Archive;
 use pastnet_client::Client;
@@ -39,16 +45,25 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-pub use self::cell::Cell;
-pub use self::change_history::ChangedRange;
-pub use self::feed::Mark;
-pub use self::history::{HOUR_MS, ROLLUP_LENGTHS_MS};
-pub use self::read::Detail;
-pub use self::series::has_verified_row;
-pub use self::snapshot::Snapshot;
-use crate::Config;
-use crate::attestation::Attestation;
-use crate::error::{ApiError, ApiResult};
+pub use crate::attestation::Attestation;
+pub use crate::cell::Cell;
+pub use crate::change_history::ChangedRange;
+pub use crate::error::{ReplicaError, ReplicaResult};
+pub use crate::evaluation::{RowValues, SpanEvaluator};
+pub use crate::feed::Mark;
+pub use crate::history::{HOUR_MS, ROLLUP_LENGTHS_MS};
+pub use crate::read::Detail;
+#[cfg(feature = "test-support")]
+pub use crate::scan::create_test_reading;
+pub use crate::scan::{
+    LimitedScan, ReadingKey, count_expected_readings, get_channel_value, get_proof_rank,
+    split_claimed_value,
+};
+pub use crate::segment_transfer::{download_segment_file, list_station_segments};
+pub use crate::series::has_verified_row;
+pub use crate::snapshot::Snapshot;
+pub use crate::statistics::Statistics;
+pub use crate::verdict_set::{VerdictSet, get_verdict_index};
 
 /// The file with the key that authenticates the replica, beside its directory.
 const KEY_FILE_NAME: &str = "replica.key";
@@ -127,22 +142,18 @@ fn start_follower_runtime() -> std::io::Result<Handle> {
 }
 
 impl Replica {
-    /// Opens the replica in `gateway_directory`, and starts to follow the known cells.
+    /// Opens the replica in `gateway_directory/name`, and starts to follow `served_cells`, or every cell if it is empty.
     pub fn open(
         client: Client,
         archive: Option<Archive>,
         gateway_directory: &Path,
-        config: &Config,
+        name: &str,
+        served_cells: Vec<CellId>,
     ) -> Result<Self> {
-        let served_cells = Vec::from_iter(config.cells.iter().copied().map(CellId));
         let known_cells = client.get_registry().list_cells();
         if let Some(cell) = served_cells.iter().find(|cell| !known_cells.contains(cell)) {
             bail!("cells has {}, which is not a cell of the registry", cell.0);
         }
-        // An additional gateway on this machine has a replica of its own.
-        let name = (config.listen).map_or("replica".to_owned(), |address| {
-            format!("replica-{}", address.port())
-        });
         let directory = gateway_directory.join(name);
         std::fs::create_dir_all(&directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
@@ -156,7 +167,7 @@ impl Replica {
             archive,
             imports: Arc::new(Semaphore::new(MAX_IMPORTS)),
         };
-        (replica.list_cells()).map_err(|error| anyhow::anyhow!(error.message))?;
+        replica.list_cells()?;
         Ok(replica)
     }
 
@@ -171,17 +182,9 @@ impl Replica {
     }
 
     /// Returns the cell `id`, which is in the registry, and starts to follow it if it is new.
-    pub fn get_cell(&self, id: CellId) -> ApiResult<Arc<Cell>> {
+    pub fn get_cell(&self, id: CellId) -> ReplicaResult<Arc<Cell>> {
         if !self.is_served(id) {
-            let message = format!(
-                "the selection needs cell {}, which this gateway does not serve",
-                id.0
-            );
-            return Err(ApiError::new(
-                StatusCode::MISDIRECTED_REQUEST,
-                "cell_not_served",
-                message,
-            ));
+            return Err(ReplicaError::CellNotServed(id));
         }
         let mut cells = lock_mutex(&self.cells);
         if let Some(cell) = cells.get(&id) {
@@ -194,7 +197,7 @@ impl Replica {
             self.directory.join(format!("cell-{}.sqlite", id.0)),
             &secret,
         )
-        .map_err(ApiError::internal)?;
+        .map_err(ReplicaError::Database)?;
         let cell = Arc::new(Cell::new(id, self.client.clone(), database));
         tokio::spawn(tasks::start_cell(
             cell.clone(),
@@ -206,7 +209,7 @@ impl Replica {
     }
 
     /// Returns every served cell.
-    pub fn list_cells(&self) -> ApiResult<Vec<Arc<Cell>>> {
+    pub fn list_cells(&self) -> ReplicaResult<Vec<Arc<Cell>>> {
         let ids = self.list_cell_ids();
         ids.into_iter().map(|id| self.get_cell(id)).collect()
     }
@@ -216,7 +219,7 @@ impl Replica {
         loop {
             tokio::time::sleep(tasks::STORE_INTERVAL).await;
             let cells = self.list_cells().unwrap_or_else(|error| {
-                tracing::warn!("{}", error.message);
+                tracing::warn!("{error}");
                 lock_mutex(&self.cells).values().cloned().collect()
             });
             let store_changes = move || cells.iter().for_each(|cell| cell.store_changes());
@@ -228,11 +231,11 @@ impl Replica {
     pub async fn attest_cells(
         &self,
         ids: impl IntoIterator<Item = CellId>,
-    ) -> ApiResult<Attestation> {
+    ) -> ReplicaResult<Attestation> {
         let cells: Vec<_> = ids
             .into_iter()
             .map(|id| self.get_cell(id))
-            .collect::<ApiResult<_>>()?;
+            .collect::<ReplicaResult<_>>()?;
         let mut attestation = Attestation::default();
         let proofs = join_all(cells.iter().map(|cell| async {
             cell.request_extra_poll().await;
