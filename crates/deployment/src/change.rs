@@ -376,6 +376,7 @@ impl ChangeBuilder {
                 .unwrap_or_else(|| get_default_window_length(spec.sample_period_ms)),
             installed_at_ms: self.now_ms,
             predecessor,
+            ids: Default::default(),
             attributes: spec.attributes.clone(),
         }
     }

@@ -120,6 +120,7 @@ pub fn create_sensor(name: &str) -> Sensor {
         window_length: 5,
         installed_at_ms: START_MS,
         predecessor: None,
+        ids: Default::default(),
         attributes: Attributes::new(),
     }
 }

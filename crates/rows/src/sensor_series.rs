@@ -49,7 +49,7 @@ impl<'a> SensorSeries<'a> {
     pub fn new(registry: &'a Registry, sensor: SensorId) -> Self {
         let records = registry.list_series_records(sensor).into_iter();
         let entries =
-            (records.filter(|stored| stored.withdrawal.is_none())).map(|stored| EffectiveEntry {
+            (records.filter(|stored| stored.is_in_force())).map(|stored| EffectiveEntry {
                 id: stored.record.id(),
                 entry: stored.entry,
             });

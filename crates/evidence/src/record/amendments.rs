@@ -31,10 +31,13 @@ pub struct SensorAmendment {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FieldValue {
+    /// The name of the site. It is also its id, unless a `SiteId` follows.
     Site(String),
+    SiteId(String),
     Coordinates(Option<Coordinates>),
-    /// The name of a channel's variable.
+    /// The name of a channel's variable. It is also its id, unless a `VariableId` follows.
     Variable(u8, String),
+    VariableId(u8, String),
     /// The unit of a channel's variable.
     Unit(u8, String),
     /// An attribute's name and value. An empty value removes it.
@@ -42,10 +45,17 @@ pub enum FieldValue {
 }
 
 impl FieldValue {
+    /// Returns whether this is a stable id, which people neither type nor see.
+    pub fn is_id(&self) -> bool {
+        matches!(self, Self::SiteId(_) | Self::VariableId(..))
+    }
+
     /// Returns the field's name for people. Channels are counted from 1.
     pub fn format_field(&self) -> String {
         match self {
             Self::Site(_) => "site".to_owned(),
+            Self::SiteId(_) => "site id".to_owned(),
+            Self::VariableId(channel, _) => format!("variable id {}", u16::from(*channel) + 1),
             Self::Coordinates(_) => "coordinates".to_owned(),
             Self::Variable(channel, _) => format!("variable {}", u16::from(*channel) + 1),
             Self::Unit(channel, _) => format!("unit {}", u16::from(*channel) + 1),
@@ -60,6 +70,8 @@ impl FieldValue {
                 .map(|point| format!("{}, {}", point.latitude, point.longitude))
                 .unwrap_or_default(),
             Self::Site(value)
+            | Self::SiteId(value)
+            | Self::VariableId(_, value)
             | Self::Variable(_, value)
             | Self::Unit(_, value)
             | Self::Attribute(_, value) => value.clone(),
@@ -72,12 +84,29 @@ impl Sensor {
     pub fn replace_field(&mut self, value: FieldValue) -> Option<FieldValue> {
         use std::mem::replace;
         Some(match value {
-            FieldValue::Site(site) => FieldValue::Site(replace(&mut self.site, site)),
+            FieldValue::Site(site) => {
+                self.ids.site = None;
+                FieldValue::Site(replace(&mut self.site, site))
+            }
+            FieldValue::SiteId(id) => {
+                let previous = self.get_site_id().to_owned();
+                self.ids.site = Some(id).filter(|id| *id != self.site);
+                FieldValue::SiteId(previous)
+            }
+            FieldValue::VariableId(channel, id) => {
+                let name = &self.variables.get(usize::from(channel))?.name;
+                let previous = match id == *name {
+                    true => self.ids.variables.remove(&channel),
+                    false => self.ids.variables.insert(channel, id),
+                };
+                FieldValue::VariableId(channel, previous.unwrap_or_else(|| name.clone()))
+            }
             FieldValue::Coordinates(point) => {
                 FieldValue::Coordinates(replace(&mut self.coordinates, point))
             }
             FieldValue::Variable(channel, name) => {
                 let variable = Arc::make_mut(&mut self.variables).get_mut(usize::from(channel))?;
+                self.ids.variables.remove(&channel);
                 FieldValue::Variable(channel, replace(&mut variable.name, name))
             }
             FieldValue::Unit(channel, unit) => {

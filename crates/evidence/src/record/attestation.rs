@@ -89,6 +89,7 @@ pub(super) fn parse(envelope: Envelope) -> Result<ParsedRecord> {
             RecordBody::Attestation(attestation),
         ),
         has_withheld_entries: false,
+        renamed_entries: Default::default(),
         endorsements: endorsements.into_iter().map(|text| text.0).collect(),
         proof: None,
     })

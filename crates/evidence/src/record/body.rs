@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::stations::{self, validate_backhaul_addresses};
 use super::{
-    AddressChange, Amendment, Attestation, Scope, SensorBatch, SeriesRecord, SiteList, Station,
-    hex_list,
+    AddressChange, Amendment, Attestation, FieldValue, Scope, SensorBatch, SeriesRecord, SiteLink,
+    SiteList, SiteSeriesRecord, Station, hex_list,
 };
 use crate::{Hash, SlotId, get_key_period};
 
@@ -29,7 +29,10 @@ pub enum RecordBody {
     EndOfService(EndOfService),
     Activation(Activation),
     Amendment(Amendment),
+    /// The form of releases up to 0.5.0, which names devices.
     Series(SeriesRecord),
+    SiteSeries(SiteSeriesRecord),
+    SiteLink(SiteLink),
     Sites(SiteList),
     AddressChange(AddressChange),
     /// The IANA name of the zone in which people type local times.
@@ -385,6 +388,8 @@ impl RecordBody {
             Self::Activation(_) => "activation",
             Self::Amendment(_) => "amendment",
             Self::Series(_) => "series",
+            Self::SiteSeries(_) => "site_series",
+            Self::SiteLink(_) => "site_link",
             Self::Sites(_) => "sites",
             Self::AddressChange(_) => "address_change",
             Self::TimeZone(_) => "time_zone",
@@ -408,6 +413,15 @@ impl RecordBody {
     /// Returns the least format version that can express this body.
     pub(super) fn get_version(&self) -> u8 {
         match self {
+            Self::SiteSeries(_) | Self::SiteLink(_) => 7,
+            Self::Sensors(batch) if batch.sensors.iter().flatten().any(|it| !it.ids.is_empty()) => {
+                7
+            }
+            Self::Amendment(amendment)
+                if (amendment.sensors.iter().flat_map(|it| &it.changes)).any(FieldValue::is_id) =>
+            {
+                7
+            }
             Self::RecordList(_) | Self::Lease(_) => 6,
             Self::RootList(list) if list.survivor.is_some() => 6,
             Self::Sensors(batch) if batch.key_epoch > 0 => 6,
@@ -448,10 +462,12 @@ impl RecordBody {
             | Self::EndOfService(_)
             | Self::Activation(_)
             | Self::Series(_)
+            | Self::SiteSeries(_)
             | Self::Sites(_)
             | Self::AddressChange(_)
             | Self::TimeZone(_) => false,
             Self::Amendment(amendment) => amendment.corrected_from_ms.is_some(),
+            Self::SiteLink(link) => link.migration.is_some(),
             _ => true,
         }
     }
@@ -465,7 +481,9 @@ impl RecordBody {
     /// notaries attest every such record, and summaries list its attestations.
     pub fn needs_stored_time(&self) -> bool {
         match self {
-            Self::DeliveryLimit(_) | Self::Amendment(_) | Self::Series(_) => true,
+            Self::DeliveryLimit(_) | Self::Amendment(_) | Self::Series(_) | Self::SiteSeries(_) => {
+                true
+            }
             Self::EndOfService(end) => matches!(end.device, Device::Sensor(_)),
             _ => false,
         }
@@ -491,6 +509,7 @@ impl RecordBody {
             | Self::Replacement(Replacement { reason, .. })
             | Self::Recovery(Recovery { reason, .. }) => Some(reason),
             Self::Series(series) => Some(&series.entry.as_ref()?.reason),
+            Self::SiteSeries(body) => Some(&body.entry.as_ref()?.series.reason),
             _ => None,
         }
     }
@@ -502,7 +521,10 @@ impl RecordBody {
                 subject: Subject::Sensors(sensors),
                 ..
             })
-            | Self::Series(SeriesRecord { sensors, .. }) => sensors
+            | Self::Series(SeriesRecord { sensors, .. })
+            | Self::SiteLink(SiteLink {
+                devices: sensors, ..
+            }) => sensors
                 .first()
                 .map_or(Scope::Global, |sensor| Scope::Cell(sensor.cell())),
             Self::Withdrawal(withdrawal) => withdrawal.scope,
@@ -514,6 +536,7 @@ impl RecordBody {
                 .map_or(Scope::Global, |first| Scope::Cell(first.sensor.cell())),
             Self::Activation(activation) => activation.scope,
             Self::Attestation(attestation) => Scope::Cell(attestation.cell),
+            Self::SiteSeries(body) => Scope::Cell(body.home.cell()),
             Self::Sites(list) => Scope::Cell(list.cell),
             Self::Rekeys(rekeys) => Scope::Cell(rekeys.cell),
             _ => Scope::Global,
@@ -558,6 +581,12 @@ impl RecordBody {
             Self::Series(series) => {
                 require_one_cell("sensors of a series record", series.sensors.iter().copied())?;
                 series.entry.iter().try_for_each(|entry| entry.validate())
+            }
+            Self::SiteSeries(body) => {
+                (body.entry.iter()).try_for_each(|entry| entry.series.validate())
+            }
+            Self::SiteLink(link) => {
+                require_one_cell("linked devices", link.devices.iter().copied())
             }
             Self::Sites(list) => list.sites.iter().try_for_each(|site| {
                 match site.devices.iter().any(|device| device.cell() == list.cell) {

@@ -174,6 +174,7 @@ pub(super) fn parse(envelope: Envelope) -> Result<ParsedRecord> {
         envelope,
         content: Content::new(claim.at_ms, None, RecordBody::Declaration(declaration)),
         has_withheld_entries: false,
+        renamed_entries: Default::default(),
         endorsements,
         proof: Some(Box::new(CompromiseProof { claim, findings })),
     })

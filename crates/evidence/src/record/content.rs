@@ -172,15 +172,18 @@ impl<'a> ContentText<'a> {
         match version {
             1 if self.entries.is_empty() => version_1::parse(&self.skeleton).map_err(convert_error),
             1 => Err(Error::malformed(FORMAT, "version 1 has no entries")),
-            2..=6 => {
+            2..=7 => {
                 let skeleton: Skeleton<RecordBody, IgnoredAny> =
                     serde_json::from_str(&self.skeleton).map_err(convert_error)?;
                 let mut body = skeleton.header;
-                if body.get_version() != version {
+                // Stable ids raise the version, and an entry that has them can be withheld.
+                let may_withhold_ids = version == 7
+                    && matches!(body, RecordBody::Sensors(_) | RecordBody::Amendment(_));
+                body.decode_entries(&self.entries).map_err(convert_error)?;
+                if body.get_version() != version && !may_withhold_ids {
                     let cause = format!("its content is not of version {version}");
                     return Err(Error::malformed(FORMAT, cause));
                 }
-                body.decode_entries(&self.entries).map_err(convert_error)?;
                 Ok(Content::new(
                     skeleton.issued_at_ms,
                     skeleton.supersedes,

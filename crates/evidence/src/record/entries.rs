@@ -12,6 +12,8 @@ use super::{Device, RecordBody, Station, Subject};
 /// Whom an entry describes.
 pub(crate) enum EntrySubject {
     Sensors(Vec<SensorId>),
+    /// A series record that is stored under these sensors.
+    Series(Vec<SensorId>),
     /// The members of a cell.
     Cell(CellId),
     /// The reason for a statement about a station.
@@ -86,6 +88,7 @@ impl RecordBody {
             Self::EndOfService(end) => encode_values([&end.reason]),
             Self::AddressChange(change) => encode_values([change.addresses.as_ref()]),
             Self::Series(series) => encode_values(&series.entry),
+            Self::SiteSeries(body) => encode_values(&body.entry),
             Self::Sites(list) => encode_values(list.sites.iter().map(|site| &site.name)),
             Self::Amendment(amendment) => {
                 let mut values = encode_values([&amendment.reason])?;
@@ -128,6 +131,11 @@ impl RecordBody {
                 series.entry = decode_exact_value(&entries[0])?;
                 Ok(())
             }
+            Self::SiteSeries(body) => {
+                require_entry_count(entries, 1)?;
+                body.entry = decode_exact_value(&entries[0])?;
+                Ok(())
+            }
             Self::Sites(list) => {
                 decode_fields(entries, list.sites.iter_mut().map(|site| &mut site.name))
             }
@@ -157,7 +165,8 @@ impl RecordBody {
                 Device::Sensor(sensor) => EntrySubject::Sensors(vec![sensor]),
                 Device::Station(station) => EntrySubject::Station(station),
             },
-            Self::Series(series) => EntrySubject::Sensors(series.sensors.clone()),
+            Self::Series(series) => EntrySubject::Series(series.sensors.clone()),
+            Self::SiteSeries(body) => EntrySubject::Series(vec![body.home]),
             Self::Sites(list) => EntrySubject::Sensors(list.sites[index].devices.clone()),
             Self::Amendment(amendment) => {
                 let amended = match index {

@@ -10,8 +10,10 @@ mod entries;
 mod file;
 mod hex_list;
 mod hex_option;
+mod renamed_entries;
 mod sensors;
 mod series;
+mod sites;
 mod stations;
 mod time_confirmation;
 mod version_1;
@@ -37,6 +39,7 @@ pub use series::{
     Curve, MAX_RATING_POINTS, QUALIFIER_SEPARATOR, QUALIFIER_WORDS, Rating, SeriesEffect,
     SeriesEntry, SeriesRecord, validate_flag,
 };
+pub use sites::{AdoptedRecord, SiteEntry, SiteLink, SiteMigration, SiteSeriesRecord, StableIds};
 pub use stations::{AddressChange, MAX_BACKHAUL_ADDRESSES, Station, StationAddresses};
 pub use time_confirmation::TimeConfirmation;
 
@@ -69,6 +72,7 @@ struct ParsedRecord {
     envelope: Envelope,
     content: Content,
     has_withheld_entries: bool,
+    renamed_entries: renamed_entries::RenamedEntries,
     endorsements: Vec<Signature>,
     proof: Option<Box<CompromiseProof>>,
 }
@@ -109,6 +113,7 @@ impl Record {
         Ok(Self(Arc::new(ParsedRecord {
             id: text.compute_id(&envelope.signer, content.version),
             has_withheld_entries: text.entries.iter().any(|entry| entry.get_text().is_none()),
+            renamed_entries: Default::default(),
             envelope,
             content,
             endorsements: Vec::new(),
@@ -131,10 +136,11 @@ impl Record {
         &self.0.content.body
     }
 
-    /// Returns the entry of a series record, unless it is withheld.
+    /// Returns the entry of a series record, with the names at the time of signing, unless it is withheld.
     pub fn get_series_entry(&self) -> Option<&SeriesEntry> {
         match self.get_body() {
             RecordBody::Series(series) => series.entry.as_ref(),
+            RecordBody::SiteSeries(body) => Some(&body.entry.as_ref()?.series),
             _ => None,
         }
     }

@@ -1,5 +1,6 @@
 //! Sensor definitions, which are signed in batches.
 
+use std::borrow::Borrow;
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::content::EntryText;
 use super::entries::decode_value;
-use super::{Attributes, Coordinates};
+use super::{Attributes, Coordinates, StableIds};
 
 /// The most sensors that one record may define.
 pub const MAX_BATCH_SENSORS: usize = 1024;
@@ -35,6 +36,8 @@ pub struct Sensor {
     /// The device that this one replaced at its site.
     pub predecessor: Option<SensorId>,
     pub attributes: Attributes,
+    #[serde(default, skip_serializing_if = "StableIds::is_empty")]
+    pub ids: StableIds,
 }
 
 /// Up to [`MAX_BATCH_SENSORS`] sensors of one cell, with consecutive ids.
@@ -119,26 +122,40 @@ impl SensorBatch {
 }
 
 /// Name, site, variables, sample period, window length, installation time, latitude and longitude,
-/// predecessor, attributes. An array takes a third of the bytes of an object.
-type EncodedSensor = (
-    String,
-    String,
-    Vec<(String, String)>,
+/// predecessor, attributes, and the stable ids unless they are empty. An array takes a third of the
+/// bytes of an object.
+#[derive(Serialize, Deserialize)]
+struct EncodedSensor<T, A, I: Borrow<StableIds>>(
+    T,
+    T,
+    Vec<(T, T)>,
     u64,
     u8,
     u64,
     Option<(f64, f64)>,
     Option<SensorId>,
-    Attributes,
+    A,
+    #[serde(
+        default,
+        skip_serializing_if = "has_no_ids",
+        bound(deserialize = "I: Default + Deserialize<'de>")
+    )]
+    I,
 );
 
+fn has_no_ids(ids: &impl Borrow<StableIds>) -> bool {
+    ids.borrow().is_empty()
+}
+
+type DecodedSensor = EncodedSensor<String, Attributes, StableIds>;
+
 impl SensorBatch {
-    /// Iterates over values that serialize like an `Option<EncodedSensor>`.
+    /// Iterates over the values of the entries.
     pub(super) fn list_entries(&self) -> impl Iterator<Item = impl Serialize> {
         self.sensors.iter().map(|sensor| {
             let sensor = sensor.as_ref()?;
             let variables = sensor.variables.iter();
-            Some((
+            Some(EncodedSensor(
                 &sensor.name,
                 &sensor.site,
                 Vec::from_iter(variables.map(|variable| (&variable.name, &variable.unit))),
@@ -150,6 +167,7 @@ impl SensorBatch {
                     .map(|point| (point.latitude, point.longitude)),
                 sensor.predecessor,
                 &sensor.attributes,
+                &sensor.ids,
             ))
         })
     }
@@ -157,8 +175,8 @@ impl SensorBatch {
     /// Sets `sensors`. Equal variable lists share one allocation.
     pub(super) fn decode_entries(&mut self, entries: &[EntryText<'_>]) -> serde_json::Result<()> {
         let mut variable_lists = HashSet::<Arc<[Variable]>>::new();
-        let mut decode_sensor = |encoded: EncodedSensor| {
-            let (
+        let mut decode_sensor = |encoded: DecodedSensor| {
+            let EncodedSensor(
                 name,
                 site,
                 variables,
@@ -168,6 +186,7 @@ impl SensorBatch {
                 point,
                 predecessor,
                 attributes,
+                ids,
             ) = encoded;
             let variables = variables
                 .into_iter()
@@ -187,11 +206,12 @@ impl SensorBatch {
                 installed_at_ms,
                 predecessor,
                 attributes,
+                ids,
             }
         };
         self.sensors.reserve_exact(entries.len());
         for entry in entries {
-            let encoded = decode_value::<Option<EncodedSensor>>(entry)?;
+            let encoded = decode_value::<Option<DecodedSensor>>(entry)?;
             self.sensors.push(encoded.flatten().map(&mut decode_sensor));
         }
         Ok(())

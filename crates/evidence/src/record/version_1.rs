@@ -114,6 +114,7 @@ fn convert_batch(batch: BatchV1) -> serde_json::Result<SensorBatch> {
             installed_at_ms,
             predecessor,
             attributes: Attributes::new(),
+            ids: Default::default(),
         })
     };
     let sensors = batch.sensors.into_iter().map(convert_sensor);

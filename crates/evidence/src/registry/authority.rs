@@ -69,7 +69,10 @@ impl Registry {
             }
             (RecordBody::Activation(_), Some(parent))
                 if !parent.get_body().needs_stored_time()
-                    || matches!(parent.get_body(), RecordBody::Series(_)) =>
+                    || matches!(
+                        parent.get_body(),
+                        RecordBody::Series(_) | RecordBody::SiteSeries(_)
+                    ) =>
             {
                 reject("it names a record that needs no activation")
             }

@@ -11,20 +11,29 @@ use crate::{Error, Hash, Record, RecordBody, Result};
 /// The sensors whose rows are to be proved, and their cells.
 pub(super) struct Disclosure {
     sensors: BTreeSet<SensorId>,
+    /// `sensors`, and the sensors under which the records of their sites are stored.
+    homes: BTreeSet<SensorId>,
+    /// The cells of `homes`.
     cells: BTreeSet<CellId>,
 }
 
 impl Disclosure {
-    pub fn new(sensors: &[SensorId]) -> Self {
+    pub fn new(registry: &Registry, sensors: &[SensorId]) -> Self {
+        let homes = sensors
+            .iter()
+            .flat_map(|sensor| registry.list_site_homes(*sensor));
+        let homes = BTreeSet::from_iter(homes.chain(sensors.iter().copied()));
         Self {
             sensors: sensors.iter().copied().collect(),
-            cells: sensors.iter().map(|sensor| sensor.cell()).collect(),
+            cells: homes.iter().map(|home| home.cell()).collect(),
+            homes,
         }
     }
 
     fn needs_entry(&self, registry: &Registry, record: &Record, index: usize) -> bool {
         match record.get_body().get_entry_subject(index) {
             EntrySubject::Sensors(sensors) => sensors.iter().any(|id| self.sensors.contains(id)),
+            EntrySubject::Series(homes) => homes.iter().any(|id| self.homes.contains(id)),
             EntrySubject::Cell(cell) => self.cells.contains(&cell),
             EntrySubject::Station(station) => {
                 (self.cells.iter()).any(|cell| registry.get_tenure(*cell, station).is_some())

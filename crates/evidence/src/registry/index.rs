@@ -20,7 +20,11 @@ pub(super) enum Topic {
     Declaration(Device),
     EndOfService(Device),
     Amendment(SensorId),
+    /// The series records that name the sensor, or have it as their home.
     Series(SensorId),
+    SiteLink(SensorId),
+    /// The links whose migration lists this series record.
+    Adoption(Hash),
     /// The device lists that the sensor's own cell holds.
     SiteList(SensorId),
     Withdrawal(Hash),
@@ -47,7 +51,11 @@ impl Topic {
             | Self::AddressChange(_)
             | Self::Declaration(_)
             | Self::EndOfService(_) => 0,
-            Self::Amendment(_) | Self::Series(_) | Self::SiteList(_) => 1,
+            Self::Amendment(_)
+            | Self::Series(_)
+            | Self::SiteLink(_)
+            | Self::Adoption(_)
+            | Self::SiteList(_) => 1,
             Self::Withdrawal(_) | Self::StoredTime(_) | Self::Listing(_) | Self::Successor(_) => 2,
         }
     }
@@ -94,6 +102,14 @@ fn list_topics(record: &Record) -> Vec<Topic> {
         RecordBody::Series(series) => {
             Vec::from_iter(series.sensors.iter().copied().map(Topic::Series))
         }
+        RecordBody::SiteSeries(body) => vec![Topic::Series(body.home)],
+        RecordBody::SiteLink(link) => {
+            let ids = link.migration.iter().flat_map(|migration| {
+                (migration.adopted.iter().map(|it| it.id)).chain(migration.copies.iter().copied())
+            });
+            let devices = link.devices.iter().copied().map(Topic::SiteLink);
+            Vec::from_iter(devices.chain(ids.map(Topic::Adoption)))
+        }
         RecordBody::Sites(list) => {
             let devices = list.sites.iter().flat_map(|site| &site.devices);
             Vec::from_iter(
@@ -116,22 +132,38 @@ fn list_topics(record: &Record) -> Vec<Topic> {
 
 /// The records of each topic, effective or not, in ascending order of precedence.
 #[derive(Clone, Debug, Default)]
-pub(super) struct RecordIndex([BTreeMap<Topic, Vec<Record>>; Topic::GROUP_COUNT]);
+pub(super) struct RecordIndex {
+    topics: [BTreeMap<Topic, Vec<Record>>; Topic::GROUP_COUNT],
+    /// The series records with a disclosed entry, by the id of their site.
+    sites: BTreeMap<String, Vec<Record>>,
+}
+
+/// Adds `record` to `records`, or replaces the copy with its id.
+fn insert_sorted(records: &mut Vec<Record>, record: &Record) {
+    match records.binary_search_by_key(&record.get_precedence(), Record::get_precedence) {
+        Ok(index) => records[index] = record.clone(),
+        Err(index) => records.insert(index, record.clone()),
+    }
+}
 
 impl RecordIndex {
     /// Adds `record`, or replaces the copy with its id.
     pub fn insert_record(&mut self, record: &Record) {
         for topic in list_topics(record) {
-            let records = self.0[topic.get_group_index()].entry(topic).or_default();
-            match records.binary_search_by_key(&record.get_precedence(), Record::get_precedence) {
-                Ok(index) => records[index] = record.clone(),
-                Err(index) => records.insert(index, record.clone()),
-            }
+            let records = self.topics[topic.get_group_index()].entry(topic);
+            insert_sorted(records.or_default(), record);
+        }
+        let site_id = match record.get_body() {
+            RecordBody::SiteSeries(body) => body.entry.as_ref().map(|entry| &entry.site_id),
+            _ => record.get_series_entry().map(|entry| &entry.site),
+        };
+        if let Some(site_id) = site_id {
+            insert_sorted(self.sites.entry(site_id.clone()).or_default(), record);
         }
     }
 
     pub fn list_records(&self, topic: Topic) -> &[Record] {
-        (self.0[topic.get_group_index()].get(&topic)).map_or(&[], Vec::as_slice)
+        (self.topics[topic.get_group_index()].get(&topic)).map_or(&[], Vec::as_slice)
     }
 
     pub fn get_latest(&self, topic: Topic) -> Option<&Record> {
@@ -140,6 +172,14 @@ impl RecordIndex {
 
     /// Iterates over the topics that have a record.
     pub fn list_topics(&self) -> impl Iterator<Item = Topic> {
-        self.0.iter().flat_map(BTreeMap::keys).copied()
+        self.topics.iter().flat_map(BTreeMap::keys).copied()
+    }
+
+    pub fn list_site_records(&self, site_id: &str) -> &[Record] {
+        self.sites.get(site_id).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn list_site_ids(&self) -> impl Iterator<Item = &str> {
+        self.sites.keys().map(String::as_str)
     }
 }

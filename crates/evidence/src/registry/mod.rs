@@ -11,12 +11,14 @@ mod disclosure;
 mod endorsed_record;
 mod index;
 mod membership;
+mod overruled;
 mod rekeys;
 mod revocations;
 mod sensor_history;
 mod sensor_table;
 mod sensors;
 mod series;
+mod series_target;
 mod station_table;
 mod stations;
 
@@ -29,6 +31,7 @@ use pastnet_protocol::{CellId, SensorId};
 pub use membership::{Member, Tenure, TestimonyScope};
 pub use sensor_history::SensorChange;
 pub use series::StoredSeriesRecord;
+pub use series_target::SeriesTarget;
 pub use stations::TransportPeer;
 
 use crate::{
@@ -217,6 +220,8 @@ impl Registry {
                 | RecordBody::EndOfService(_)
                 | RecordBody::Rekeys(_)
                 | RecordBody::Series(_)
+                | RecordBody::SiteSeries(_)
+                | RecordBody::SiteLink(_)
         ) {
             self.sensor_views = Arc::default();
         }
@@ -313,9 +318,9 @@ impl Registry {
             (self.list_sensor_declarations(*sensor).iter())
                 .chain(self.list_service_end_records(Device::Sensor(*sensor)))
                 .chain(self.list_amendments(*sensor))
-                .chain(self.list_all_series_records(*sensor))
         });
         let parents = sensor_records
+            .chain(self.list_listed_series_records(sensors))
             .chain(definitions)
             .chain(stations.flat_map(|station| self.list_station_declarations(station)))
             .chain(self.index.list_records(Topic::DeliveryLimit));
@@ -443,12 +448,12 @@ impl Registry {
         listed_ids: impl IntoIterator<Item = Hash>,
         sensors: &[SensorId],
     ) -> Result<Vec<Record>> {
-        Disclosure::new(sensors).disclose_records(self, listed_ids)
+        Disclosure::new(self, sensors).disclose_records(self, listed_ids)
     }
 
     /// Fails if a record withholds an entry about one of `sensors`, their cells or those cells'
     /// stations, other than a station's own definition.
     pub fn check_disclosure(&self, sensors: &[SensorId]) -> Result<()> {
-        Disclosure::new(sensors).check_records(self)
+        Disclosure::new(self, sensors).check_records(self)
     }
 }

@@ -83,6 +83,9 @@ impl SensorHistory {
         for (_, sensor) in &mut self.versions[index..] {
             sensor.replace_field(new_value.clone());
         }
+        if new_value.is_id() {
+            return;
+        }
         self.changes.push(SensorChange {
             record: record.clone(),
             from_ms,

@@ -9,7 +9,6 @@ use pastnet_protocol::{CellId, SensorId};
 use super::index::Topic;
 use super::sensor_history::{SensorHistories, SensorHistory};
 use super::sensor_table::{Authority, SensorIndex};
-use super::series::{StoredSeriesRecord, resolve_records};
 use super::{Registry, SensorChange};
 use crate::{CompromiseProof, Device, EndOfService, Hash, Record, RecordBody, Sensor, Site};
 
@@ -242,17 +241,6 @@ impl Registry {
     /// Returns all amendments that name `sensor`, effective or not, earliest first.
     pub fn list_amendments(&self, sensor: SensorId) -> &[Record] {
         self.index.list_records(Topic::Amendment(sensor))
-    }
-
-    /// Returns all series records that name `sensor`, effective or not, earliest first.
-    pub fn list_all_series_records(&self, sensor: SensorId) -> &[Record] {
-        self.index.list_records(Topic::Series(sensor))
-    }
-
-    /// Returns the effective and attested ratings, shifts and annotations of `sensor`, withdrawn or
-    /// not, ascending by `(stored_ms, issued_at_ms, id)`.
-    pub fn list_series_records(&self, sensor: SensorId) -> Vec<StoredSeriesRecord<'_>> {
-        resolve_records(self, sensor, self.list_all_series_records(sensor))
     }
 
     /// Iterates over the effective device lists that the cell of `sensor` holds and that name it.

@@ -1,116 +1,245 @@
 //! Which series records apply to a sensor.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use pastnet_protocol::SensorId;
 
-use super::Registry;
-use crate::{Hash, Record, RecordBody, SeriesEffect, SeriesEntry};
+use super::index::Topic;
+use super::{Registry, SeriesTarget};
+use crate::{Hash, Record, RecordBody, Scope, SeriesEffect, SeriesEntry};
 
 /// An effective series record that its cell has attested.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct StoredSeriesRecord<'a> {
     pub record: &'a Record,
+    /// With the names that the sensor's description gives its site and its variable.
     pub entry: &'a SeriesEntry,
     pub stored_ms: u64,
     /// The first attested withdrawal, with its stored time.
     pub withdrawal: Option<(&'a Record, u64)>,
+    /// The earlier record that applies instead: a rating of the root key, or an equal offset.
+    pub overridden_by: Option<&'a Record>,
+}
+
+impl StoredSeriesRecord<'_> {
+    /// Returns whether the record is neither withdrawn nor overridden.
+    pub fn is_in_force(&self) -> bool {
+        self.withdrawal.is_none() && self.overridden_by.is_none()
+    }
+}
+
+fn get_withdrawn_id(record: &Record) -> Option<Hash> {
+    match record.get_series_entry()?.effect {
+        SeriesEffect::Withdrawal(id) => Some(id),
+        _ => None,
+    }
+}
+
+/// Returns whether `entry` is a rating that starts within the rating `root`, for the same derived variable.
+fn starts_within_rating(entry: &SeriesEntry, root: &SeriesEntry) -> bool {
+    matches!((&entry.effect, &root.effect), (SeriesEffect::Rating(left), SeriesEffect::Rating(right))
+        if left.variable == right.variable)
+        && (root.from_ms..root.to_ms.unwrap_or(u64::MAX)).contains(&entry.from_ms)
 }
 
 impl Registry {
-    /// Returns whether `record` is an operator's rating that would supersede one of the root key, and
-    /// has no stored time. Its cell does not attest it, so it has no effect.
-    pub fn is_rating_overruled(&self, record: &Record) -> bool {
-        let (RecordBody::Series(series), Some(entry)) =
-            (record.get_body(), record.get_series_entry())
-        else {
-            return false;
-        };
-        !self.is_root_key(record.get_signer())
-            && series.sensors.iter().any(|sensor| {
-                self.get_stored_time_ms(record, sensor.cell()).is_none()
-                    && self.supersedes_root_rating(entry, *sensor)
-            })
+    /// Returns the stored time of the series record `record` in its own cell.
+    pub fn get_series_stored_ms(&self, record: &Record) -> Option<u64> {
+        match record.scope() {
+            Scope::Cell(cell) => self.get_stored_time_ms(record, cell),
+            Scope::Global => None,
+        }
     }
 
-    /// Returns whether `entry` is a rating that starts within one that the root key has issued for
-    /// `sensor`, or for another device of its site and cell, unless it is a copy of that device's rating.
-    pub fn supersedes_root_rating(&self, entry: &SeriesEntry, sensor: SensorId) -> bool {
-        let SeriesEffect::Rating(rating) = &entry.effect else {
-            return false;
+    /// Returns the series records that concern `sensor`, effective or not, and their withdrawals,
+    /// earliest first.
+    pub fn list_series_history(&self, sensor: SensorId) -> Vec<&Record> {
+        let mut records = Vec::new();
+        if self.index.list_site_ids().next().is_none() {
+            return records;
+        }
+        let is_unadopted = |record: &&Record| {
+            (self.get_series_target(record)).is_some_and(|target| target.home.is_none())
         };
-        let is_tied = |other: &&SeriesEntry| {
-            matches!(&other.effect, SeriesEffect::Rating(other) if other.variable == rating.variable)
-                && (&other.site, &other.variable, other.from_ms)
-                    == (&entry.site, &entry.variable, entry.from_ms)
-        };
-        let has_entry = |device: SensorId| {
-            let records = self.list_series_records(device).into_iter();
-            let in_force = records.filter(|stored| stored.withdrawal.is_none());
-            // An operator can withdraw another operator's rating, and then copies the one that it had replaced.
-            let candidates = in_force.filter(|stored| {
-                stored.entry == entry || self.is_root_key(stored.record.get_signer())
-            });
-            candidates.map(|stored| stored.entry).rfind(is_tied) == Some(entry)
-        };
-        self.starts_within_root_rating(entry, sensor)
-            || self
-                .list_site_sensors(&entry.site)
-                .into_iter()
-                .any(|device| {
-                    device.cell() == sensor.cell()
-                        && self.starts_within_root_rating(entry, device)
-                        && !has_entry(device)
-                })
+        records
+            .extend((self.index.list_records(Topic::Series(sensor)).iter()).filter(is_unadopted));
+        let (mut homes, mut ids) = (BTreeSet::new(), BTreeSet::new());
+        for (_, description) in self.list_sensor_versions(sensor) {
+            for (record, target) in self.list_site_records(description.get_site_id()) {
+                if let Some(home) = target.home
+                    && target.has_device(sensor)
+                    && get_withdrawn_id(record).is_none()
+                    && ids.insert(record.id())
+                {
+                    records.push(record);
+                    homes.insert(home);
+                }
+            }
+        }
+        for home in homes {
+            let is_withdrawal =
+                |it: &&Record| get_withdrawn_id(it).is_some_and(|id| ids.contains(&id));
+            records.extend(
+                (self.index.list_records(Topic::Series(home)).iter()).filter(is_withdrawal),
+            );
+        }
+        records.sort_by_key(|record| record.get_precedence());
+        records.dedup();
+        records
     }
 
-    /// Returns whether `entry` is a rating that starts within one that the root key has issued for
-    /// `sensor`. A root-signed copy of an operator's rating, as a correction makes it, does not count.
-    fn starts_within_root_rating(&self, entry: &SeriesEntry, sensor: SensorId) -> bool {
-        let SeriesEffect::Rating(rating) = &entry.effect else {
-            return false;
-        };
-        let (root_records, others): (Vec<_>, Vec<_>) =
-            (self.list_series_records(sensor).into_iter())
-                .partition(|stored| self.is_root_key(stored.record.get_signer()));
-        let mut in_force = root_records
-            .iter()
-            .filter(|stored| stored.withdrawal.is_none());
-        in_force.any(|stored| {
-            let root = stored.entry;
-            let is_original = |other: &StoredSeriesRecord<'_>| {
-                (other.entry.from_ms, &other.entry.effect) == (root.from_ms, &root.effect)
-            };
-            matches!(&root.effect, SeriesEffect::Rating(other) if other.variable == rating.variable)
-                && root.site == entry.site
-                && (root.from_ms..root.to_ms.unwrap_or(u64::MAX)).contains(&entry.from_ms)
-                && !others.iter().any(is_original)
-                // A station holds only its own cells' records, and must decide like a reader.
-                && !(self.list_site_sensors(&root.site).into_iter())
-                    .filter(|device| device.cell() == sensor.cell())
-                    .flat_map(|device| self.list_series_records(device))
-                    .filter(|other| other.stored_ms < stored.stored_ms)
-                    .any(|other| !self.is_root_key(other.record.get_signer()) && is_original(&other))
+    /// Returns the effective and attested ratings, shifts and annotations of `sensor`, in force or not,
+    /// ascending by `(stored_ms, issued_at_ms, id)`. A record occurs once for each pair of names that the
+    /// sensor's descriptions give it.
+    pub fn list_series_records(&self, sensor: SensorId) -> Vec<StoredSeriesRecord<'_>> {
+        self.resolve_series_records(sensor, |record| self.get_series_stored_ms(record))
+    }
+
+    /// Like [`Self::list_series_records`], once the cells have attested every record that awaits them.
+    /// Such a record has the stored time `u64::MAX`.
+    pub fn list_expected_series_records(&self, sensor: SensorId) -> Vec<StoredSeriesRecord<'_>> {
+        self.resolve_series_records(sensor, |record| {
+            (self.get_series_stored_ms(record))
+                .or_else(|| (!self.is_attestation_refused(record)).then_some(u64::MAX))
         })
     }
 
-    /// Returns the attested series records of `sensor`, the attestations that date them and the revocations
-    /// of their signers, as far as fewer than `q` of `summary_record_ids` name them. A later reader could
-    /// miss those, so this one writes them back. The ids of an honest summary ascend.
+    fn resolve_series_records(
+        &self,
+        sensor: SensorId,
+        get_stored_ms: impl Fn(&Record) -> Option<u64>,
+    ) -> Vec<StoredSeriesRecord<'_>> {
+        let records = self.list_series_history(sensor).into_iter();
+        let effective = records.filter(|record| self.is_record_effective(record));
+        let mut records = Vec::from_iter(effective.filter_map(|record| {
+            Some((
+                record,
+                self.get_series_target(record)?,
+                get_stored_ms(record)?,
+            ))
+        }));
+        // The sort is stable, and `records` are in order of precedence.
+        records.sort_by_key(|(_, _, stored_ms)| *stored_ms);
+        let mut withdrawals = HashMap::<_, Vec<_>>::new();
+        records.retain(|(record, _, stored_ms)| {
+            let id = get_withdrawn_id(record);
+            id.inspect(|id| (withdrawals.entry(*id).or_default()).push((*record, *stored_ms)))
+                .is_none()
+        });
+        let is_root = |record: &Record| self.is_root_key(record.get_signer());
+        let (mut resolved, mut groups) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+        for (record, target, stored_ms) in records {
+            let withdrawal = (withdrawals.get(&record.id()).into_iter().flatten())
+                .find(|(withdrawal, _)| is_root(withdrawal) || !is_root(record))
+                .copied();
+            // All ratings are one group, and so are the offsets with one range.
+            let is_offset = matches!(target.entry.effect, SeriesEffect::Offset(_));
+            let key = is_offset.then_some((target.entry.from_ms, target.entry.to_ms));
+            let overriding = groups.entry(key).or_default();
+            let overridden_by = (overriding.iter())
+                .find(|earlier| self.is_overridden((record, &target), earlier))
+                .map(|(earlier, _)| *earlier);
+            let can_override = match target.entry.effect {
+                SeriesEffect::Rating(_) => target.has_root_precedence,
+                SeriesEffect::Offset(_) => overridden_by.is_none(),
+                _ => false,
+            };
+            if can_override && withdrawal.is_none() {
+                overriding.push((record, target));
+            }
+            let entries = self.list_named_entries(sensor, record, &target).into_iter();
+            resolved.extend(entries.map(|entry| StoredSeriesRecord {
+                record,
+                entry,
+                stored_ms,
+                withdrawal,
+                overridden_by,
+            }));
+        }
+        resolved
+    }
+
+    /// Returns whether `earlier`, a rating or an offset with the same range, applies instead of `later`.
+    /// Between two records of earlier releases it never does, so that their results stay.
+    fn is_overridden(
+        &self,
+        (later, target): (&Record, &SeriesTarget<'_>),
+        (earlier, other): &(&Record, SeriesTarget<'_>),
+    ) -> bool {
+        let is_site_kind = |record: &Record| matches!(record.get_body(), RecordBody::SiteSeries(_));
+        let (entry, other_entry) = (target.entry, other.entry);
+        (is_site_kind(later) || is_site_kind(earlier))
+            && target.site_id == other.site_id
+            && match (&entry.effect, &other_entry.effect) {
+                (SeriesEffect::Offset(offset), SeriesEffect::Offset(other_offset)) => {
+                    offset.compare(*other_offset).is_eq()
+                        && entry.reason == other_entry.reason
+                        && target.unit == other.unit
+                        && target.variable_id.unwrap_or(&entry.variable)
+                            == other.variable_id.unwrap_or(&other_entry.variable)
+                }
+                _ => {
+                    !self.is_root_key(later.get_signer())
+                        && starts_within_rating(entry, other_entry)
+                }
+            }
+    }
+
+    /// Returns the entry of `record` under each pair of names that a description of `sensor` gives it.
+    pub fn list_named_entries<'a>(
+        &'a self,
+        sensor: SensorId,
+        record: &'a Record,
+        target: &SeriesTarget<'a>,
+    ) -> Vec<&'a SeriesEntry> {
+        let descriptions = || self.list_sensor_versions(sensor).map(|(_, it)| it);
+        let names = BTreeSet::from_iter(descriptions().filter_map(|it| target.find_names(it)));
+        // Reports list a record of an earlier release even after its device has left the site.
+        if names.is_empty() && descriptions().all(|it| it.site != target.entry.site) {
+            return Vec::from_iter(target.home.is_none().then_some(target.entry));
+        }
+        let names = names.into_iter();
+        Vec::from_iter(
+            names.filter_map(|(site, variable)| record.get_renamed_entry(site, variable)),
+        )
+    }
+
+    /// Returns whether `record` is an operator's rating of an earlier release for a sensor for which the root
+    /// key has signed one in that form. No rule of evaluation ranks those two, so the cell attests no more.
+    pub(super) fn is_attestation_refused(&self, record: &Record) -> bool {
+        let is_rating = |record: &Record| {
+            matches!(record.get_body(), RecordBody::Series(series)
+                if matches!(series.entry, Some(SeriesEntry { effect: SeriesEffect::Rating(_), .. })))
+        };
+        let RecordBody::Series(series) = record.get_body() else {
+            return false;
+        };
+        is_rating(record)
+            && !self.is_root_key(record.get_signer())
+            && (series.sensors.iter())
+                .flat_map(|sensor| self.index.list_records(Topic::Series(*sensor)))
+                .any(|other| is_rating(other) && self.is_root_key(other.get_signer()))
+    }
+
+    /// Returns the attested series records and the links that the summaries of `sensor` list, the
+    /// attestations that date them and the revocations of their signers, as far as fewer than `q` of
+    /// `summary_record_ids` name them. A later reader could miss those, so this one writes them back.
+    /// The ids of an honest summary ascend.
     pub fn list_unacknowledged_series_records(
         &self,
         sensor: SensorId,
         summary_record_ids: &[&[Hash]],
     ) -> Vec<&Record> {
         let mut records = Vec::new();
-        for record in self.list_all_series_records(sensor) {
-            let Some(attestation) = self.find_deciding_attestation(record, sensor.cell()) else {
+        for record in self.list_listed_series_records(&[sensor]) {
+            let attestation = self.find_deciding_attestation(record, sensor.cell());
+            if attestation.is_none() && record.get_body().needs_stored_time() {
                 continue;
-            };
+            }
             records.extend(self.get_revocation(record.get_signer()));
             // A station refuses a void record.
             if self.is_record_effective(record) {
-                records.extend([record, attestation]);
+                records.extend([record].into_iter().chain(attestation));
             }
         }
         records.retain(|record| {
@@ -121,40 +250,15 @@ impl Registry {
         });
         records
     }
-}
 
-/// Returns the attested ones of `records`, which name `sensor`, with the withdrawals applied.
-pub(super) fn resolve_records<'a>(
-    registry: &'a Registry,
-    sensor: SensorId,
-    records: &'a [Record],
-) -> Vec<StoredSeriesRecord<'a>> {
-    let resolve_record = |record: &'a Record| {
-        Some(StoredSeriesRecord {
-            record,
-            entry: record.get_series_entry()?,
-            stored_ms: registry.get_stored_time_ms(record, sensor.cell())?,
-            withdrawal: None,
-        })
-    };
-    let effective = (records.iter()).filter(|record| registry.is_record_effective(record));
-    let mut stored = Vec::from_iter(effective.filter_map(resolve_record));
-    // The sort is stable, and `records` are in order of precedence.
-    stored.sort_by_key(|record| record.stored_ms);
-    let is_root = |record: &Record| registry.is_root_key(record.get_signer());
-    let mut withdrawals = HashMap::<_, Vec<_>>::new();
-    stored.retain(|stored| match stored.entry.effect {
-        SeriesEffect::Withdrawal(id) => {
-            (withdrawals.entry(id).or_default()).push((stored.record, stored.stored_ms));
-            false
-        }
-        _ => true,
-    });
-    for stored in &mut stored {
-        let mut candidates = withdrawals.get(&stored.record.id()).into_iter().flatten();
-        stored.withdrawal = candidates
-            .find(|(withdrawal, _)| is_root(withdrawal) || !is_root(stored.record))
-            .copied();
+    /// Iterates over the links and series records that the summaries of `sensors` list. It depends on
+    /// headers alone.
+    pub(super) fn list_listed_series_records<'a>(
+        &'a self,
+        sensors: &[SensorId],
+    ) -> impl Iterator<Item = &'a Record> + use<'a> {
+        let homes = self.list_listed_homes(sensors).into_iter();
+        (homes.flat_map(|home| [Topic::SiteLink(home), Topic::Series(home)]))
+            .flat_map(|topic| self.index.list_records(topic))
     }
-    stored
 }

@@ -330,8 +330,22 @@ pub(super) fn describe_record(registry: &Registry, record: &Record) -> String {
                     .map(|from_ms| format!(", corrected from {}", format_timestamp(from_ms)))
                     .unwrap_or_default()
         }
-        RecordBody::Series(series) => {
-            (series.entry.as_ref()).map_or_else(String::new, describe_entry)
+        RecordBody::Series(_) | RecordBody::SiteSeries(_) => {
+            (record.get_series_entry()).map_or_else(String::new, describe_entry)
+        }
+        RecordBody::SiteLink(link) => {
+            let adopted = link.migration.as_ref().map(|migration| {
+                format!(
+                    ", adopts {} record(s) for the site",
+                    migration.adopted.len()
+                )
+            });
+            format!(
+                "{} to the records stored under {}{}",
+                describe_sensors(&mut link.devices.iter().copied()),
+                describe_sensors(&mut link.homes.iter().copied()),
+                adopted.unwrap_or_default()
+            )
         }
         RecordBody::Sites(list) => {
             let names = Vec::from_iter(list.sites.iter().map(|site| site.name.clone()));
