@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use crate::Unreadable;
 use crate::page_check::CheckedPage;
-use crate::totals::{SiteIntegrator, SiteTotals, TotalsRequest, TotalsRules};
+use crate::totals::{SiteIntegrator, SiteTotals, TotalsRequest};
 
 #[derive(clap::Args)]
 pub(crate) struct RatingArguments {
@@ -187,13 +187,7 @@ impl<'a> OtherRatingIntegrator<'a> {
             SensorSeries::with_entries(registry, sensor, entries)
         };
         let integrator = check_entry(registry, entry, request).and_then(|()| {
-            SiteIntegrator::with_series(
-                registry,
-                &entry.site,
-                request,
-                TotalsRules::Current,
-                &get_series,
-            )
+            SiteIntegrator::with_series(registry, &entry.site, request, &get_series)
         });
         Self { entry, integrator }
     }

@@ -15,7 +15,7 @@ use pastnet_protocol::CellId;
 use crate::anchors::Anchors;
 use crate::findings::ChangeCause;
 use crate::format::EvidencePage;
-use crate::frozen_rules::{self, Rules};
+use crate::legacy::verdicts::{self, Rules};
 use crate::renewal::Renewals;
 
 /// What pages are checked against.
@@ -97,9 +97,7 @@ impl PageChecker<'_> {
         let excerpts: Vec<&VerifiedExcerpt> = excerpts.iter().collect();
 
         let evaluation = match self.frozen_rules {
-            Some(rules) => {
-                frozen_rules::evaluate_sensor(rules, registry, range, &listings, &excerpts)
-            }
+            Some(rules) => verdicts::evaluate_sensor(rules, registry, range, &listings, &excerpts),
             None if self.uses_quorum_time => evaluate_sensor(registry, range, &listings, &excerpts),
             None => evaluate_sensor_of_format_4(registry, range, &listings, &excerpts),
         };
@@ -125,7 +123,7 @@ impl PageChecker<'_> {
         ];
         let reevaluate = |(cause, registry): (ChangeCause, Option<&Registry>)| {
             let evaluation = match self.frozen_rules {
-                Some(_) => frozen_rules::reevaluate_sensor(
+                Some(_) => verdicts::reevaluate_sensor(
                     Rules::Version2,
                     registry?,
                     range,

@@ -1,35 +1,15 @@
 //! What an exhibit must cover: for its own claims, and for its recipient.
 
 use anyhow::{Context, Result, ensure};
+use pastnet_evidence::Registry;
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Registry, Sensor};
 use pastnet_protocol::SensorId;
 use pastnet_rows::{format_timestamp, intersect_ranges, list_descriptions};
 
-use crate::totals::SiteIntegrator;
-use crate::version1::describe_range;
+use crate::integrator::Integrator;
+use crate::legacy::version1::describe_range;
+use crate::totals::list_devices;
 use crate::{Findings, SensorFindings};
-
-/// Returns the devices of `site`, from the oldest to the newest.
-pub fn list_devices<'a>(registry: &'a Registry, site: &str) -> Result<Vec<(SensorId, &'a Sensor)>> {
-    let define_device = |id: SensorId| {
-        let sensor = registry.get_sensor(id);
-        Ok((
-            id,
-            sensor.with_context(|| {
-                format!("the exhibit leaves out device {} of site {site:?}", id.0)
-            })?,
-        ))
-    };
-    let ids = registry.list_site_devices(site);
-    let mut devices = ids
-        .into_iter()
-        .map(define_device)
-        .collect::<Result<Vec<_>>>()?;
-    ensure!(!devices.is_empty(), "the records have no site {site:?}");
-    devices.sort_by_key(|(id, sensor)| (sensor.installed_at_ms, *id));
-    Ok(devices)
-}
 
 /// Checks that `ranges` has every device of `site` that was installed before `until_ms`.
 pub(crate) fn check_site(
@@ -85,7 +65,7 @@ pub(crate) fn list_omitted_devices(
 pub(crate) fn list_missing_margins(
     registry: &Registry,
     ranges: &[SensorRange],
-    integrator: &SiteIntegrator<'_>,
+    integrator: &Integrator<'_>,
 ) -> Vec<String> {
     let describe_margin = |(needed, used): (SensorRange, SensorRange)| {
         let sensor = registry.get_sensor(used.sensor)?;

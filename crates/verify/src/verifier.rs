@@ -12,12 +12,15 @@ use pastnet_evidence::{
 use pastnet_rows::format_timestamp;
 use sha2::{Digest, Sha256};
 
+use crate::Header;
 use crate::comparer::Comparer;
 use crate::evidence_file::check_pages;
 use crate::files::{ExhibitFiles, Unreadable};
 use crate::findings::{ChangeCause, Findings, FindingsBuilder, Incompleteness, SensorFindings};
 use crate::format::*;
-use crate::frozen_rules::Rules;
+use crate::integrator::{Integrator, format_totals_file};
+use crate::legacy::verdicts::Rules;
+use crate::legacy::version1;
 use crate::manifest::check_manifest;
 use crate::other_rating::{self, OtherRatingIntegrator};
 use crate::page_check::{PageChecker, has_trusted_summaries};
@@ -29,8 +32,6 @@ use crate::requirements::{
 };
 use crate::series_records::list_series_changes;
 use crate::total_changes::{TotalsRecalculation, list_label_changes};
-use crate::totals::{SiteIntegrator, TotalsRules, format_csv};
-use crate::{Header, version1};
 
 /// Inputs to [`verify_exhibit`] that come from outside the exhibit.
 #[derive(Default)]
@@ -128,25 +129,18 @@ impl Exhibit {
     fn create_integrators<'a>(
         &'a self,
         newer_registry: Option<&'a Registry>,
-    ) -> Result<Vec<(SiteIntegrator<'a>, TotalsRecalculation<'a>)>> {
+    ) -> Result<Vec<(Integrator<'a>, TotalsRecalculation<'a>)>> {
         let (registry, header) = (&self.registry, &self.header);
-        let (rules, mut registries) = match header.version {
-            ..3 => (
-                TotalsRules::Version2,
-                vec![(ChangeCause::CorrectedRule, registry)],
-            ),
-            3 => (TotalsRules::Version3, Vec::new()),
-            4 => (
-                TotalsRules::Version4,
-                vec![(ChangeCause::CorrectedRule, registry)],
-            ),
-            _ => (TotalsRules::Current, Vec::new()),
-        };
+        let mut registries = Vec::from_iter(
+            [2, 4]
+                .contains(&header.version)
+                .then_some((ChangeCause::CorrectedRule, registry)),
+        );
         registries.extend(newer_registry.map(|newer| (ChangeCause::NewerRecords, newer)));
         let mut integrators = Vec::new();
         if let Some(request) = &header.totals {
             for site in &header.sites {
-                let integrator = SiteIntegrator::with_rules(registry, site, request, rules)?;
+                let integrator = Integrator::new(registry, site, request, header.version)?;
                 for needed in integrator.list_needed_ranges() {
                     check_total_range(registry, &header.ranges, needed)?;
                 }
@@ -216,7 +210,7 @@ impl Exhibit {
             };
             let update_totals = || {
                 for (integrator, recalculation) in &mut integrators {
-                    integrator.add_page(page.range, page.as_of_ms, &page.readings)?;
+                    integrator.add_page(page)?;
                     recalculation.add_page(page);
                 }
                 for integrator in &mut other_integrators {
@@ -237,7 +231,9 @@ impl Exhibit {
                 &header.ranges,
                 &integrator,
             ));
-            let totals = integrator.finish()?;
+            let (totals, counter_explanation) = integrator.finish()?;
+            (findings.legacy_explanations)
+                .extend(counter_explanation.map(|it| (totals.site.clone(), it)));
             let has_evidence = |range| check_total_range(registry, &header.ranges, range).is_ok();
             let (changes, has_unannotated_change) =
                 recalculation.list_changes(&totals, has_evidence);
@@ -325,7 +321,7 @@ impl Exhibit {
     /// adds what it misstates to the findings' corrections.
     fn check_summary_files(&self, derived: &mut Derived) -> Result<Option<String>> {
         if self.header.totals.is_some() {
-            let totals = format_csv(&derived.findings.totals, &self.header.time_zone);
+            let totals = format_totals_file(&derived.findings.totals, &self.header);
             self.compare_text(TOTALS_FILE, &totals)?;
         } else {
             ensure!(
@@ -398,7 +394,7 @@ pub fn write_derived_files_with(
     if exhibit.header.totals.is_some() {
         write_file(
             TOTALS_FILE,
-            &format_csv(&derived.findings.totals, &exhibit.header.time_zone),
+            &format_totals_file(&derived.findings.totals, &exhibit.header),
         )?;
     }
     write_file(TEMPLATE_FILE, template)?;

@@ -21,6 +21,7 @@ use self::sensor::SensorAccumulator;
 pub use self::sensor::{ChangeCause, SensorFindings, VerdictChange};
 pub use self::skipped_indices::CERTIFICATION_DELAY_MS;
 use crate::anchors::Anchors;
+use crate::legacy::totals::CounterExplanation;
 use crate::page_check::CheckedPage;
 use crate::publication::list_unlisted_records;
 use crate::record_status::{ListedIds, RecordStatus, list_record_statuses};
@@ -94,6 +95,9 @@ pub struct Findings {
     pub derived_row_count: u64,
     pub sensors: Vec<SensorFindings>,
     pub totals: Vec<SiteTotals>,
+    /// By site, if the exhibit has an earlier version.
+    #[serde(skip)]
+    pub(crate) legacy_explanations: BTreeMap<String, CounterExplanation>,
     pub total_changes: Vec<TotalChange>,
     /// The sites at which a corrected rule changes only a counter's totals without annotations.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -282,6 +286,7 @@ impl<'a> FindingsBuilder<'a> {
             listed_record_ids: collect_listed_ids(registry, &header.record_pages),
             derived_row_count: 0,
             totals: Vec::new(),
+            legacy_explanations: BTreeMap::new(),
             total_changes: Vec::new(),
             unannotated_change_sites: Vec::new(),
             other_rating_totals: Vec::new(),

@@ -19,7 +19,8 @@ use super::{count_values, find_reading};
 use crate::gaps::{Gap, GapFinder, intersect_gaps};
 use crate::page_check::CheckedPage;
 use crate::stretches::{Stretch, StretchFinder};
-use crate::totals::{collect_ranges, get_max_hold_ms};
+use crate::totals::get_max_hold_ms;
+use crate::totals::ranges::collect_ranges;
 
 /// Further gaps of a sensor are only counted.
 const MAX_LISTED_GAPS: usize = 1000;

@@ -18,7 +18,9 @@ use super::period_facts::{
 use super::series_facts::{SeriesRecordFacts, list_series_records};
 use super::{Extent, Plot, Plots};
 use crate::findings::Incompleteness;
-use crate::totals::{Explanation, SiteTotals, collect_ranges, format_sum, format_unannotated_sum};
+use crate::legacy::totals::CounterExplanation;
+use crate::totals::ranges::collect_ranges;
+use crate::totals::{Explanation, SiteTotals, format_sum, format_unannotated_sum};
 use crate::{Findings, Header, RecordStatus, SensorFindings, Stretch};
 
 /// The coordinates of a figure's marks run from 0 to this.
@@ -77,13 +79,21 @@ pub(super) struct SiteFacts<'a> {
     omitted_device_count: usize,
     stretches: Vec<&'a Stretch>,
     pub totals: Option<&'a SiteTotals>,
-    explanation: Option<&'a Explanation>,
+    explanation: Option<ExplanationFacts<'a>>,
     /// The number of rows that have this site, by reason, which is empty for a verified row.
     row_counts: BTreeMap<&'static str, u64>,
     /// The parts of the period in which a device at this site has a gap.
     gap_count: usize,
     pub missing_ms: u64,
     pub period: SitePeriodFacts,
+}
+
+#[derive(Serialize)]
+struct ExplanationFacts<'a> {
+    #[serde(flatten)]
+    current: &'a Explanation,
+    #[serde(flatten)]
+    legacy: Option<&'a CounterExplanation>,
 }
 
 #[derive(Serialize)]
@@ -324,7 +334,10 @@ fn list_sites<'a>(
             sensor_ids,
             stretches: included.flat_map(|sensor| &sensor.stretches).collect(),
             totals,
-            explanation: totals.map(|totals| &totals.explanation),
+            explanation: totals.map(|totals| ExplanationFacts {
+                current: &totals.explanation,
+                legacy: findings.legacy_explanations.get(name),
+            }),
         }
     };
     names.into_iter().map(describe_site).collect()

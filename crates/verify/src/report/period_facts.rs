@@ -10,7 +10,8 @@ use serde::Serialize;
 
 use crate::SensorFindings;
 use crate::findings::RowCounts;
-use crate::totals::{SiteTotals, collect_ranges};
+use crate::totals::SiteTotals;
+use crate::totals::ranges::collect_ranges;
 
 /// The rows and the missing time of one site.
 #[derive(Serialize)]

@@ -4,7 +4,9 @@ use std::fmt;
 
 use pastnet_rows::format_timestamp;
 
-use crate::version1::{describe_duration, describe_interval, describe_range, describe_row_counts};
+use crate::legacy::version1::{
+    describe_duration, describe_interval, describe_range, describe_row_counts,
+};
 use crate::{Anchors, ChangeCause, Findings, SensorFindings};
 
 /// The most gaps, and the most stretches, of one sensor that are shown.

@@ -9,39 +9,40 @@ use pastnet_rows::{Adjustments, Outcome, compute_discharge, explain_discharge, g
 use serde::Serialize;
 
 use super::chart::Charts;
-use super::counter::{FIXED_SCALE, Sample, Step, StepKind, convert_to_fixed};
+use super::counter::{Sample, Step, StepKind};
 use super::device::{Device, ValueSpan};
+use super::fixed::{convert_to_fixed, format_fixed};
 use super::ledger::Ledger;
 use super::volume::{Flow, Volume};
 use super::{Total, VolumeUnit};
 
-pub(super) const MAX_SEGMENT_COUNT: usize = 200;
+pub const MAX_SEGMENT_COUNT: usize = 200;
 const MAX_EXAMPLE_COUNT: usize = 12;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Explanation {
-    pub(crate) charts: Charts,
+    pub charts: Charts,
     /// The first of `segment_count`.
-    pub(crate) segments: Vec<Segment>,
-    pub(crate) segment_count: usize,
-    pub(crate) examples: Vec<Example>,
+    pub segments: Vec<Segment>,
+    pub segment_count: usize,
+    pub examples: Vec<Example>,
     /// A counter's first positive increase and its steps of other kinds, at most 1,000, by time.
     pub counter_steps: Vec<CounterStep>,
     /// Both have no rows for a rate. The second is `None` if that total is refused or cannot differ.
-    pub(crate) ledger: Ledger,
-    pub(crate) unannotated_ledger: Option<Ledger>,
+    pub ledger: Ledger,
+    pub unannotated_ledger: Option<Ledger>,
     /// The size of the total's unit.
-    pub(crate) unit_litres: String,
+    pub unit_litres: String,
     /// The total's `excluded_ms`, and the adjoining time that is covered only without annotations.
     pub exclusion_loss_ms: u64,
     /// Disjoint parts of the total's `outside_rating_ms`.
-    pub(crate) above_rating_ms: u64,
-    pub(crate) below_rating_ms: u64,
+    pub above_rating_ms: u64,
+    pub below_rating_ms: u64,
 }
 
 /// A part of the range in which no series record starts or ends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub(crate) struct Segment {
+pub struct Segment {
     pub total: Total,
     /// The distinct ones of the devices in service.
     pub treatments: Vec<Treatment>,
@@ -49,7 +50,7 @@ pub(crate) struct Segment {
 
 /// What the series records do to a reading.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub(crate) struct Treatment {
+pub struct Treatment {
     rating_id: Option<String>,
     shift: Option<Decimal>,
     stage_offsets: Vec<Decimal>,
@@ -70,25 +71,13 @@ impl From<&Adjustments<'_>> for Treatment {
 }
 
 /// Returns `number` with at most nine significant digits and no exponent.
-pub(super) fn format_significant(number: f64) -> String {
+pub fn format_significant(number: f64) -> String {
     (format!("{number:.8e}").parse()).map_or(String::new(), |rounded: f64| rounded.to_string())
-}
-
-/// Returns the value of a number from [`convert_to_fixed`], without trailing zeros.
-pub(super) fn format_fixed(fixed: i128) -> String {
-    let (magnitude, divisor) = (fixed.unsigned_abs(), 10_u128.pow(FIXED_SCALE.into()));
-    let (sign, width) = (if fixed < 0 { "-" } else { "" }, usize::from(FIXED_SCALE));
-    let text = format!(
-        "{sign}{}.{:0width$}",
-        magnitude / divisor,
-        magnitude % divisor
-    );
-    text.trim_end_matches('0').trim_end_matches('.').to_owned()
 }
 
 /// How one reading became a volume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub(crate) struct Example {
+pub struct Example {
     sensor: String,
     index: u32,
     timestamp_ms: u64,
@@ -142,7 +131,7 @@ fn explain_lookup(stage: &Variable, adjustments: &Adjustments<'_>, raw: Decimal)
 
 /// Finds for each treatment of a site's readings the first one that adds a volume.
 #[derive(Default)]
-pub(super) struct ExampleFinder {
+pub struct ExampleFinder {
     examples: Vec<Example>,
     /// The reading that holds now, if it is a candidate, and the range of its treatment.
     held: Option<(Box<Example>, Range<u64>)>,
@@ -162,7 +151,7 @@ impl ExampleFinder {
 
     pub fn start_hold(
         &mut self,
-        (device, span): (&Device, &ValueSpan),
+        (sensor_name, span): (&str, &ValueSpan),
         adjustments: &Adjustments<'_>,
         reading: &Reading,
         (raw, corrected): (Decimal, Outcome),
@@ -180,7 +169,7 @@ impl ExampleFinder {
             return;
         }
         let example = Example {
-            sensor: device.name.clone(),
+            sensor: sensor_name.to_owned(),
             index: reading.index,
             timestamp_ms: reading.timestamp_ms,
             raw,

@@ -7,9 +7,10 @@ use pastnet_rows::DAY_MS;
 use rangemap::RangeSet;
 use serde::Serialize;
 
-use super::device::{ValueSpan, measure_overlap_ms};
+use super::device::ValueSpan;
 use super::explanation::format_significant;
-use super::sums::FlowSums;
+use super::ranges::measure_overlap_ms;
+use super::volume::Volume;
 use super::{TotalKind, TotalsRequest};
 
 /// Coordinates run from 0 to this, rightwards and downwards.
@@ -21,6 +22,9 @@ const MAX_STEP_COUNT: f64 = 4.0;
 /// Points of `x` and value, in lines that gaps separate.
 type Lines<T> = Vec<Vec<(u64, T)>>;
 
+/// The volume between two column boundaries, and the time in which a device counts.
+pub type ChartInput<'a> = (&'a dyn Fn(&Range<u64>) -> Volume, &'a RangeSet<u64>);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 struct Chart {
     /// The `y` and the label of each.
@@ -31,7 +35,7 @@ struct Chart {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub(crate) struct Charts {
+pub struct Charts {
     /// The mean flow over the counted time of each column, in `flow_unit`.
     hydrograph: Chart,
     flow_unit: String,
@@ -41,7 +45,7 @@ pub(crate) struct Charts {
 }
 
 /// Returns the start of each column of the charts of `range_ms`, and the end of the last. They ascend.
-pub(super) fn list_column_boundaries(range_ms: &Range<u64>) -> impl Iterator<Item = u64> + use<> {
+pub fn list_column_boundaries(range_ms: &Range<u64>) -> impl Iterator<Item = u64> + use<> {
     let (start_ms, duration_ms) = (range_ms.start, range_ms.end - range_ms.start);
     (0..=COLUMN_COUNT).map(move |index| start_ms + duration_ms * index / COLUMN_COUNT)
 }
@@ -86,11 +90,10 @@ fn create_chart(lines: Lines<f64>, unannotated_lines: Lines<f64>) -> Chart {
 }
 
 impl Charts {
-    /// Each track has its sums, and the time in which a device counts. The flow of a rate is in the
-    /// unit of `span`.
-    pub(super) fn new(
-        annotated: (&FlowSums, &RangeSet<u64>),
-        unannotated: Option<(&FlowSums, &RangeSet<u64>)>,
+    /// The flow of a rate is in the unit of `span`.
+    pub fn new(
+        annotated: ChartInput<'_>,
+        unannotated: Option<ChartInput<'_>>,
         request: &TotalsRequest,
         span: &ValueSpan,
     ) -> Self {
@@ -100,14 +103,14 @@ impl Charts {
             TotalKind::Counter => (format!("{} per day", request.unit), unit_nanolitres),
         };
         let boundaries_ms = Vec::from_iter(list_column_boundaries(&range_ms));
-        let trace_lines = |(sums, counted_ms): (&FlowSums, &RangeSet<u64>)| {
+        let trace_lines = |(compute_volume, counted_ms): ChartInput<'_>| {
             let (mut flows, mut volumes, mut sum): (Lines<f64>, _, _) =
                 (Vec::new(), vec![(0, 0.0)], 0.0);
             for (index, ends_ms) in (0..).zip(boundaries_ms.windows(2)) {
                 let [left, right] =
                     [index, index + 1].map(|index| index * CHART_SIZE / COLUMN_COUNT);
                 let column_ms = ends_ms[0]..ends_ms[1];
-                let nanolitres = sums.compute_sum(&column_ms).volume.approximate_nanolitres();
+                let nanolitres = compute_volume(&column_ms).approximate_nanolitres();
                 sum += nanolitres;
                 volumes.push((right, sum / unit_nanolitres));
                 let duration_ms = measure_overlap_ms(counted_ms, &column_ms);

@@ -5,12 +5,13 @@ use std::ops::Range;
 
 use pastnet_rows::{Outcome, RatingSide};
 
-use super::VolumeUnit;
 use super::counter::{Register, Sample, Step, StepKind};
 use super::device::{Device, Limits};
 use super::ledger::{Ledger, LedgerBuilder};
-use super::sums::{FlowSums, append_range};
-use super::volume::Flow;
+use super::sums::FlowSums;
+use pastnet_totals::VolumeUnit;
+use pastnet_totals::ranges::append_range;
+use pastnet_totals::volume::Flow;
 
 /// Further steps of a counter are only counted.
 const MAX_LISTED_STEPS: usize = 1000;

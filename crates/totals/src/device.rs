@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pastnet_evidence::{Registry, Sensor, SeriesEffect, Variable};
 use pastnet_protocol::SensorId;
 use pastnet_rows::{
@@ -12,16 +12,37 @@ use pastnet_rows::{
 use rangemap::{RangeMap, RangeSet};
 
 use super::counter::{DAY_MS, MeterChange, RegisterRules, Window};
-use super::{TotalKind, TotalsRequest, TotalsRules, VolumeUnit, get_max_hold_ms};
-use crate::list_devices;
+use super::{TotalKind, TotalsRequest, VolumeUnit, get_max_hold_ms};
+use crate::ranges::{collect_ranges, subtract_ranges};
 
 /// The attribute whose value `yes` or `true` states that a device's flow adds to that of the site's
 /// other devices.
 pub const PARALLEL_ATTRIBUTE: &str = "parallel meter";
 
 /// Returns whether totals depend on the attribute `name`.
-pub(crate) fn is_totals_attribute(name: &str) -> bool {
+pub fn is_totals_attribute(name: &str) -> bool {
     is_attribute(name, PARALLEL_ATTRIBUTE) || is_attribute(name, ROLLOVER_ATTRIBUTE)
+}
+
+/// Returns the devices of `site`, from the oldest to the newest.
+pub fn list_devices<'a>(registry: &'a Registry, site: &str) -> Result<Vec<(SensorId, &'a Sensor)>> {
+    let define_device = |id: SensorId| {
+        let sensor = registry.get_sensor(id);
+        Ok((
+            id,
+            sensor.with_context(|| {
+                format!("the exhibit leaves out device {} of site {site:?}", id.0)
+            })?,
+        ))
+    };
+    let ids = registry.list_site_devices(site);
+    let mut devices = ids
+        .into_iter()
+        .map(define_device)
+        .collect::<Result<Vec<_>>>()?;
+    ensure!(!devices.is_empty(), "the records have no site {site:?}");
+    devices.sort_by_key(|(id, sensor)| (sensor.installed_at_ms, *id));
+    Ok(devices)
 }
 
 fn is_parallel(sensor: &Sensor) -> bool {
@@ -75,27 +96,8 @@ fn find_installed_ms(
     sensor.installed_at_ms..end_ms.unwrap_or(u64::MAX)
 }
 
-/// Inserts those of `ranges_ms` that are not empty.
-pub(crate) fn collect_ranges(ranges_ms: impl IntoIterator<Item = Range<u64>>) -> RangeSet<u64> {
-    (ranges_ms
-        .into_iter()
-        .filter(|range_ms| !range_ms.is_empty()))
-    .collect()
-}
-
-pub(super) fn subtract_ranges(first: &RangeSet<u64>, second: &RangeSet<u64>) -> RangeSet<u64> {
-    (first.iter().flat_map(|range| second.gaps(range))).collect()
-}
-
-/// Returns the milliseconds of `range_ms` that are in `set_ms`.
-pub(super) fn measure_overlap_ms(set_ms: &RangeSet<u64>, range_ms: &Range<u64>) -> u64 {
-    let parts_ms =
-        (set_ms.overlapping(range_ms)).map(|part_ms| intersect_ranges(part_ms, range_ms));
-    parts_ms.map(|part_ms| part_ms.end - part_ms.start).sum()
-}
-
 /// When and from which channel a device has the variable at the site, and in which unit.
-pub(super) struct ValueSpan {
+pub struct ValueSpan {
     pub range_ms: Range<u64>,
     pub channel: usize,
     pub variable: Variable,
@@ -214,7 +216,6 @@ impl Device {
         registry: &'a Registry,
         site: &str,
         request: &TotalsRequest,
-        rules: TotalsRules,
         get_series: &dyn Fn(SensorId) -> SensorSeries<'a>,
     ) -> Result<Vec<(Self, Evaluators<'a>)>> {
         let (filter, range_ms) = (
@@ -226,11 +227,10 @@ impl Device {
         for &(id, sensor) in site_devices.iter().rev() {
             let (series, max_hold_ms) = (get_series(id), get_max_hold_ms(sensor));
             let length_ms = max_hold_ms.saturating_add(DAY_MS);
-            let window = (rules == TotalsRules::Current && request.kind == TotalKind::Counter)
-                .then_some(Window {
-                    length_ms,
-                    hold_ms: max_hold_ms,
-                });
+            let window = (request.kind == TotalKind::Counter).then_some(Window {
+                length_ms,
+                hold_ms: max_hold_ms,
+            });
             let (before_ms, after_ms) = match request.kind {
                 TotalKind::Rate => (max_hold_ms, 0),
                 TotalKind::Counter => [window.map_or(length_ms, Window::get_margin_ms); 2].into(),
@@ -269,13 +269,9 @@ impl Device {
             };
             device.limits.register.window = window;
             device.limits.register.installed_at_ms = sensor.installed_at_ms;
-            if rules != TotalsRules::Version2 {
-                device.apply_service_records(registry, sensor, &site_devices);
-                device.apply_series_records(site, &series, &evaluators);
-            }
-            if rules == TotalsRules::Current {
-                device.find_unrated_devices(registry, site, &site_devices, get_series);
-            }
+            device.apply_service_records(registry, sensor, &site_devices);
+            device.apply_series_records(site, &series, &evaluators);
+            device.find_unrated_devices(registry, site, &site_devices, get_series);
             devices.push((device, evaluators));
         }
         ensure!(
@@ -399,7 +395,7 @@ impl Device {
         }
     }
 
-    /// Sets the fields that [`TotalsRules::Version2`] lacks. `site_devices` are oldest first.
+    /// Sets the fields that depend on the time of service. `site_devices` are oldest first.
     fn apply_service_records(
         &mut self,
         registry: &Registry,

@@ -7,13 +7,14 @@ use anyhow::{Result, bail};
 use pastnet_rows::format_timestamp;
 use rangemap::RangeSet;
 
-use super::device::{Device, PARALLEL_ATTRIBUTE, collect_ranges, subtract_ranges};
+use super::device::{Device, PARALLEL_ATTRIBUTE};
+use super::ranges::{append_range, collect_ranges, subtract_ranges};
 use super::volume::{Flow, Volume};
 
 /// The error of a total in which two meters count at one time, and the registry does not say how they combine.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct OverlappingMeters(String);
+pub struct OverlappingMeters(pub String);
 
 #[derive(Clone, Default)]
 pub(super) struct IntervalSum {
@@ -45,15 +46,6 @@ impl Coverage {
     /// Returns when every meter in service has a value.
     pub fn compute_covered_ms(&self) -> RangeSet<u64> {
         subtract_ranges(&self.counted_ms, &self.partial_ms)
-    }
-}
-
-/// Appends `range_ms` to the ascending `ranges_ms`, or extends the last one with it.
-#[inline]
-pub(super) fn append_range(ranges_ms: &mut Vec<Range<u64>>, range_ms: Range<u64>) {
-    match ranges_ms.last_mut() {
-        Some(last_ms) if last_ms.end == range_ms.start => last_ms.end = range_ms.end,
-        _ => ranges_ms.push(range_ms),
     }
 }
 

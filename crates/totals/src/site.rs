@@ -13,15 +13,19 @@ use rangemap::RangeSet;
 
 use super::chart::{Charts, list_column_boundaries};
 use super::counter::Sample;
-use super::device::{Device, collect_ranges, measure_overlap_ms, subtract_ranges};
+use super::device::Device;
 use super::explanation::{
     CounterStep, ExampleFinder, Explanation, MAX_SEGMENT_COUNT, Segment, Treatment,
 };
-use super::ledger::{LedgerBuilder, format_litres};
+use super::fixed::format_litres;
+use super::ledger::LedgerBuilder;
+use super::ranges::{
+    collect_ranges, list_intervals, measure_overlap_ms, sort_times, subtract_ranges,
+};
 use super::sums::Coverage;
 use super::track::{CurrentDevice, Track};
 use super::volume::{Volume, format_ratio};
-use super::{Overlap, SiteTotals, Total, TotalKind, TotalsRequest, TotalsRules};
+use super::{Overlap, SiteTotals, Total, TotalKind, TotalsRequest};
 
 /// A report lists the totals of at most this many periods.
 const MAX_REPORTED_PERIOD_COUNT: usize = 62;
@@ -33,7 +37,6 @@ const MIN_PARALLEL_SAMPLE_COUNT: usize = 4096;
 pub struct SiteIntegrator<'a> {
     site: String,
     request: TotalsRequest,
-    rules: TotalsRules,
     /// Newest first.
     devices: Vec<Device>,
     /// For each span of each device. `None` if the device has no series records.
@@ -48,14 +51,6 @@ pub struct SiteIntegrator<'a> {
     /// The ends of the range, and the times in it at which a series record starts or ends.
     segment_boundaries_ms: Vec<u64>,
     examples: ExampleFinder,
-}
-
-fn sort_times(times_ms: impl IntoIterator<Item = u64>) -> Vec<u64> {
-    Vec::from_iter(std::collections::BTreeSet::from_iter(times_ms))
-}
-
-fn list_intervals(boundaries_ms: &[u64]) -> impl Iterator<Item = Range<u64>> {
-    (boundaries_ms.windows(2)).map(|ends_ms| ends_ms[0]..ends_ms[1])
 }
 
 /// What is known about a site once all readings are added.
@@ -87,7 +82,9 @@ impl SiteCoverage {
 impl<'a> SiteIntegrator<'a> {
     /// Fails unless a device of `site` has the variable, and all that do use a unit of its kind.
     pub fn new(registry: &'a Registry, site: &str, request: &TotalsRequest) -> Result<Self> {
-        Self::with_rules(registry, site, request, TotalsRules::Current)
+        Self::with_series(registry, site, request, &|sensor| {
+            SensorSeries::new(registry, sensor)
+        })
     }
 
     /// Like [`Self::new`], for a total that is to be issued. Also fails while a device in service has
@@ -104,7 +101,7 @@ impl<'a> SiteIntegrator<'a> {
     }
 
     /// The additional check of [`Self::new_checked`]. `registry` must be the integrator's own.
-    pub(crate) fn check_adjustments(&mut self, registry: &Registry) -> Result<()> {
+    pub fn check_adjustments(&mut self, registry: &Registry) -> Result<()> {
         if self.devices.len() > 1 {
             let mut times_ms = self.segment_boundaries_ms.clone();
             for device in &self.devices {
@@ -150,29 +147,15 @@ impl<'a> SiteIntegrator<'a> {
         Ok(())
     }
 
-    pub(crate) fn with_rules(
-        registry: &'a Registry,
-        site: &str,
-        request: &TotalsRequest,
-        rules: TotalsRules,
-    ) -> Result<Self> {
-        let get_series = |sensor| match rules {
-            TotalsRules::Version4 => SensorSeries::new(registry, sensor).with_version_4_rules(),
-            _ => SensorSeries::new(registry, sensor),
-        };
-        Self::with_series(registry, site, request, rules, &get_series)
-    }
-
     /// Takes each device's ratings and annotations from `get_series`.
-    pub(crate) fn with_series(
+    pub fn with_series(
         registry: &'a Registry,
         site: &str,
         request: &TotalsRequest,
-        rules: TotalsRules,
         get_series: &dyn Fn(SensorId) -> SensorSeries<'a>,
     ) -> Result<Self> {
         let (devices, evaluators): (Vec<_>, Vec<_>) =
-            (Device::list_all(registry, site, request, rules, get_series)?.into_iter()).unzip();
+            (Device::list_all(registry, site, request, get_series)?.into_iter()).unzip();
         let range_ms = request.get_range_ms();
         let record_times_ms = (devices
             .iter()
@@ -201,7 +184,6 @@ impl<'a> SiteIntegrator<'a> {
         Ok(Self {
             site: site.to_owned(),
             request: request.clone(),
-            rules,
             complete_until_ms: vec![range_ms.end; devices.len()],
             incomplete_as_of_ms: None,
             device_index: 0,
@@ -266,7 +248,7 @@ impl<'a> SiteIntegrator<'a> {
                 track.sums.start_device(&self.devices, device_index);
             }
         }
-        if as_of_ms < range.to_ms && self.rules != TotalsRules::Version2 {
+        if as_of_ms < range.to_ms {
             let until_ms = &mut self.complete_until_ms[device_index];
             if as_of_ms.max(range.from_ms) < *until_ms {
                 *until_ms = as_of_ms.max(range.from_ms);
@@ -389,7 +371,7 @@ impl<'a> SiteIntegrator<'a> {
             let adjustments = (self.evaluators[index][span_index].as_mut())
                 .map_or(&unadjusted, |evaluator| evaluator.get_adjustments(time_ms));
             (self.examples).start_hold(
-                (device, &device.spans[span_index]),
+                (&device.name, &device.spans[span_index]),
                 adjustments,
                 reading,
                 (raw, evaluation.corrected),
@@ -448,9 +430,7 @@ impl<'a> SiteIntegrator<'a> {
                 .service_ms
                 .intersection(&device.annotated_limits.excluded_ms)
         }));
-        if self.rules == TotalsRules::Current {
-            excluded_ms.extend(collect_ranges(self.annotated.excluded_ms.clone()));
-        }
+        excluded_ms.extend(collect_ranges(self.annotated.excluded_ms.clone()));
         let outside_rating_ms =
             collect_ranges(self.annotated.outside_rating_ms.values().flatten().cloned());
         Ok(SiteCoverage {
@@ -480,10 +460,18 @@ impl<'a> SiteIntegrator<'a> {
             let ranges_ms = self.annotated.outside_rating_ms.get(&Some(side));
             &collect_ranges(ranges_ms.into_iter().flatten().cloned()) & &coverage.outside_rating_ms
         });
+        let compute_volume = |range_ms: &_| annotated.0.compute_sum(range_ms).volume;
+        let compute_unannotated_volume = |range_ms: &_| {
+            unannotated
+                .unwrap_or(annotated)
+                .0
+                .compute_sum(range_ms)
+                .volume
+        };
         let explanation = Explanation {
             charts: Charts::new(
-                annotated,
-                unannotated,
+                (&compute_volume, annotated.1),
+                unannotated.map(|(_, counted_ms)| (&compute_unannotated_volume as _, counted_ms)),
                 &self.request,
                 &self.devices[0].spans[0],
             ),
@@ -517,18 +505,13 @@ impl<'a> SiteIntegrator<'a> {
                 .filter_map(|device| Some((device.name.clone(), device.invalid_modulus.clone()?)))
                 .collect(),
             explanation,
-            rules: self.rules,
-            volume: self.annotated.sums.compute_sum(&range_ms).volume,
-            unannotated_volume: unannotated
-                .unwrap_or(annotated)
-                .0
-                .compute_sum(&range_ms)
-                .volume,
+            volume: compute_volume(&range_ms),
+            unannotated_volume: compute_unannotated_volume(&range_ms),
         })
     }
 
     fn create_total(&self, coverage: &SiteCoverage, range_ms: Range<u64>) -> Total {
-        let measure_ms = |set_ms| measure_overlap_ms(set_ms, &range_ms);
+        let measure_ms = |set_ms: &_| measure_overlap_ms(set_ms, &range_ms);
         let measure_covered_ms = |coverage: &Coverage| {
             measure_overlap_ms(&coverage.counted_ms, &range_ms)
                 - measure_overlap_ms(&coverage.partial_ms, &range_ms)
@@ -544,11 +527,7 @@ impl<'a> SiteIntegrator<'a> {
                 duration_ms: *duration_ms,
             });
         let covered_ms = measure_covered_ms(&coverage.annotated);
-        let has_total = |coverage: &Coverage| match self.rules {
-            TotalsRules::Version2 => true,
-            TotalsRules::Version3 | TotalsRules::Version4 => measure_covered_ms(coverage) > 0,
-            TotalsRules::Current => measure_overlap_ms(&coverage.counted_ms, &range_ms) > 0,
-        };
+        let has_total = |coverage: &Coverage| measure_ms(&coverage.counted_ms) > 0;
         let total = has_total(&coverage.annotated).then(|| format_volume(&sum.volume));
         let total_without_annotations = match &self.unannotated {
             None => total.clone(),

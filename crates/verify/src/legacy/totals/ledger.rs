@@ -5,11 +5,11 @@ use std::ops::Range;
 use pastnet_protocol::Decimal;
 use serde::Serialize;
 
-use super::VolumeUnit;
 use super::counter::{RegisterRules, Sample, Step, StepKind, convert_to_fixed};
 use super::device::Device;
-use super::explanation::format_fixed;
-use super::volume::{Flow, Volume};
+use pastnet_totals::VolumeUnit;
+use pastnet_totals::fixed::{format_fixed, format_litres};
+use pastnet_totals::volume::{Flow, Volume};
 
 /// Later rows are omitted.
 const MAX_ROW_COUNT: usize = 500;
@@ -191,7 +191,35 @@ impl Run {
     }
 }
 
-/// Returns the exact size of a unit of volume in litres.
-pub(super) fn format_litres(nanolitres: u128) -> String {
-    format_fixed(nanolitres as i128 * 1_000_000_000)
+/// Two consecutive readings of a counter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct CounterStep {
+    pub sensor: String,
+    pub kind: StepKind,
+    pub from: Sample,
+    pub to: Sample,
+    /// In `unit`, which is the register's. `None` if the step has no volume.
+    pub increase: Option<String>,
+    pub unit: String,
+    pub modulus: Option<Decimal>,
+}
+
+impl CounterStep {
+    /// `steps` have the index of their device in `devices`.
+    pub(super) fn list_all(steps: &[(usize, Step)], devices: &[Device]) -> Vec<Self> {
+        let mut steps = Vec::from_iter(steps.iter().map(|(index, step)| {
+            let device = &devices[*index];
+            Self {
+                sensor: device.name.clone(),
+                kind: step.kind,
+                from: step.from,
+                to: step.to,
+                increase: step.increase.map(format_fixed),
+                unit: device.spans[step.to.span_index].variable.unit.clone(),
+                modulus: device.limits.register.get_modulus(step.to.timestamp_ms),
+            }
+        }));
+        steps.sort_by_key(|step| step.to.timestamp_ms);
+        steps
+    }
 }

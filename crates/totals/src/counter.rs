@@ -4,10 +4,9 @@ use pastnet_protocol::Decimal;
 use serde::Serialize;
 
 use super::dropouts::repair_part;
+pub(super) use super::fixed::convert_to_fixed;
 use super::plausibility::judge_steps;
 
-/// The decimal places of a register's value that count.
-pub(super) const FIXED_SCALE: u8 = 18;
 pub(super) const DAY_MS: u64 = 86_400_000;
 /// A change of at most the register's value over this is noise, whatever the flow.
 const NOISE_DIVISOR: i128 = 4096;
@@ -85,25 +84,6 @@ impl Step {
 
     pub fn get_duration_ms(&self) -> u64 {
         self.to.timestamp_ms - self.from.timestamp_ms
-    }
-}
-
-const POWERS_OF_TEN: [i64; FIXED_SCALE as usize + 1] = {
-    let (mut powers, mut exponent) = ([1; _], 1);
-    while exponent < powers.len() {
-        powers[exponent] = 10 * powers[exponent - 1];
-        exponent += 1;
-    }
-    powers
-};
-
-/// Returns `value` in units of `10^-FIXED_SCALE`, rounded down. It is below 2^123.
-#[inline]
-pub(super) fn convert_to_fixed(value: Decimal) -> i128 {
-    let mantissa = i128::from(value.mantissa);
-    match FIXED_SCALE.checked_sub(value.scale) {
-        Some(exponent) => mantissa * i128::from(POWERS_OF_TEN[usize::from(exponent)]),
-        None => mantissa.div_euclid(10_i128.pow((value.scale - FIXED_SCALE).into())),
     }
 }
 
@@ -442,146 +422,5 @@ impl Version4Register {
     fn keep_sample(&mut self, rules: &RegisterRules, sample: Sample, emit: &mut impl FnMut(Step)) {
         let step = (self.kept.replace(sample)).and_then(|from| rules.create_step(from, sample));
         step.into_iter().for_each(emit);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use pastnet_rows::parse_modulus;
-
-    use super::StepKind::*;
-    use super::*;
-
-    /// Returns the volume, and the kinds of the steps that are no increase. Sample `n` is at `10 n` ms.
-    fn run_register(rules: &RegisterRules, values: &[i64]) -> (i128, Vec<StepKind>) {
-        let (mut register, mut steps) = (Register::default(), Vec::new());
-        let mut emit = |step: Step| steps.push(step);
-        for (index, value) in (0..).zip(values) {
-            let sample = Sample {
-                timestamp_ms: 10 * index,
-                value: Decimal::new(*value, 0),
-                span_index: 0,
-            };
-            register.add_sample(rules, sample, &mut emit);
-        }
-        register.finish(rules, &mut emit);
-        let volume: i128 = steps.iter().filter_map(|step| step.increase).sum();
-        let kinds = (steps.iter().map(|step| step.kind)).filter(|kind| *kind != Increase);
-        (
-            volume / convert_to_fixed(Decimal::new(1, 0)),
-            kinds.collect(),
-        )
-    }
-
-    #[test]
-    fn decrease_is_never_a_volume_and_a_dropout_counts_nothing_twice() {
-        for (values, expected_volume, expected_kinds) in [
-            (&[100, 110, 110, 125][..], 25, &[][..]),
-            (&[100, 120, 5, 15, 25], 40, &[Decrease]),
-            (&[100, 120, 0, 0, 10], 30, &[Decrease]),
-            (&[1000, 1010, 0, 1020], 20, &[Dropout]),
-            (&[1000, 1010, 500, 0, 0, 1020], 20, &[Dropout]),
-            (&[1000, 1010, 1009, 1020], 20, &[Dropout]),
-            (&[1000, 1010, 0, 1005, 1006], 11, &[Dropout, Decrease]),
-            (&[1000, 1010, 0], 10, &[Decrease]),
-            (&[30, 20, 10], 0, &[Decrease, Decrease]),
-            (&[100, 999_999, 101, 102], 2, &[Spike]),
-            (&[1010, 0, 1020, 0, 1030], 20, &[Spike, Dropout]),
-            (
-                &[i64::MIN + 1, i64::MAX, i64::MIN],
-                (u64::MAX - 1).into(),
-                &[Decrease],
-            ),
-        ] {
-            let expected = (expected_volume, expected_kinds.to_vec());
-            assert_eq!(
-                run_register(&RegisterRules::default(), values),
-                expected,
-                "{values:?}"
-            );
-        }
-    }
-
-    #[test]
-    fn rollover_needs_a_wrapped_difference_under_half_the_modulus() {
-        let rules = RegisterRules {
-            moduli: vec![(0, parse_modulus("1000"))],
-            ..Default::default()
-        };
-        for (values, expected_volume, expected_kinds) in [
-            (&[980, 990, 5, 20][..], 40, &[Rollover][..]),
-            (&[990, 0, 10], 20, &[Rollover]),
-            (&[600, 99], 499, &[Rollover]),
-            (&[600, 100], 0, &[Decrease]),
-            (&[600, 0, 610], 10, &[Dropout]),
-            (&[990, 0, 5, 6, 0, 10], 20, &[Rollover, Dropout]),
-            (&[100, 999, 101], 1, &[Spike]),
-            (&[2500, 100], 0, &[Decrease]),
-        ] {
-            assert_eq!(
-                run_register(&rules, values),
-                (expected_volume, expected_kinds.to_vec()),
-                "{values:?}"
-            );
-        }
-    }
-
-    #[test]
-    fn meter_change_counts_only_with_both_values() {
-        let run_with_changes = |changes: &[(u64, Option<(i64, i64)>)], values: &[i64]| {
-            let meter_changes = changes.iter().map(|&(at_ms, values)| super::MeterChange {
-                at_ms,
-                values: values.map(|(last, first)| (Decimal::new(last, 0), Decimal::new(first, 0))),
-            });
-            let rules = RegisterRules {
-                meter_changes: meter_changes.collect(),
-                ..Default::default()
-            };
-            run_register(&rules, values)
-        };
-        let (kind, values) = (StepKind::MeterChange, [100, 110, 5003, 5010]);
-        assert_eq!(
-            run_with_changes(&[(20, Some((114, 5000)))], &values),
-            (24, vec![kind])
-        );
-        assert_eq!(run_with_changes(&[(11, None)], &values), (17, vec![kind]));
-        assert_eq!(
-            run_with_changes(&[(15, Some((109, 5000)))], &values),
-            (17, vec![Decrease])
-        );
-        let two_changes = [(12, Some((114, 0))), (18, Some((1, 5000)))];
-        assert_eq!(run_with_changes(&two_changes, &values), (17, vec![kind]));
-        // The new register passes the old one's value, which is no return from a dropout.
-        assert_eq!(
-            run_with_changes(&[(20, Some((110, 0)))], &[100, 110, 0, 200]),
-            (210, vec![kind])
-        );
-    }
-
-    #[test]
-    fn value_is_rounded_down_to_the_fixed_scale() {
-        let values = [(-15, 19), (15, 19), (1, pastnet_protocol::MAX_SCALE)];
-        assert_eq!(
-            values.map(|(mantissa, scale)| convert_to_fixed(Decimal::new(mantissa, scale))),
-            [-2, 1, 0]
-        );
-    }
-
-    #[test]
-    fn modulus_is_plain_digits() {
-        assert_eq!(parse_modulus("99.50"), Some(Decimal::new(9950, 2)));
-        for text in [
-            "",
-            "1e6",
-            "1,000",
-            "-5",
-            " 5",
-            "5.",
-            ".5",
-            "1.2.3",
-            "1000000000000000000",
-        ] {
-            assert_eq!(parse_modulus(text), None, "{text}");
-        }
     }
 }

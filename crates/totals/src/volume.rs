@@ -6,14 +6,14 @@ use num_bigint::{BigInt, BigUint, Sign};
 use pastnet_protocol::{Decimal, MAX_SCALE};
 use pastnet_rows::{DAY_MS, VolumeUnit};
 
-use super::counter::FIXED_SCALE;
+use super::fixed::FIXED_SCALE;
 
 /// The decimal places of a total and of a coverage.
 const DECIMAL_PLACES: u32 = 6;
 
 /// What a device contributes while it counts.
 #[derive(Clone, Copy)]
-pub(super) enum Flow {
+pub enum Flow {
     /// `value` is in units of `nanolitres_per_day`.
     Rate {
         value: Decimal,
@@ -29,7 +29,7 @@ pub(super) enum Flow {
 
 /// An exact volume.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Volume {
+pub struct Volume {
     /// For each rate unit, in nanolitres per day, and each scale: the sum of mantissa times
     /// milliseconds. One meter's durations are below 2^48 ms in all, so 2^16 meters cannot overflow it.
     terms: Vec<((u128, u8), i128)>,
@@ -126,7 +126,7 @@ impl Volume {
 }
 
 /// Returns the quotient with [`DECIMAL_PLACES`], rounded half to even.
-pub(super) fn format_ratio(numerator: BigInt, denominator: BigUint) -> String {
+pub fn format_ratio(numerator: BigInt, denominator: BigUint) -> String {
     let factor = 10_u32.pow(DECIMAL_PLACES);
     let (sign, magnitude) = (numerator * factor).into_parts();
     let (mut quotient, remainder) = (&magnitude / &denominator, magnitude % &denominator);

@@ -1,18 +1,21 @@
 //! Totals: the integral of a rate, or the increase of a counter, for each site, from verified readings alone.
 //! `docs/exhibit-format.md` defines them.
 
-mod chart;
+pub mod chart;
 mod counter;
 mod device;
 mod dropouts;
-mod explanation;
+pub mod explanation;
+pub mod fixed;
 mod ledger;
 mod levels;
 mod plausibility;
+pub mod ranges;
 mod site;
 mod sums;
+mod time_zone;
 mod track;
-mod volume;
+pub mod volume;
 
 use std::fmt;
 use std::ops::Range;
@@ -27,16 +30,15 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 pub use counter::{Sample, StepKind};
-pub(crate) use device::{collect_ranges, is_totals_attribute};
+pub use device::{PARALLEL_ATTRIBUTE, ValueSpan, is_totals_attribute, list_devices};
 pub use explanation::{CounterStep, Explanation};
 pub use pastnet_rows::ROLLOVER_ATTRIBUTE;
 pub use pastnet_rows::VolumeUnit;
 pub use site::SiteIntegrator;
 pub use sums::OverlappingMeters;
+pub use time_zone::{MAX_TIME_MS, UtcOffsets};
 
 use self::volume::Volume;
-use crate::UtcOffsets;
-use crate::header::MAX_TIME_MS;
 
 /// The most periods of one request: days in 27 years.
 const MAX_PERIOD_COUNT: usize = 10_000;
@@ -62,29 +64,6 @@ const COLUMN_NAMES: [&str; 16] = [
 /// Returns the longest time for which a reading of `sensor` holds: 1.5 sample periods.
 pub fn get_max_hold_ms(sensor: &Sensor) -> u64 {
     (sensor.sample_period_ms).saturating_add(sensor.sample_period_ms / 2)
-}
-
-/// The definition of totals that applies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum TotalsRules {
-    /// That of version 2 exhibits: a site is one meter, and only time and the next reading end a hold.
-    Version2,
-    /// The present one, without the columns that concern series records and counters.
-    Version3,
-    /// Every rise of a counter counts, and a superseded rating or shift can apply again.
-    Version4,
-    Current,
-}
-
-impl TotalsRules {
-    /// Returns how many of [`COLUMN_NAMES`] a row has.
-    fn count_columns(self) -> usize {
-        match self {
-            Self::Version2 => 11,
-            Self::Version3 => 12,
-            Self::Version4 | Self::Current => COLUMN_NAMES.len(),
-        }
-    }
 }
 
 /// What the values of a totalled variable are.
@@ -146,7 +125,7 @@ impl TotalsRequest {
         Ok(request)
     }
 
-    pub(crate) fn validate(&self) -> Result<()> {
+    pub fn validate(&self) -> Result<()> {
         let period_count = self.boundaries_ms.len().saturating_sub(1);
         ensure!(
             (1..=MAX_PERIOD_COUNT).contains(&period_count),
@@ -226,11 +205,9 @@ pub struct SiteTotals {
     #[serde(skip)]
     pub explanation: Explanation,
     #[serde(skip)]
-    rules: TotalsRules,
+    pub volume: Volume,
     #[serde(skip)]
-    volume: Volume,
-    #[serde(skip)]
-    unannotated_volume: Volume,
+    pub unannotated_volume: Volume,
 }
 
 impl fmt::Display for SiteTotals {
@@ -252,14 +229,14 @@ impl fmt::Display for SiteTotals {
 }
 
 /// Returns the sum of the exact totals of `sites`, which share a unit, rounded once.
-pub(crate) fn format_sum(sites: &[SiteTotals]) -> Option<String> {
+pub fn format_sum(sites: &[SiteTotals]) -> Option<String> {
     let sites = sites.iter().filter(|site| site.whole.total.is_some());
     let unit = sites.clone().next()?.unit;
     Some(Volume::format_sum(sites.map(|site| &site.volume), unit))
 }
 
 /// Like [`format_sum`], for the totals without annotations.
-pub(crate) fn format_unannotated_sum(sites: &[SiteTotals]) -> Option<String> {
+pub fn format_unannotated_sum(sites: &[SiteTotals]) -> Option<String> {
     let sites = (sites.iter()).filter(|site| site.whole.total_without_annotations.is_some());
     let unit = sites.clone().next()?.unit;
     Some(Volume::format_sum(
@@ -333,10 +310,11 @@ fn list_rows<'a>(
 
 /// Returns the rows of `sites` as CSV, which is the content of `totals.csv`.
 pub fn format_csv(sites: &[SiteTotals], zone: &UtcOffsets) -> String {
-    let column_count = (sites
-        .first()
-        .map_or(TotalsRules::Current, |site| site.rules))
-    .count_columns();
+    format_csv_columns(sites, zone, COLUMN_NAMES.len())
+}
+
+/// Like [`format_csv`], with only the first `column_count` columns.
+pub fn format_csv_columns(sites: &[SiteTotals], zone: &UtcOffsets, column_count: usize) -> String {
     let format_number =
         |number: Option<Box<RawValue>>| number.map_or(String::new(), |number| number.to_string());
     let format_row = |row: TotalRow<'_>| {

@@ -1,0 +1,405 @@
+//! What the registry says about the devices that measure one variable at one site.
+
+use std::ops::Range;
+
+use anyhow::{Result, bail, ensure};
+use pastnet_evidence::{Registry, Sensor, SeriesEffect, Variable};
+use pastnet_protocol::SensorId;
+use pastnet_rows::{
+    ChannelEvaluator, ChannelSpan, ROLLOVER_ATTRIBUTE, SensorSeries, SeriesFilter,
+    intersect_ranges, is_attribute, list_descriptions, parse_modulus, parse_rate,
+};
+use rangemap::{RangeMap, RangeSet};
+
+use super::TotalsRules;
+use super::counter::{DAY_MS, MeterChange, RegisterRules, Window};
+use pastnet_totals::ranges::{collect_ranges, subtract_ranges};
+use pastnet_totals::{
+    PARALLEL_ATTRIBUTE, TotalKind, TotalsRequest, ValueSpan, VolumeUnit, get_max_hold_ms,
+    list_devices,
+};
+
+fn is_parallel(sensor: &Sensor) -> bool {
+    sensor.attributes.iter().any(|(name, value)| {
+        is_attribute(name, PARALLEL_ATTRIBUTE)
+            && ["yes", "true"].contains(&&*value.to_ascii_lowercase())
+    })
+}
+
+fn find_parallel_ms(registry: &Registry, id: SensorId) -> RangeSet<u64> {
+    collect_ranges(
+        list_descriptions(registry, id)
+            .filter_map(|(range_ms, description)| is_parallel(description).then_some(range_ms)),
+    )
+}
+
+/// Returns the first device of the chain of replacements of `id`. `site_devices` are oldest first.
+fn find_meter(id: SensorId, site_devices: &[(SensorId, &Sensor)]) -> SensorId {
+    // One pass from the newest device follows only older predecessors, so it ends on a cycle too.
+    let (mut meter, mut next) = (id, Some(id));
+    for (id, device) in site_devices.iter().rev() {
+        if next == Some(*id) {
+            (meter, next) = (*id, device.predecessor);
+        }
+    }
+    meter
+}
+
+/// Readings until the stored time stay verified, so a backdated `at_ms` costs one hold.
+fn list_stored_ends_ms(registry: &Registry, id: SensorId) -> impl Iterator<Item = u64> {
+    registry
+        .list_service_ends(id)
+        .filter_map(move |(record, end)| {
+            Some(
+                registry
+                    .get_stored_time_ms(record, id.cell())?
+                    .max(end.at_ms),
+            )
+        })
+}
+
+/// Returns the time from a device's installation to its end of service or its replacement.
+fn find_installed_ms(
+    registry: &Registry,
+    (id, sensor): (SensorId, &Sensor),
+    site_devices: &[(SensorId, &Sensor)],
+) -> Range<u64> {
+    let successor = (site_devices.iter()).find(|(_, device)| device.predecessor == Some(id));
+    let end_ms = (list_stored_ends_ms(registry, id).min())
+        .or(successor.map(|(_, successor)| successor.installed_at_ms));
+    sensor.installed_at_ms..end_ms.unwrap_or(u64::MAX)
+}
+
+/// Where a device's values stop counting.
+#[derive(Default)]
+pub(super) struct Limits {
+    /// The times across which no rate holds, ascending.
+    pub hold_limits_ms: Vec<u64>,
+    pub excluded_ms: RangeSet<u64>,
+    pub register: RegisterRules,
+}
+
+/// One for each span of a device. `None` if the device has no series records.
+type Evaluators<'a> = Vec<Option<ChannelEvaluator<'a>>>;
+
+/// A parallel device that measures the stage of another device's rating, and lacks that rating.
+pub(super) struct UnratedDevice {
+    pub name: String,
+    pub meter: SensorId,
+    pub unrated_ms: RangeSet<u64>,
+}
+
+pub(super) struct Device {
+    pub id: SensorId,
+    pub name: String,
+    /// The first device of its chain of replacements. Devices that share it are one meter.
+    pub meter: SensorId,
+    pub max_hold_ms: u64,
+    /// The timestamps of the readings that the totals depend on.
+    pub needed_ms: Range<u64>,
+    /// `needed_ms`, and for a counter the later readings that are used if they exist.
+    pub used_ms: Range<u64>,
+    /// Those that overlap `needed_ms`, disjoint and ascending. There is at least one.
+    pub spans: Vec<ValueSpan>,
+    pub limits: Limits,
+    pub annotated_limits: Limits,
+    /// Whether an exclusion, an offset or a meter change concerns the variable or its stage.
+    pub has_annotations: bool,
+    /// The times at which a rating, a shift, an exclusion or an offset of those starts or ends.
+    pub record_times_ms: Vec<u64>,
+    /// When it is expected to have a value.
+    pub service_ms: RangeSet<u64>,
+    /// When it has [`PARALLEL_ATTRIBUTE`].
+    pub parallel_ms: RangeSet<u64>,
+    /// A value of [`ROLLOVER_ATTRIBUTE`] in `needed_ms` that is no modulus.
+    pub invalid_modulus: Option<String>,
+    /// The site's devices that lack its ratings. Their flow is missing from the total.
+    pub unrated_devices: Vec<UnratedDevice>,
+}
+
+/// Returns those of `spans` that overlap `needed_ms`, each with the size of its unit. Where two
+/// channels have the variable, the first one is used.
+fn select_spans<'a>(
+    spans: Vec<ChannelSpan<'a>>,
+    sensor: &Sensor,
+    needed_ms: &Range<u64>,
+    request: &TotalsRequest,
+) -> Result<Vec<(ChannelSpan<'a>, u128)>> {
+    let mut selected = RangeMap::new();
+    let window_ms = get_max_hold_ms(sensor).saturating_add(DAY_MS);
+    let checked_from_ms = request.get_range_ms().start.saturating_sub(window_ms);
+    for (index, span) in spans.iter().enumerate().rev() {
+        let unit = &span.variable.unit;
+        let volume_size = unit
+            .parse()
+            .ok()
+            .map(|unit: VolumeUnit| unit.nanolitres.into());
+        let (size, expectation) = match request.kind {
+            TotalKind::Counter => (
+                volume_size,
+                "a counter needs a volume, such as m3, l, gal or acre-ft",
+            ),
+            TotalKind::Rate if volume_size.is_some() => (
+                None,
+                "the total of a cumulative volume needs `--kind counter`",
+            ),
+            TotalKind::Rate => (
+                parse_rate(unit),
+                "a total needs a volume per time, such as m3/s, l/s, ft3/s or gal/min",
+            ),
+        };
+        match size {
+            _ if intersect_ranges(&span.range_ms, needed_ms).is_empty() => {}
+            Some(size) => selected.insert(span.range_ms.clone(), (index, size)),
+            None if sensor.installed_at_ms >= needed_ms.end => {}
+            None if span.range_ms.end <= checked_from_ms => {}
+            None => bail!(
+                "sensor {:?} measures {:?} in {unit:?}; {expectation}",
+                sensor.name,
+                request.variable
+            ),
+        }
+    }
+    let create_part = |(range_ms, (index, size)): (Range<u64>, (usize, u128))| {
+        (
+            ChannelSpan {
+                range_ms,
+                ..spans[index].clone()
+            },
+            size,
+        )
+    };
+    Ok(selected.into_iter().map(create_part).collect())
+}
+
+impl Device {
+    /// Returns the devices that `request` depends on at `site`, newest first. Fails if there is none,
+    /// or if a unit that applies to a needed reading is not of the request's kind.
+    pub fn list_all<'a>(
+        registry: &'a Registry,
+        site: &str,
+        request: &TotalsRequest,
+        rules: TotalsRules,
+        get_series: &dyn Fn(SensorId) -> SensorSeries<'a>,
+    ) -> Result<Vec<(Self, Evaluators<'a>)>> {
+        let (filter, range_ms) = (
+            SeriesFilter::new(site, &request.variable),
+            request.get_range_ms(),
+        );
+        let site_devices = list_devices(registry, site)?;
+        let mut devices = Vec::new();
+        for &(id, sensor) in site_devices.iter().rev() {
+            let (series, max_hold_ms) = (get_series(id), get_max_hold_ms(sensor));
+            let length_ms = max_hold_ms.saturating_add(DAY_MS);
+            let window = (rules == TotalsRules::Version5 && request.kind == TotalKind::Counter)
+                .then_some(Window {
+                    length_ms,
+                    hold_ms: max_hold_ms,
+                });
+            let (before_ms, after_ms) = match request.kind {
+                TotalKind::Rate => (max_hold_ms, 0),
+                TotalKind::Counter => [window.map_or(length_ms, Window::get_margin_ms); 2].into(),
+            };
+            let needed_ms = range_ms.start.saturating_sub(before_ms)..range_ms.end;
+            let spans = select_spans(filter.select_spans(&series), sensor, &needed_ms, request)?;
+            if spans.is_empty() {
+                continue;
+            }
+            let evaluators = Vec::from_iter(spans.iter().map(|(span, _)| {
+                (!series.entries().is_empty()).then(|| series.create_evaluator(span))
+            }));
+            let spans = spans.into_iter().map(|(span, unit_size)| ValueSpan {
+                range_ms: span.range_ms,
+                channel: span.channel,
+                variable: span.variable.into_owned(),
+                stage: span.stage.cloned(),
+                unit_size,
+            });
+            let mut device = Self {
+                id,
+                name: sensor.name.clone(),
+                meter: site_devices[0].0,
+                max_hold_ms,
+                used_ms: needed_ms.start..needed_ms.end.saturating_add(after_ms),
+                needed_ms,
+                spans: spans.collect(),
+                limits: Limits::default(),
+                annotated_limits: Limits::default(),
+                has_annotations: false,
+                record_times_ms: Vec::new(),
+                service_ms: RangeSet::new(),
+                parallel_ms: RangeSet::new(),
+                invalid_modulus: None,
+                unrated_devices: Vec::new(),
+            };
+            device.limits.register.window = window;
+            device.limits.register.installed_at_ms = sensor.installed_at_ms;
+            if rules != TotalsRules::Version2 {
+                device.apply_service_records(registry, sensor, &site_devices);
+                device.apply_series_records(site, &series, &evaluators);
+            }
+            if rules == TotalsRules::Version5 {
+                device.find_unrated_devices(registry, site, &site_devices, get_series);
+            }
+            devices.push((device, evaluators));
+        }
+        ensure!(
+            !devices.is_empty(),
+            "no sensor of site {site:?} measures the variable {:?} in this range, and no rating derives it",
+            request.variable
+        );
+        Ok(devices)
+    }
+
+    /// Returns the index of the span that has `timestamp_ms`.
+    #[inline]
+    pub fn find_span(&self, timestamp_ms: u64) -> Option<usize> {
+        let index = (self.spans).partition_point(|span| span.range_ms.end <= timestamp_ms);
+        (self.spans.get(index)?.range_ms.start <= timestamp_ms).then_some(index)
+    }
+
+    /// Sets `annotated_limits` from `limits`, and the other fields that depend on series records.
+    fn apply_series_records(
+        &mut self,
+        site: &str,
+        series: &SensorSeries<'_>,
+        evaluators: &Evaluators<'_>,
+    ) {
+        let (mut meter_changes, window) = (Vec::new(), self.limits.register.window);
+        for item in series.entries() {
+            let (entry, range_ms) = (item.entry, item.get_range_ms());
+            let is_of_span = |span: &ValueSpan| {
+                (span.stage.iter().chain([&span.variable]))
+                    .any(|variable| variable.name == entry.variable)
+            };
+            match entry.effect {
+                _ if entry.site != site || !self.spans.iter().any(is_of_span) => {}
+                SeriesEffect::MeterChange { last, first }
+                    if entry.variable == self.spans[0].variable.name =>
+                {
+                    meter_changes.push(MeterChange {
+                        at_ms: entry.from_ms,
+                        values: last.zip(first),
+                    });
+                    self.has_annotations = true;
+                }
+                SeriesEffect::Exclude | SeriesEffect::Offset(_) => {
+                    // The start and the end of a register's offset are no flow.
+                    if window.is_some()
+                        && entry.effect != SeriesEffect::Exclude
+                        && entry.variable == self.spans[0].variable.name
+                    {
+                        let ends_ms = [range_ms.start, range_ms.end];
+                        meter_changes.extend(ends_ms.map(|at_ms| MeterChange {
+                            at_ms,
+                            values: None,
+                        }));
+                    }
+                    self.record_times_ms.extend([range_ms.start, range_ms.end]);
+                    self.has_annotations = true;
+                }
+                SeriesEffect::Rating(_) | SeriesEffect::Shift(_) => {
+                    self.record_times_ms.extend([range_ms.start, range_ms.end]);
+                }
+                _ => {}
+            }
+        }
+        meter_changes.sort_by_key(|change| change.at_ms);
+        let excluded_ms = collect_ranges(self.spans.iter().zip(evaluators).flat_map(
+            |(span, evaluator)| {
+                (evaluator
+                    .iter()
+                    .flat_map(ChannelEvaluator::list_excluded_ranges))
+                .map(|range_ms| intersect_ranges(&range_ms, &span.range_ms))
+            },
+        ));
+        let mut hold_limits_ms = self.limits.hold_limits_ms.clone();
+        hold_limits_ms.extend(excluded_ms.iter().map(|range_ms| range_ms.start));
+        hold_limits_ms.sort_unstable();
+        let moduli = self.limits.register.moduli.clone();
+        self.annotated_limits = Limits {
+            hold_limits_ms,
+            excluded_ms,
+            register: RegisterRules {
+                moduli,
+                meter_changes,
+                window,
+                installed_at_ms: self.limits.register.installed_at_ms,
+            },
+        };
+    }
+
+    /// Sets `unrated_devices`.
+    fn find_unrated_devices<'a>(
+        &mut self,
+        registry: &Registry,
+        site: &str,
+        site_devices: &[(SensorId, &Sensor)],
+        get_series: &dyn Fn(SensorId) -> SensorSeries<'a>,
+    ) {
+        for &(id, sensor) in site_devices {
+            let parallel_ms = find_parallel_ms(registry, id);
+            if parallel_ms.is_empty() {
+                continue;
+            }
+            let (series, mut unrated_ms) = (get_series(id), RangeSet::new());
+            let find_channel_ms = |variable: &Variable| {
+                let spans = SeriesFilter::new(site, &variable.name).select_spans(&series);
+                collect_ranges(spans.into_iter().map(|span| span.range_ms))
+            };
+            let installed_ms = find_installed_ms(registry, (id, sensor), site_devices);
+            for span in &self.spans {
+                let stage_ms = span.stage.as_ref().map(find_channel_ms).unwrap_or_default();
+                let shared_ms = collect_ranges([intersect_ranges(&span.range_ms, &installed_ms)]);
+                let lacking_ms = subtract_ranges(&stage_ms, &find_channel_ms(&span.variable));
+                unrated_ms.extend(&(&lacking_ms & &shared_ms) & &parallel_ms);
+            }
+            if !unrated_ms.is_empty() {
+                self.unrated_devices.push(UnratedDevice {
+                    name: sensor.name.clone(),
+                    meter: find_meter(id, site_devices),
+                    unrated_ms,
+                });
+            }
+        }
+    }
+
+    /// Sets the fields that [`TotalsRules::Version2`] lacks. `site_devices` are oldest first.
+    fn apply_service_records(
+        &mut self,
+        registry: &Registry,
+        sensor: &Sensor,
+        site_devices: &[(SensorId, &Sensor)],
+    ) {
+        self.meter = find_meter(self.id, site_devices);
+        let present_ms = collect_ranges(self.spans.iter().map(|span| span.range_ms.clone()));
+        let hold_limits_ms = &mut self.limits.hold_limits_ms;
+        hold_limits_ms.extend(present_ms.iter().map(|range_ms| range_ms.end));
+        hold_limits_ms.extend(registry.get_compromise_time_ms(self.id));
+        hold_limits_ms.extend(
+            registry
+                .list_service_ends(self.id)
+                .map(|(_, end)| end.at_ms),
+        );
+        hold_limits_ms.extend(list_stored_ends_ms(registry, self.id));
+        hold_limits_ms.sort_unstable();
+
+        let installed_ms = find_installed_ms(registry, (self.id, sensor), site_devices);
+        self.service_ms = collect_ranges(
+            (present_ms.iter()).map(|range_ms| intersect_ranges(range_ms, &installed_ms)),
+        );
+        self.parallel_ms = find_parallel_ms(registry, self.id);
+        let moduli = list_descriptions(registry, self.id).map(|(range_ms, description)| {
+            let attribute = (description.attributes.iter())
+                .find(|(name, text)| is_attribute(name, ROLLOVER_ATTRIBUTE) && !text.is_empty());
+            let modulus = attribute.and_then(|(_, text)| parse_modulus(text));
+            if let (Some((_, text)), None) = (attribute, modulus)
+                && !intersect_ranges(&range_ms, &self.needed_ms).is_empty()
+            {
+                self.invalid_modulus = Some(text.clone());
+            }
+            (range_ms.start, modulus)
+        });
+        self.limits.register.moduli = moduli.collect();
+    }
+}

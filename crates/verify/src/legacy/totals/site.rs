@@ -1,0 +1,552 @@
+//! Integrates one site's readings, device by device.
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Reading, Registry, Verdict};
+use pastnet_protocol::{Decimal, Payload};
+use pastnet_rows::{
+    Adjustments, ChannelEvaluator, Evaluation, Outcome, RatingSide, SensorSeries, intersect_ranges,
+};
+use rangemap::RangeSet;
+
+use super::counter::Sample;
+use super::device::Device;
+use super::ledger::CounterStep;
+use super::ledger::LedgerBuilder;
+use super::sums::Coverage;
+use super::track::{CurrentDevice, Track};
+use super::{CounterExplanation, TotalsRules};
+use pastnet_totals::chart::{Charts, list_column_boundaries};
+use pastnet_totals::explanation::{
+    ExampleFinder, Explanation, MAX_SEGMENT_COUNT, Segment, Treatment,
+};
+use pastnet_totals::fixed::format_litres;
+use pastnet_totals::ranges::{
+    collect_ranges, list_intervals, measure_overlap_ms, sort_times, subtract_ranges,
+};
+use pastnet_totals::volume::{Volume, format_ratio};
+use pastnet_totals::{Overlap, SiteTotals, Total, TotalKind, TotalsRequest};
+
+/// A report lists the totals of at most this many periods.
+const MAX_REPORTED_PERIOD_COUNT: usize = 62;
+/// Fewer samples of a counter, as in an archive's hourly page, take less time than waking a thread.
+const MIN_PARALLEL_SAMPLE_COUNT: usize = 4096;
+
+/// Computes a site's totals from the readings of its devices, newest device first. Its memory
+/// grows with the periods, the gaps and a counter's readings in two windows.
+pub(crate) struct SiteIntegrator<'a> {
+    site: String,
+    request: TotalsRequest,
+    rules: TotalsRules,
+    /// Newest first.
+    devices: Vec<Device>,
+    /// For each span of each device. `None` if the device has no series records.
+    evaluators: Vec<Vec<Option<ChannelEvaluator<'a>>>>,
+    /// For each device: the time from which its pages are not complete.
+    complete_until_ms: Vec<u64>,
+    incomplete_as_of_ms: Option<u64>,
+    device_index: usize,
+    annotated: Track,
+    /// `None` if no annotation can make it differ from `annotated`.
+    unannotated: Option<Track>,
+    /// The ends of the range, and the times in it at which a series record starts or ends.
+    segment_boundaries_ms: Vec<u64>,
+    examples: ExampleFinder,
+}
+
+/// What is known about a site once all readings are added.
+struct SiteCoverage {
+    annotated: Coverage,
+    /// `None` if that total is refused, or equals the annotated one.
+    unannotated: Option<Coverage>,
+    /// Disjoint parts of the time that is not covered.
+    excluded_ms: RangeSet<u64>,
+    outside_rating_ms: RangeSet<u64>,
+}
+
+impl SiteCoverage {
+    /// Returns the excluded time and the adjoining time that is covered only without annotations:
+    /// the rest of a counter's steps, and of a rate's holds, that an exclusion touches.
+    fn compute_exclusion_loss_ms(&self) -> RangeSet<u64> {
+        let unannotated_ms = (self.unannotated.as_ref()).map(Coverage::compute_covered_ms);
+        let lost_ms = subtract_ranges(
+            &(&unannotated_ms.unwrap_or_default() | &self.excluded_ms),
+            &(&self.annotated.compute_covered_ms() | &self.outside_rating_ms),
+        );
+        (lost_ms
+            .into_iter()
+            .filter(|range_ms| self.excluded_ms.overlaps(range_ms)))
+        .collect()
+    }
+}
+
+impl<'a> SiteIntegrator<'a> {
+    /// Fails if a device in service has other ratings, shifts, offsets or exclusions than another device
+    /// of the site. `registry` must be the integrator's own.
+    pub(crate) fn check_adjustments(&mut self, registry: &Registry) -> Result<()> {
+        if self.devices.len() > 1 {
+            let mut times_ms = self.segment_boundaries_ms.clone();
+            for device in &self.devices {
+                times_ms.extend(registry.get_sensor(device.id).map(|it| it.installed_at_ms));
+                times_ms.extend(device.spans.iter().map(|span| span.range_ms.start));
+                times_ms.extend(device.service_ms.iter().map(|range_ms| range_ms.start));
+            }
+            times_ms.retain(|time_ms| self.request.get_range_ms().contains(time_ms));
+            for time_ms in sort_times(times_ms) {
+                self.require_equal_adjustments(registry, time_ms)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Compares each device that is in service at `time_ms` with those that are installed by then.
+    fn require_equal_adjustments(&mut self, registry: &Registry, time_ms: u64) -> Result<()> {
+        let mut installed = Vec::new();
+        for (device, evaluators) in self.devices.iter().zip(&mut self.evaluators) {
+            if (registry.get_sensor(device.id)).is_some_and(|it| it.installed_at_ms <= time_ms)
+                && let Some(index) = device.find_span(time_ms)
+            {
+                let adjustments = (evaluators[index].as_mut())
+                    .map(|evaluator| evaluator.get_adjustments(time_ms).clone());
+                let stage = device.spans[index].stage.as_ref().map(|stage| &stage.name);
+                installed.push((device, stage, adjustments.unwrap_or_default()));
+            }
+        }
+        let in_service = (installed.iter()).filter(|(it, ..)| it.service_ms.contains(&time_ms));
+        for (device, stage, adjustments) in in_service {
+            for (other, other_stage, other_adjustments) in &installed {
+                ensure!(
+                    stage != other_stage || adjustments.has_same_effect(other_adjustments),
+                    "the sensors {:?} and {:?} of site {:?} have different ratings, shifts or annotations \
+                     at {}, because a change is incomplete; wait for it, or run `pastnet publish`",
+                    device.name,
+                    other.name,
+                    self.site,
+                    pastnet_rows::format_timestamp(time_ms)
+                );
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn new(
+        registry: &'a Registry,
+        site: &str,
+        request: &TotalsRequest,
+        rules: TotalsRules,
+    ) -> Result<Self> {
+        let get_series = |sensor| match rules {
+            TotalsRules::Version4 => SensorSeries::new(registry, sensor).with_version_4_rules(),
+            _ => SensorSeries::new(registry, sensor),
+        };
+        let (devices, evaluators): (Vec<_>, Vec<_>) =
+            (Device::list_all(registry, site, request, rules, &get_series)?.into_iter()).unzip();
+        let range_ms = request.get_range_ms();
+        let record_times_ms = (devices
+            .iter()
+            .flat_map(|device| &device.record_times_ms)
+            .copied())
+        .filter(|time_ms| range_ms.contains(time_ms));
+        let segment_boundaries_ms =
+            sort_times(record_times_ms.chain([range_ms.start, range_ms.end]));
+        let boundaries_ms = sort_times(
+            (request
+                .boundaries_ms
+                .iter()
+                .chain(&segment_boundaries_ms)
+                .copied())
+            .chain(list_column_boundaries(&range_ms)),
+        );
+        // A counter's rows end wherever a total that the report prints does.
+        let mut row_boundaries_ms = segment_boundaries_ms.clone();
+        if request.boundaries_ms.len() <= MAX_REPORTED_PERIOD_COUNT + 1 {
+            row_boundaries_ms.extend(&request.boundaries_ms);
+        }
+        let create_track = |is_annotated| {
+            let ledger = LedgerBuilder::new(sort_times(row_boundaries_ms.clone()));
+            Track::new(is_annotated, boundaries_ms.clone(), devices.len(), ledger)
+        };
+        Ok(Self {
+            site: site.to_owned(),
+            request: request.clone(),
+            rules,
+            complete_until_ms: vec![range_ms.end; devices.len()],
+            incomplete_as_of_ms: None,
+            device_index: 0,
+            annotated: create_track(true),
+            unannotated: (devices.iter().any(|device| device.has_annotations))
+                .then(|| create_track(false)),
+            devices,
+            evaluators,
+            segment_boundaries_ms,
+            examples: ExampleFinder::default(),
+        })
+    }
+
+    /// Returns the readings without which there are no totals, in the order in which to add them.
+    pub fn list_needed_ranges(&self) -> Vec<SensorRange> {
+        let create_range = |device: &Device| SensorRange {
+            sensor: device.id,
+            from_ms: device.needed_ms.start,
+            to_ms: device.needed_ms.end,
+        };
+        self.devices.iter().map(create_range).collect()
+    }
+
+    /// Returns the readings to add: [`Self::list_needed_ranges`], and those of a counter that bridge
+    /// the end of the last period, as far as they exist.
+    pub fn list_ranges(&self) -> Vec<SensorRange> {
+        let mut ranges = self.list_needed_ranges();
+        for (range, device) in ranges.iter_mut().zip(&self.devices) {
+            range.to_ms = device.used_ms.end;
+        }
+        ranges
+    }
+
+    /// Adds all `readings` of a sensor's next `range`, in index order, as a quorum knew them at
+    /// `as_of_ms`. Other sites' sensors are ignored.
+    pub fn add_page(
+        &mut self,
+        range: SensorRange,
+        as_of_ms: u64,
+        readings: &[Reading],
+    ) -> Result<()> {
+        let Some(device_index) = self
+            .devices
+            .iter()
+            .position(|device| device.id == range.sensor)
+        else {
+            return Ok(());
+        };
+        ensure!(
+            device_index >= self.device_index,
+            "the devices of site {:?} are not in order from the newest to the oldest",
+            self.site
+        );
+        if device_index > self.device_index {
+            self.finish_device();
+            self.device_index = device_index;
+            self.examples.start_device();
+            for track in [&mut self.annotated]
+                .into_iter()
+                .chain(&mut self.unannotated)
+            {
+                track.sums.start_device(&self.devices, device_index);
+            }
+        }
+        if as_of_ms < range.to_ms && self.rules != TotalsRules::Version2 {
+            let until_ms = &mut self.complete_until_ms[device_index];
+            if as_of_ms.max(range.from_ms) < *until_ms {
+                *until_ms = as_of_ms.max(range.from_ms);
+                self.incomplete_as_of_ms =
+                    self.incomplete_as_of_ms.into_iter().chain([as_of_ms]).min();
+            }
+        }
+        let verified = (readings.iter())
+            .filter(|reading| reading.verdict == Verdict::Verified)
+            .filter_map(|reading| Some((reading, Payload::decode(&reading.payload).ok()?)))
+            .filter(|(_, payload)| !payload.is_closing());
+        match self.request.kind {
+            TotalKind::Rate => {
+                verified.for_each(|(reading, payload)| self.add_rate(reading, &payload));
+            }
+            TotalKind::Counter => {
+                self.add_counter_readings(verified);
+                // This frees the register's window before the pages of other sites are added.
+                if range.to_ms >= self.devices[device_index].used_ms.end {
+                    self.finish_device();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the current device's span at `time_ms`, and the span's raw and evaluated value.
+    #[inline]
+    fn evaluate_payload(
+        &mut self,
+        time_ms: u64,
+        payload: &Payload,
+    ) -> Option<(usize, Decimal, Evaluation)> {
+        let device = &self.devices[self.device_index];
+        let span_index = device.find_span(time_ms)?;
+        let raw = payload.values().nth(device.spans[span_index].channel)??;
+        let evaluation = match &mut self.evaluators[self.device_index][span_index] {
+            Some(evaluator) => evaluator.evaluate(time_ms, Some(raw)),
+            None => Evaluation {
+                value: Outcome::Number(raw),
+                corrected: Outcome::Number(raw),
+            },
+        };
+        Some((span_index, raw, evaluation))
+    }
+
+    /// Updates the totals with and without annotations, in parallel for a large page.
+    fn add_counter_readings<'r>(
+        &mut self,
+        readings: impl Iterator<Item = (&'r Reading, Payload<'r>)>,
+    ) {
+        let index = self.device_index;
+        let create_samples = || Vec::with_capacity(readings.size_hint().1.unwrap_or(0));
+        let (mut annotated, mut unannotated) = (create_samples(), create_samples());
+        for (reading, payload) in readings {
+            let timestamp_ms = reading.timestamp_ms;
+            if self.devices[index].used_ms.contains(&timestamp_ms)
+                && let Some((span_index, _, evaluation)) =
+                    self.evaluate_payload(timestamp_ms, &payload)
+            {
+                let create_sample = |value| Sample {
+                    timestamp_ms,
+                    value,
+                    span_index,
+                };
+                if let Outcome::Number(value) = evaluation.corrected {
+                    annotated.push(create_sample(value));
+                }
+                if let Outcome::Number(value) = evaluation.value {
+                    unannotated.push(create_sample(value));
+                }
+            }
+        }
+        let current = CurrentDevice {
+            index,
+            device: &self.devices[index],
+            complete_until_ms: self.complete_until_ms[index],
+        };
+        rayon::in_place_scope(|scope| {
+            if let Some(track) = &mut self.unannotated {
+                match unannotated.len() >= MIN_PARALLEL_SAMPLE_COUNT {
+                    true => scope.spawn(|_| track.add_samples(current, &unannotated)),
+                    false => track.add_samples(current, &unannotated),
+                }
+            }
+            self.annotated.add_samples(current, &annotated);
+        });
+    }
+
+    #[inline]
+    fn add_rate(&mut self, reading: &Reading, payload: &Payload) {
+        let (index, time_ms) = (self.device_index, reading.timestamp_ms);
+        let device = &self.devices[index];
+        let current = CurrentDevice {
+            index,
+            device,
+            complete_until_ms: self.complete_until_ms[index],
+        };
+        (self.examples).end_hold(self.annotated.end_hold(current, time_ms), self.request.unit);
+        if let Some(track) = &mut self.unannotated {
+            track.end_hold(current, time_ms);
+        }
+        let Some((span_index, raw, evaluation)) = self.evaluate_payload(time_ms, payload) else {
+            return;
+        };
+        let device = &self.devices[index];
+        let side = match (evaluation.corrected, &self.evaluators[index][span_index]) {
+            (Outcome::OutsideRating, Some(evaluator)) => evaluator.find_rating_side(raw),
+            _ => None,
+        };
+        (self.annotated).start_hold(device, span_index, time_ms, evaluation.corrected, side);
+        if let Some(track) = &mut self.unannotated {
+            track.start_hold(device, span_index, time_ms, evaluation.value, None);
+        }
+        if !self.examples.is_explained(time_ms) && time_ms >= self.request.boundaries_ms[0] {
+            let unadjusted = Adjustments {
+                range_ms: 0..u64::MAX,
+                ..Adjustments::default()
+            };
+            let adjustments = (self.evaluators[index][span_index].as_mut())
+                .map_or(&unadjusted, |evaluator| evaluator.get_adjustments(time_ms));
+            (self.examples).start_hold(
+                (&device.name, &device.spans[span_index]),
+                adjustments,
+                reading,
+                (raw, evaluation.corrected),
+            );
+        }
+    }
+
+    /// Returns the distinct treatments of the devices that are in service in `range_ms`, in which
+    /// no series record starts or ends.
+    fn list_treatments(&mut self, range_ms: &Range<u64>) -> Vec<Treatment> {
+        let mut treatments = Vec::new();
+        for (device, evaluators) in self.devices.iter().zip(&mut self.evaluators) {
+            for (span, evaluator) in device.spans.iter().zip(evaluators) {
+                let shared_ms = intersect_ranges(&span.range_ms, range_ms);
+                if measure_overlap_ms(&device.service_ms, &shared_ms) > 0 {
+                    let treatment = (evaluator.as_mut())
+                        .map(|evaluator| evaluator.get_adjustments(shared_ms.start).into())
+                        .unwrap_or_default();
+                    if !treatments.contains(&treatment) {
+                        treatments.push(treatment);
+                    }
+                }
+            }
+        }
+        treatments
+    }
+
+    fn finish_device(&mut self) {
+        let index = self.device_index;
+        let current = CurrentDevice {
+            index,
+            device: &self.devices[index],
+            complete_until_ms: self.complete_until_ms[index],
+        };
+        (self.examples).end_hold(
+            self.annotated.end_hold(current, u64::MAX),
+            self.request.unit,
+        );
+        for track in [&mut self.annotated]
+            .into_iter()
+            .chain(&mut self.unannotated)
+        {
+            track.end_hold(current, u64::MAX);
+            track.finish_register(current);
+        }
+    }
+
+    fn compute_coverage(&self) -> Result<SiteCoverage> {
+        let compute_coverage = |track: &Track| {
+            (track.sums).compute_coverage(&self.devices, &self.site, &self.request.variable)
+        };
+        let annotated = compute_coverage(&self.annotated)?;
+        let covered_ms = annotated.compute_covered_ms();
+        let mut excluded_ms = RangeSet::from_iter((self.devices.iter()).flat_map(|device| {
+            device
+                .service_ms
+                .intersection(&device.annotated_limits.excluded_ms)
+        }));
+        if self.rules == TotalsRules::Version5 {
+            excluded_ms.extend(collect_ranges(self.annotated.excluded_ms.clone()));
+        }
+        let outside_rating_ms =
+            collect_ranges(self.annotated.outside_rating_ms.values().flatten().cloned());
+        Ok(SiteCoverage {
+            unannotated: (self.unannotated.as_ref()).and_then(|track| compute_coverage(track).ok()),
+            outside_rating_ms: subtract_ranges(&outside_rating_ms, &(&covered_ms | &excluded_ms)),
+            excluded_ms: subtract_ranges(&excluded_ms, &covered_ms),
+            annotated,
+        })
+    }
+
+    /// Fails if the registry does not say how the values of two devices combine.
+    pub fn finish(mut self) -> Result<(SiteTotals, CounterExplanation)> {
+        self.finish_device();
+        let (coverage, range_ms) = (self.compute_coverage()?, self.request.get_range_ms());
+        let segments_ms =
+            Vec::from_iter(list_intervals(&self.segment_boundaries_ms).take(MAX_SEGMENT_COUNT));
+        let segments = Vec::from_iter(segments_ms.into_iter().map(|range_ms| Segment {
+            treatments: self.list_treatments(&range_ms),
+            total: self.create_total(&coverage, range_ms),
+        }));
+        let create_total = |range_ms| self.create_total(&coverage, range_ms);
+        let unannotated = (self.unannotated.as_ref().zip(coverage.unannotated.as_ref()))
+            .map(|(track, coverage)| (&track.sums, &coverage.counted_ms));
+        let annotated = (&self.annotated.sums, &coverage.annotated.counted_ms);
+        let create_ledger = |track: &Track| track.create_ledger(&self.devices, self.request.unit);
+        let [above_ms, below_ms] = [RatingSide::Above, RatingSide::Below].map(|side| {
+            let ranges_ms = self.annotated.outside_rating_ms.get(&Some(side));
+            &collect_ranges(ranges_ms.into_iter().flatten().cloned()) & &coverage.outside_rating_ms
+        });
+        let compute_volume = |range_ms: &_| annotated.0.compute_sum(range_ms).volume;
+        let compute_unannotated_volume = |range_ms: &_| {
+            unannotated
+                .unwrap_or(annotated)
+                .0
+                .compute_sum(range_ms)
+                .volume
+        };
+        let explanation = Explanation {
+            charts: Charts::new(
+                (&compute_volume, annotated.1),
+                unannotated.map(|(_, counted_ms)| (&compute_unannotated_volume as _, counted_ms)),
+                &self.request,
+                &self.devices[0].spans[0],
+            ),
+            segments,
+            segment_count: self.segment_boundaries_ms.len() - 1,
+            counter_steps: Vec::new(),
+            examples: self.examples.list_examples(),
+            ledger: Default::default(),
+            unannotated_ledger: None,
+            unit_litres: format_litres(self.request.unit.nanolitres.into()),
+            exclusion_loss_ms: measure_overlap_ms(&coverage.compute_exclusion_loss_ms(), &range_ms),
+            above_rating_ms: measure_overlap_ms(&above_ms, &range_ms),
+            below_rating_ms: measure_overlap_ms(&subtract_ranges(&below_ms, &above_ms), &range_ms),
+        };
+        let counter_explanation = CounterExplanation {
+            counter_steps: CounterStep::list_all(&self.annotated.steps, &self.devices),
+            ledger: create_ledger(&self.annotated),
+            unannotated_ledger: (unannotated.and(self.unannotated.as_ref())).map(create_ledger),
+        };
+        let totals = SiteTotals {
+            site: self.site.clone(),
+            variable: self.request.variable.clone(),
+            kind: self.request.kind,
+            unit: self.request.unit,
+            whole: create_total(range_ms.clone()),
+            periods: list_intervals(&self.request.boundaries_ms)
+                .map(create_total)
+                .collect(),
+            complete_until_ms: (self.complete_until_ms.iter().copied()).fold(u64::MAX, u64::min),
+            incomplete_as_of_ms: self.incomplete_as_of_ms,
+            has_parallel_meters: (self.devices.iter()).any(|device| !device.parallel_ms.is_empty()),
+            has_annotations: self.unannotated.is_some(),
+            silent_sensors: coverage.annotated.silent_sensors.clone(),
+            invalid_moduli: (self.devices.iter())
+                .filter(|_| self.request.kind == TotalKind::Counter)
+                .filter_map(|device| Some((device.name.clone(), device.invalid_modulus.clone()?)))
+                .collect(),
+            explanation,
+            volume: compute_volume(&range_ms),
+            unannotated_volume: compute_unannotated_volume(&range_ms),
+        };
+        Ok((totals, counter_explanation))
+    }
+
+    fn create_total(&self, coverage: &SiteCoverage, range_ms: Range<u64>) -> Total {
+        let measure_ms = |set_ms| measure_overlap_ms(set_ms, &range_ms);
+        let measure_covered_ms = |coverage: &Coverage| {
+            measure_overlap_ms(&coverage.counted_ms, &range_ms)
+                - measure_overlap_ms(&coverage.partial_ms, &range_ms)
+        };
+        let format_volume = |volume: &Volume| Volume::format_sum([volume], self.request.unit);
+        let sum = self.annotated.sums.compute_sum(&range_ms);
+        let overlaps =
+            (sum.overlaps.iter()).map(|(&(counted, ignored), (extent_ms, duration_ms))| Overlap {
+                counted_sensor: self.devices[counted].name.clone(),
+                ignored_sensor: self.devices[ignored].name.clone(),
+                from_ms: extent_ms.start,
+                to_ms: extent_ms.end,
+                duration_ms: *duration_ms,
+            });
+        let covered_ms = measure_covered_ms(&coverage.annotated);
+        let has_total = |coverage: &Coverage| match self.rules {
+            TotalsRules::Version2 => true,
+            TotalsRules::Version3 | TotalsRules::Version4 => measure_covered_ms(coverage) > 0,
+            TotalsRules::Version5 => measure_overlap_ms(&coverage.counted_ms, &range_ms) > 0,
+        };
+        let total = has_total(&coverage.annotated).then(|| format_volume(&sum.volume));
+        let total_without_annotations = match &self.unannotated {
+            None => total.clone(),
+            Some(track) => (coverage.unannotated.as_ref())
+                .filter(|coverage| has_total(coverage))
+                .map(|_| format_volume(&track.sums.compute_sum(&range_ms).volume)),
+        };
+        Total {
+            from_ms: range_ms.start,
+            to_ms: range_ms.end,
+            total,
+            total_without_annotations,
+            coverage: format_ratio(covered_ms.into(), (range_ms.end - range_ms.start).into()),
+            covered_ms,
+            partial_ms: measure_ms(&coverage.annotated.partial_ms),
+            excluded_ms: measure_ms(&coverage.excluded_ms),
+            outside_rating_ms: measure_ms(&coverage.outside_rating_ms),
+            decrease_count: sum.decrease_count,
+            overlaps: overlaps.collect(),
+        }
+    }
+}
