@@ -203,7 +203,7 @@ class Exhibit:
         self.files = ExhibitFiles(path)
         claim = parse_json(self.files.read_file("exhibit.json"))
         self.version = get_integer(claim["version"])
-        if self.version not in (1, 2, 3, 4, 5):
+        if self.version not in range(1, 7):
             raise UnreadableError(f"exhibit version {self.version} is not supported")
         claim = convert_value(claim, CLAIM)
         self.ranges = {get_integer(item["sensor"]): get_range(item) for item in claim["ranges"]}
@@ -587,7 +587,7 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
     warnings = exhibit.warnings
     as_of_times: dict[int, list[int]] = defaultdict(list)
     complete_times = exhibit.complete_times
-    causes = {"a corrected rule": exhibit.registry} if exhibit.version in (2, 4) else {}
+    causes = {"a corrected rule": exhibit.registry} if exhibit.version in (2, 4, 5) else {}
     if newer.records.keys() != exhibit.registry.records.keys():
         causes["the newer records"] = newer
     recalculations = [Recalculation(totals, causes) for totals in exhibit.totals]

@@ -9,7 +9,7 @@ use pastnet_protocol::{SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
 /// The version that is written. Every earlier one is still read.
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
 
 pub const HEADER_FILE: &str = "exhibit.json";
 pub const EVIDENCE_FILE: &str = "evidence.jsonl";
@@ -45,6 +45,7 @@ pub(crate) fn list_enclosed_files(version: u32) -> &'static [&'static str] {
         2 => &ENCLOSED_FILES[..4],
         3 => &ENCLOSED_FILES[..9],
         4 => &ENCLOSED_FILES[..11],
+        5 => &ENCLOSED_FILES[..14],
         _ => &ENCLOSED_FILES,
     }
 }

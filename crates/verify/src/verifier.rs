@@ -132,7 +132,7 @@ impl Exhibit {
     ) -> Result<Vec<(Integrator<'a>, TotalsRecalculation<'a>)>> {
         let (registry, header) = (&self.registry, &self.header);
         let mut registries = Vec::from_iter(
-            [2, 4]
+            [2, 4, 5]
                 .contains(&header.version)
                 .then_some((ChangeCause::CorrectedRule, registry)),
         );

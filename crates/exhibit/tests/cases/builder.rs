@@ -329,7 +329,7 @@ pub fn convert_to_version_4(directory: &Path, root: RootFingerprint) {
     replace_text(
         directory,
         "exhibit.json",
-        r#""version": 5"#,
+        r#""version": 6"#,
         r#""version": 4"#,
     );
     rederive_exhibit(directory, root).unwrap();

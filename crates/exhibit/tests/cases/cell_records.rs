@@ -166,7 +166,7 @@ fn add_raised_limit_cases(cases: &mut CaseWriter<'_>) {
             replace_text(
                 directory,
                 "exhibit.json",
-                r#""version": 5"#,
+                r#""version": 6"#,
                 r#""version": 2"#,
             );
             if pastnet_verify::write_derived_files(directory, root).is_ok() {

@@ -105,6 +105,11 @@ impl CaseWriter<'_> {
             ("v4-stage.zip", "v4-root.txt", 0, "2385.398173 ft3"),
             ("v4-counter.zip", "v4-root.txt", 0, "6.557101 m3"),
             ("v5-counter.zip", "root.txt", 0, "670.000000 m3"),
+            ("v5-dispute.zip", "root.txt", 0, "190.153306 acre-ft"),
+            ("v5-gauge.zip", "root.txt", 0, "950400.000000 m3"),
+            ("v5-counter-exchange.zip", "root.txt", 0, "30.000000 m3"),
+            ("v5-counter-daily-reset.zip", "root.txt", 0, "0.000000 m3"),
+            ("v5-counter-backflow.zip", "root.txt", 0, "1498.000000 m3"),
             ("v1-replaced", "cluster-root.txt", 0, "In service until"),
             (
                 "v1-declared",

@@ -552,12 +552,12 @@ fn add_unreadable_cases(cases: &mut CaseWriter<'_>) {
             .and_then(|()| fs::create_dir(directory))
             .unwrap()
     });
-    add_case("future-version", "version 6", &|directory| {
+    add_case("future-version", "version 7", &|directory| {
         replace_text(
             directory,
             "exhibit.json",
-            "\"version\": 5",
             "\"version\": 6",
+            "\"version\": 7",
         )
     });
     add_case("truncated.zip", "ZIP", &|path| {

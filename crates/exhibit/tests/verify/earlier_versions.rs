@@ -17,7 +17,7 @@ fn earlier_exhibit_names_the_activations_that_rest_on_the_operator_key() {
 /// Writes the exhibit of `history` in version 2, as a maker can who has summaries from before the migration.
 fn write_version_2_exhibit(directory: &Path, history: &History) -> anyhow::Result<Findings> {
     let root = history.write(directory).root_fingerprint;
-    let (old, new) = (r#""version": 5"#, r#""version": 2"#);
+    let (old, new) = (r#""version": 6"#, r#""version": 2"#);
     replace_text(directory, "exhibit.json", old, new);
     rederive_exhibit(directory, root)
 }
@@ -119,7 +119,7 @@ pub fn read_released_template(zip_name: &str) -> String {
 
 #[test]
 fn template_of_an_earlier_version_is_rejected() {
-    for zip_name in ["v2.zip", "v3.zip", "v4-stage.zip"] {
+    for zip_name in ["v2.zip", "v3.zip", "v4-stage.zip", "v5-gauge.zip"] {
         let directory = tempfile::tempdir().unwrap();
         let directory = directory.path();
         let root = Gauge::with_ratings(History::new(1))
@@ -131,7 +131,7 @@ fn template_of_an_earlier_version_is_rejected() {
         pastnet_verify::write_manifest(directory, &header).unwrap();
         let error = verify_exhibit(directory, root, VerifyOptions::default()).unwrap_err();
         assert!(
-            error.to_string().contains("cannot describe version 5"),
+            error.to_string().contains("cannot describe version 6"),
             "{error}"
         );
     }
@@ -171,7 +171,7 @@ fn assert_unequal_records_give_exit_code_3(is_version_4: bool) {
 }
 
 #[test]
-fn version_5_exhibit_with_unequal_records_gets_exit_code_3() {
+fn present_exhibit_with_unequal_records_gets_exit_code_3() {
     assert_unequal_records_give_exit_code_3(false);
 }
 
