@@ -1,10 +1,16 @@
 #!/usr/bin/env bash
 # Upgrades each deployment in tests/upgrade, which an earlier release made, by the changelog's steps.
 # Every row and verdict must survive, its exhibits must verify, and its sensors must go on.
+# An argument, such as 0.5.0, selects one release.
 set -euo pipefail
 source "$(dirname "$0")/../environment.sh"
 require_debian_packages faketime faketime
 require_debian_packages xz xz-utils
+if [ $# = 0 ]; then
+    basename --suffix .tar.xz "$REPOSITORY"/tests/upgrade/*.tar.xz | cut -d - -f 2 | xargs --max-procs 0 -n 1 bash "$0"
+    exit
+fi
+fixture=$REPOSITORY/tests/upgrade/pastnet-$1.tar.xz
 work_directory=$(mktemp -d)
 export PASTNET_DEPLOYMENT=deployment
 trap '"$PASTNET" down > /dev/null 2>&1 || true; rm -rf "$work_directory"' EXIT
@@ -42,46 +48,47 @@ is_feed_copy_current() {
 }
 is_archived() { run_pastnet exhibit --sensor sensor-2 --archive deployment/gateway/archive --root "$root" --output "$(mktemp -du -p .)" 2>&1 | grep -q "Wrote $1 rows"; }
 
-for fixture in "$REPOSITORY"/tests/upgrade/*.tar.xz; do
-    cd "$(mktemp -d -p "$work_directory")"
-    tar --extract --no-same-owner --file "$fixture"
-    clock_offset=$(printf %+d $(($(< created_at.txt) + 60 - $(date +%s))))
-    boundary=$(date -u -d "@$(($(< created_at.txt) + 1))" +%FT%TZ) root=$(< root.txt)
-    for exhibit in exhibit-*; do run_pastnet verify "$exhibit" --root "$root" > /dev/null; done
+cd "$work_directory"
+tar --extract --no-same-owner --file "$fixture"
+clock_offset=$(printf %+d $(($(< created_at.txt) + 60 - $(date +%s))))
+boundary=$(date -u -d "@$(($(< created_at.txt) + 1))" +%FT%TZ) root=$(< root.txt)
+for exhibit in exhibit-*; do run_pastnet verify "$exhibit" --root "$root" > /dev/null; done
+if [ -f timestamp-roots.pem ]; then
+    run_pastnet verify exhibit-timestamped --root "$root" --timestamp-roots timestamp-roots.pem > /dev/null
+fi
 
-    # The one verdict that the changelog corrects.
-    sed -i s/,tainted,received_after_compromise,/,unverifiable,received_after_compromise,/ rows.csv
-    # Since 0.5.0, `excluded_ms` (column 14) also has the rest of a cut hold.
-    if [[ $fixture == *-0.4.0.tar.xz ]]; then sed -Ei 's/^(weir,([^,]*,){12})2030,/\12753,/' total-*.csv; fi
-    if [ -d radio ]; then run_pastnet sensor --deployment radio --id sensor-0 --export radio.state > /dev/null; fi
+# The one verdict that the changelog corrects.
+sed -i s/,tainted,received_after_compromise,/,unverifiable,received_after_compromise,/ rows.csv
+# Since 0.5.0, `excluded_ms` (column 14) also has the rest of a cut hold.
+if [[ $fixture == *-0.4.0.tar.xz ]]; then sed -Ei 's/^(weir,([^,]*,){12})2030,/\12753,/' total-*.csv; fi
+if [ -d radio ]; then run_pastnet sensor --deployment radio --id sensor-0 --export radio.state > /dev/null; fi
 
-    run_pastnet up --timeout 120s
-    require_rows rows.csv 'at the first start'
-    run_pastnet migrate
-    if [[ $fixture == *-0.1.0.tar.xz ]]; then
-        run_pastnet configure --max-delivery-delay 7d
-        run_pastnet retire --sensor sensor-4 --reason replaced --yes
-    fi
-    require_rows rows.csv 'by the upgrade steps'
-    require_totals 'by the upgrade steps'
+run_pastnet up --timeout 120s
+require_rows rows.csv 'at the first start'
+run_pastnet migrate
+if [[ $fixture == *-0.1.0.tar.xz ]]; then
+    run_pastnet configure --max-delivery-delay 7d
+    run_pastnet retire --sensor sensor-4 --reason replaced --yes
+fi
+require_rows rows.csv 'by the upgrade steps'
+require_totals 'by the upgrade steps'
 
-    run_pastnet fleet --duration 5s --history history.jsonl
-    # sensor-0 is declared compromised.
-    wait_until has_new_verified "$(grep '"taken"' history.jsonl | grep -Evc '"sensor-0"|is_repeated')"
-    wait_until is_sealed
-    # The killed sensor has now sent the witnesses of its last readings.
-    list_rows > completed.csv
-    diff <(grep -v ,pending, rows.csv) <(grep -Fxf rows.csv completed.csv)
-    if grep ,pending, completed.csv; then exit 1; fi
-    if [ -f feed.json ]; then wait_until is_feed_copy_current; fi
+run_pastnet fleet --duration 5s --history history.jsonl
+# sensor-0 is declared compromised.
+wait_until has_new_verified "$(grep '"taken"' history.jsonl | grep -Evc '"sensor-0"|is_repeated')"
+wait_until is_sealed
+# The killed sensor has now sent the witnesses of its last readings.
+list_rows > completed.csv
+diff <(grep -v ,pending, rows.csv) <(grep -Fxf rows.csv completed.csv)
+if grep ,pending, completed.csv; then exit 1; fi
+if [ -f feed.json ]; then wait_until is_feed_copy_current; fi
 
-    run_pastnet down
-    rm -r deployment/stations/station-0/data
-    run_pastnet up --timeout 120s
-    require_rows completed.csv 'by a restart with one empty disk'
-    run_pastnet exhibit --sensor sensor-0 --sensor sensor-2 --sensor sensor-4 --output new-exhibit > /dev/null
-    run_pastnet verify new-exhibit --root "$root" > /dev/null
-    wait_until is_archived "$(run_pastnet query --sensor sensor-2 | grep -c ,verified,)"
-    run_pastnet down
-    echo "$(basename "$fixture"): $(($(wc -l < rows.csv) - 1)) rows survived the upgrade"
-done
+run_pastnet down
+rm -r deployment/stations/station-0/data
+run_pastnet up --timeout 120s
+require_rows completed.csv 'by a restart with one empty disk'
+run_pastnet exhibit --sensor sensor-0 --sensor sensor-2 --sensor sensor-4 --output new-exhibit > /dev/null
+run_pastnet verify new-exhibit --root "$root" > /dev/null
+wait_until is_archived "$(run_pastnet query --sensor sensor-2 | grep -c ,verified,)"
+run_pastnet down
+echo "$(basename "$fixture"): $(($(wc -l < rows.csv) - 1)) rows survived the upgrade"

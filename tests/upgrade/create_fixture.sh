@@ -3,7 +3,9 @@
 # and unsealed readings, a replaced station and sensor, declarations, an archive,
 # exhibits and both kinds of sensor state. From 0.2.0 on it also has an amendment, a retirement, a
 # cell's declaration, a total, a replica and a radio plan. From 0.4.0 on it has a rating, a shift,
-# annotations, a counter, a revocation and a copy of the feed with its cursor. Its keys are public.
+# annotations, a counter, a revocation and a copy of the feed with its cursor. From 0.5.0 on it has
+# a second cell, a renamed site with devices in both cells, a voided and a withdrawn record, a meter
+# change and timestamp tokens. Its keys are public.
 #
 # Usage: tests/upgrade/create_fixture.sh RELEASED_BINARY
 set -euo pipefail
@@ -12,7 +14,7 @@ script_directory=$(realpath "$(dirname "$0")")
 output=$script_directory/$("$binary" --version | tr ' ' -).tar.xz
 cd "$(mktemp -d)"
 export PASTNET_DEPLOYMENT=deployment
-trap '"$binary" down > /dev/null 2>&1; rm -rf "$PWD"' EXIT
+trap '"$binary" down > /dev/null 2>&1; kill $(jobs -p) 2> /dev/null; rm -rf "$PWD"' EXIT
 is_release_at_least() { printf '%s\n' "pastnet $1" "$("$binary" --version)" | sort --version-sort --check=quiet; }
 get_time() { date -u +%FT%T.%3NZ; }
 wait_for_seal() {
@@ -20,6 +22,16 @@ wait_for_seal() {
 }
 
 "$binary" init --stations 7 --sensors 6 --sample-period 500ms --testimony-interval 1s --seal-interval 30s
+if is_release_at_least 0.5.0; then
+    PYTHONPATH=$script_directory/../gateway python3 -B -c '
+import pathlib, signal, timestamp_authority
+print(timestamp_authority.TimestampAuthority(pathlib.Path("authority")).start_server(), flush=True)
+signal.pause()' > authority_url.txt &
+    until [ -s authority_url.txt ]; do sleep 1; done
+    mkdir -p deployment/gateway
+    printf '[[timestamp_authorities]]\nname = "test"\nurl = "%s"\nroot_certificates = "%s"\n' \
+        "$(< authority_url.txt)" "$PWD/authority/root.pem" > deployment/gateway/gateway.toml
+fi
 "$binary" up | grep -o 'http://[0-9.:]*' > gateway_url.txt
 "$binary" fleet --duration 5s
 compromise_time=$(get_time)
@@ -95,6 +107,62 @@ if is_release_at_least 0.4.0; then
     rm added.csv values.csv field-team.key
 fi
 
+if is_release_at_least 0.5.0; then
+    # Arguments: the id, site, variable and unit of a sensor, then further options of `add`.
+    add_sensor() {
+        printf 'id,site,variable,unit,sample period\n%s,%s,%s,%s,500ms\n' "${@:1:4}" > added.csv
+        "$binary" add --sensors-file added.csv "${@:5}"
+    }
+    add_sensor river-a rivver stage m
+    add_sensor well-a well volume gal
+    river=(--site rivver --variable stage --yes)
+    river_start=$(get_time)
+    next_day=(--from "$river_start" --to "$(date -u -d tomorrow +%FT%TZ)")
+    "$binary" rating add "${river[@]}" --coefficient 3 --exponent 2 --max-stage 5 --unit m3/s --from "$river_start" --reason 'first survey'
+    "$binary" annotate "${river[@]}" --offset 0.5 "${next_day[@]}" --reason datum
+    replay_values river-a 1.0 1.25 1.5 1.75
+    "$binary" replace-sensor --id river-a --new-id river-b
+    second_rating_start=$(replay_values river-b 2.0 2.25 2.0)
+    "$binary" rating add "${river[@]}" --coefficient 4 --exponent 2 --max-stage 5 --unit m3/s --from "$second_rating_start" --reason 'second survey'
+    replay_values river-b 1.5 1.5 1.25
+    "$binary" retire --sensor river-b --reason flood --yes
+    "$binary" add --stations 7 || true
+    "$binary" up
+    "$binary" publish
+    add_sensor river-c rivver stage m
+    [ "$("$binary" list sensors --format csv | grep '^river-' | cut -d , -f "$("$binary" list sensors --format csv |
+        head -n 1 | tr , '\n' | grep -nx cell | cut -d : -f 1)" | sort -u | wc -l)" = 2 ]
+    replay_values river-c 1.0 0.75 0.5
+    mistake=$("$binary" rating shift "${river[@]}" --shift 0.3 --from "$second_rating_start" --reason mistake | tail -n 1)
+    "$binary" withdraw "${mistake##* }" --reason 'wrong site' --yes
+    "$binary" key issue --role operator --name laptop --output laptop.key
+    laptop_theft=$(get_time)
+    PASTNET_OPERATOR_KEY=laptop.key "$binary" annotate "${river[@]}" --exclude "${next_day[@]}" --reason forged
+    "$binary" key revoke --name laptop --void-from "$laptop_theft" --reason stolen --yes
+    printf 'id,site\nriver-a,river\nriver-b,river\nriver-c,river\n' > added.csv
+    "$binary" add --sensors-file added.csv --update --correct-past --reason 'mistyped name' --yes
+    for value in 5000 5010 5020; do meter_change=$(replay_values well-a $value); done
+    "$binary" annotate --site well --variable volume --meter-change --last 5025 --first 100 --from "$meter_change" --reason 'new register' --yes
+    for value in 105 115 125; do river_end=$(replay_values well-a $value); done
+    replay_values well-a 135
+    replay_values river-c 0.5
+    wait_for_seal
+    range=(--from "$river_start" --to "$river_end")
+    "$binary" exhibit --site river --total discharge "${range[@]}" --output exhibit-two-cells
+    "$binary" exhibit --site well --total volume --kind counter "${range[@]}" --output exhibit-meter-change
+    echo "total --site river --variable discharge ${range[*]}" > total-two-cells.arguments
+    echo "total --site well --variable volume --kind counter ${range[*]}" > total-meter-change.arguments
+    cp authority/root.pem timestamp-roots.pem
+    until "$binary" exhibit --sensor sensor-1 --to "$compromise_time" --output exhibit-timestamped &&
+        "$binary" verify exhibit-timestamped --timestamp-roots timestamp-roots.pem \
+            --root "$(grep -oP 'root_fingerprint = "\K\w+' deployment/deployment.toml)"; do
+        rm -rf exhibit-timestamped
+        sleep 10
+    done
+    python3 "$script_directory/update_feed_copy.py" "$(< gateway_url.txt)" feed.json
+    rm added.csv values.csv laptop.key
+fi
+
 "$binary" fleet --duration 3s
 "$binary" sensor --id sensor-3 --duration 2s
 # A sensor that is killed leaves readings whose witnesses never arrive.
@@ -112,5 +180,7 @@ grep -q ,pending, rows.csv
 grep -Eq '"unsealed_readings": ?[1-9][0-9]' status.json
 grep -oP '"root_fingerprint": ?"\K\w+' status.json > root.txt
 date +%s > created_at.txt
+# The timestamp authority ends with this script.
+rm -rf authority authority_url.txt deployment/gateway/gateway.toml
 rm -r deployment/run status.json gateway_url.txt
 tar --create --xz --file "$output" --owner 0 --group 0 -- *
