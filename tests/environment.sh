@@ -44,6 +44,11 @@ activate_python_environment() {
     done
 }
 
+# Prints the path of the example $1. Building those of the whole workspace shares the build of the tests.
+build_example() {
+    (cd "$REPOSITORY" && cargo build --quiet --locked --workspace --examples) && echo "$REPOSITORY/target/debug/examples/$1"
+}
+
 # Installs the dashboard's npm packages, unless they are newer than its lock file.
 require_dashboard_packages() {
     (cd "$REPOSITORY/crates/gateway/dashboard" && run_installer sh -c \

@@ -2,4 +2,4 @@
 # Tests the archive on a local SeaweedFS S3 server, with tokens from a local `openssl ts` authority.
 source "$(dirname "$0")/../gateway/environment.sh"
 require_conda_package seaweedfs
-pytest test_archive.py
+pytest --numprocesses $((($(nproc) + 7) / 8)) --maxschedchunk 1 test_archive.py

@@ -8,6 +8,11 @@ trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 
 # An installation from git moves the binary out of its target directory, so it needs its own.
+# A copy of the release build saves compiling the dependencies again.
+if [ -d "$repository/target/release" ] && [ ! -d "$repository/target/install" ]; then
+    mkdir "$repository/target/install"
+    cp -a "$repository/target/release" "$repository/target/install"
+fi
 install_options=(--quiet --locked --target-dir "$repository/target/install")
 nice cargo install "${install_options[@]}" --root from-path --path "$repository/crates/pastnet"
 nice cargo install "${install_options[@]}" --root from-git --git "file://$repository" pastnet

@@ -6,5 +6,6 @@ cd "$REPOSITORY"
 activate_python_environment verifier/requirements.txt
 require_debian_packages /usr/bin/time time
 # A release build of the example would replace the programs that the other checks are running.
-export HISTORY_BUILDER=${HISTORY_BUILDER:-cargo run --quiet --locked -p pastnet --example build_history --}
+HISTORY_BUILDER=${HISTORY_BUILDER:-$(build_example build_history)}
+export HISTORY_BUILDER
 SECOND_VERIFIER="python verifier/verify_exhibit.py" timeout 30m benchmarks/season.sh 8 600000 1

@@ -14,7 +14,7 @@ if grep -Ew 'socket|connect|getaddrinfo' <<< "$imported_symbols"; then exit 1; f
 work_directory=$(mktemp -d)
 export PASTNET_DEPLOYMENT=$work_directory/deployment
 trap '"$PASTNET" down > /dev/null 2>&1 || true; rm -rf "$work_directory"' EXIT
-cargo run --quiet --locked -p pastnet-exhibit --example generate_cases -- "$work_directory"
+"$(build_example generate_cases)" "$work_directory"
 cd "$work_directory"
 
 # Prints the kind, the id and the start of the cause of each record without effect in the output $1.

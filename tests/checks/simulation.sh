@@ -4,5 +4,5 @@ set -euo pipefail
 renice --priority 19 $$ > /dev/null
 cd "$(dirname "$0")/../.."
 
-cargo run --locked --profile simulation --package pastnet-sim -- --seed 100 --count 1000 \
+cargo run --locked --profile simulation --package pastnet-sim -- --seed 100 --count "${SEED_COUNT:-1000}" \
     --expected-failures tests/expected-failures.toml

@@ -5,8 +5,8 @@ Each script asserts the right behaviour. It exits with 1 if it observes its bug,
 not, and with 2 if its setup fails. This program fails if a `steady` case shows its bug in none of
 its attempts, so that the list of known issues cannot go out of date.
 
-With --fixed it runs the cases of fixed bugs in cases.txt instead, which must pass. Some need release 0.4.0 as
-$PASTNET_PREVIOUS_BINARY.
+The kind `fixed` is the cases of fixed bugs in cases.txt, which must pass. Some cases need release
+0.4.0 as $PASTNET_PREVIOUS_BINARY.
 """
 
 import argparse
@@ -24,6 +24,7 @@ DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parents[1]
 TIMEOUT_S = 1800
 STEADY_ATTEMPT_COUNT = 3
+KINDS = ["steady", "intermittent", "slow", "fixed"]
 FAULT_RESULT = "shows its bug"
 PASS_RESULT = "passes"
 
@@ -78,21 +79,27 @@ def run_case(case: Case, log_directory: Path) -> bool:
         print(f"{case.id:14} {result:17} {time.monotonic() - start_time:4.0f} s", flush=True)
         if result == (PASS_RESULT if case.kind == "fixed" else FAULT_RESULT):
             return True
-    return case.kind in ("intermittent", "slow")
+    return case.kind in ("intermittent", "slow") and result == PASS_RESULT
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("patterns", nargs="*", default=["*"], help="ids, such as 'storage-*'")
+    parser.add_argument("patterns", nargs="*", help="ids, such as 'storage-*'")
     parser.add_argument("--jobs", type=int, default=1, help="cases that run at once")
-    parser.add_argument("--fixed", action="store_true", help="run the cases of fixed bugs")
+    parser.add_argument(
+        "--kind",
+        action="append",
+        choices=KINDS,
+        help="repeatable; the default is `steady`, or every kind if an id is given",
+    )
     parser.add_argument("--log-directory", type=Path, default=REPOSITORY / "target/known-bugs")
     options = parser.parse_args()
+    kinds = options.kind or (KINDS if options.patterns else ["steady"])
     cases = [
         case
         for case in read_cases()
-        if (case.kind == "fixed") == options.fixed
-        and any(fnmatch.fnmatch(case.id, pattern) for pattern in options.patterns)
+        if case.kind in kinds
+        and any(fnmatch.fnmatch(case.id, pattern) for pattern in options.patterns or ["*"])
     ]
     if not cases:
         sys.exit(f"no case matches {options.patterns}")
