@@ -3,6 +3,7 @@
 //! They share no code with the notary; the simulator tests the code itself.
 
 mod cell;
+mod inheritance;
 mod replacement;
 mod verdict;
 
@@ -13,6 +14,7 @@ use std::hash::Hash;
 use stateright::{Checker, HasDiscoveries, Model};
 
 pub use self::cell::{CellModel, Subject};
+pub use self::inheritance::{Author, InheritanceModel};
 pub use self::replacement::{Fence, ReplacementModel};
 pub use self::verdict::VerdictModel;
 
@@ -27,6 +29,7 @@ pub trait CheckedModel:
 }
 
 impl CheckedModel for CellModel {}
+impl CheckedModel for InheritanceModel {}
 impl CheckedModel for ReplacementModel {}
 impl CheckedModel for VerdictModel {}
 
