@@ -76,12 +76,16 @@ def convert_version_1(kind: str, value: JsonValue) -> tuple[str, Any, list[Any]]
     return kind, value, [item["stations"] for item in value] if kind == "cells" else []
 
 
+def list_changes(kind: str, value: JsonValue) -> list[Json]:
+    """Returns the slot changes of a replacement or recovery, and none for another kind."""
+    is_change = kind in ("replacement", "recovery")
+    return list(value.get("changes", [value.get("change")])) if is_change else []
+
+
 def list_listed_records(kind: str, value: JsonValue) -> list[str]:
     """Returns the ids that a migration, replacement or recovery keeps effective."""
-    if kind in ("replacement", "recovery"):
-        changes = value.get("changes", [value.get("change")])
-        return [item for change in changes for item in change.get("listed_records", [])]
-    return list(value["listed_records"]) if kind == "migration" else []
+    headers = [value] if kind == "migration" else list_changes(kind, value)
+    return [item for header in headers for item in header.get("listed_records", [])]
 
 
 def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str, Any, list[Any]]]:
@@ -109,6 +113,8 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
         version = 6
     if kind == "lease" or (kind == "root_list" and value.get("survivor") is not None):
         version = 6
+    if any(change["inheritance"] for change in list_changes(kind, value)):
+        version = 7
     require(document["version"] == version, "a record has an unknown version")
     digests, entries = [], []
     schemas = list_entry_schemas(kind, value, len(texts))
@@ -240,9 +246,14 @@ class Tenure:
     slot: int
     generation: int = 0
     since_ms: int = 0
+    inheritance: Json | None = None
     until_ms: int = NEVER
     retirement_period: int = NEVER
     listed_roots: set[str] = field(default_factory=set)
+
+    def counts_testimony(self, timestamp_ms: int) -> bool:
+        from_ms = min(self.since_ms, self.inheritance["from_ms"] if self.inheritance else NEVER)
+        return bool(from_ms <= timestamp_ms < self.until_ms)
 
 
 class Registry:
@@ -278,12 +289,14 @@ class Registry:
             for item, members in zip(record.value, record.entries, strict=True)
         }
         self.known_ids = {*self.records, *(item.supersedes for item in self.records.values())}
+        self.list_tenures = cache(self.compute_tenures)
         self.list_versions = cache(self.compute_versions)
         self.list_deadlines = cache(self.compute_deadlines)
         self.list_series = cache(self.compute_series)
         self.list_spans = cache(self.compute_spans)
         self.compromise_times: dict[int, int] = defaultdict(lambda: NEVER)
         self.exposed_periods: dict[int, int] = defaultdict(lambda: NEVER)
+        self.capture_times: dict[int, int] = defaultdict(lambda: NEVER)
         self.withdrawn_ids = {item["declaration"] for item in self.list_values("withdrawal")}
         for record in self.list_records("declaration"):
             if record.id not in self.withdrawn_ids and not record.proof:
@@ -446,6 +459,7 @@ class Registry:
             )
             periods = self.exposed_periods[station], at_ms // HOUR_MS, proven
             self.exposed_periods[station] = min(item for item in periods if item is not None)
+            self.capture_times[station] = min(self.capture_times[station], at_ms)
 
     def apply_cell_declarations(self) -> None:
         cleared_ms: dict[int, int] = defaultdict(int)
@@ -655,7 +669,8 @@ class Registry:
                 ended.until_ms, ended.listed_roots = since_ms, set(change["listed_roots"])
                 ended.listed_roots.update(*more_roots)
                 ended.retirement_period = min(change["last_proven_period"], since_ms // HOUR_MS)
-                present[slot] = tenures[change["station"]] = Tenure(slot, generation, since_ms)
+                tenure = Tenure(slot, generation, since_ms, change["inheritance"])
+                present[slot] = tenures[change["station"]] = tenure
         return tenures
 
     def compute_signing_roots(self, station: int) -> list[str]:
@@ -686,3 +701,23 @@ class Registry:
 
     def is_declared(self, signature: Json) -> bool:
         return bool(signature["period"] >= self.exposed_periods[signature["station"]])
+
+    def is_exposed(self, signature: Json, cell: int, timestamp_ms: int, received_s: int) -> bool:
+        """Returns whether signature can rest on the secret of a declared earlier holder."""
+        tenures = self.list_tenures(cell)
+        signer = tenures[signature["station"]]
+        declared = {key: item for key, item in tenures.items() if self.capture_times[key] < NEVER}
+        declared_slots = {item.slot for item in declared.values() if timestamp_ms < item.until_ms}
+        return any(
+            terms["from_ms"] <= timestamp_ms < terms["until_ms"]
+            and signature["period"] >= self.capture_times[station] // HOUR_MS
+            and (
+                received_s >= (timestamp_ms + terms["delay_ms"]) // 1000
+                or len(declared_slots) > self.k
+            )
+            for station, earlier in declared.items()
+            for successor in tenures.values()
+            if earlier.slot == successor.slot == signer.slot
+            and earlier.generation + 1 == successor.generation <= signer.generation
+            and (terms := successor.inheritance)
+        )

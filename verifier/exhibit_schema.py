@@ -102,6 +102,7 @@ SLOT_CHANGE = {
     "listed_roots": [Digest],
     "root_list_ids": Omissible([Digest]),
     "listed_records": Omissible([Digest]),
+    "inheritance": Nullable({"from_ms": U64, "until_ms": U64, "delay_ms": U64}),
 }
 STATION_SUBJECT = {"station": U16, "last_proven_period": Nullable(U32)}
 HEADERS: dict[str, Schema] = {

@@ -37,6 +37,13 @@ class Excerpt(NamedTuple):
     is_storable: bool  # Whether a notary would store it as testimony.
 
 
+class SignedTime(NamedTuple):
+    stated_s: int
+    limited_s: int  # Raised to the bound of the signature's key period.
+    slot: int
+    signature: Json
+
+
 class Proof(NamedTuple):
     leaf_hash: bytes | None  # None for the certificate.
     received_s: int
@@ -198,13 +205,12 @@ class Evaluation:
     def collect_proofs(self) -> None:
         registry = self.registry
         tenures = registry.compute_tenures(self.page.sensor >> 20)
-        # The stated time of each signature, and its limited time, slot and whether it is declared.
-        testimony: dict[Reading, list[tuple[int, int, int, bool]]] = defaultdict(list)
+        testimony: dict[Reading, list[SignedTime]] = defaultdict(list)
         for excerpt in self.page.excerpts:
             if self.version > 2 and not (excerpt.is_seal or excerpt.is_storable):
                 continue
             signers = [
-                (tenure, signature["period"], registry.is_declared(signature))
+                (tenure, signature)
                 for signature in excerpt.signatures
                 if (tenure := tenures.get(signature["station"]))
                 and (
@@ -212,7 +218,7 @@ class Evaluation:
                     or excerpt.root.hex() in tenure.listed_roots
                 )
             ]
-            if excerpt.is_seal and len({tenure.slot for tenure, _, _ in signers}) < registry.q:
+            if excerpt.is_seal and len({tenure.slot for tenure, _ in signers}) < registry.q:
                 continue
             if excerpt.is_seal:
                 self.seals[excerpt.leaf_hash] = excerpt.entries
@@ -220,37 +226,39 @@ class Evaluation:
                 if not self.is_considered(reading):
                     continue
                 counted = [
-                    (
+                    SignedTime(
                         received_s,
-                        self.limit_time(received_s, period, excerpt),
+                        self.limit_time(received_s, signature["period"], excerpt),
                         tenure.slot,
-                        is_declared,
+                        signature,
                     )
-                    for tenure, period, is_declared in signers
-                    if period * HOUR_MS <= reading.timestamp_ms + registry.retention_ms
-                    and (
-                        excerpt.is_seal or tenure.since_ms <= reading.timestamp_ms < tenure.until_ms
-                    )
+                    for tenure, signature in signers
+                    if signature["period"] * HOUR_MS <= reading.timestamp_ms + registry.retention_ms
+                    and (excerpt.is_seal or tenure.counts_testimony(reading.timestamp_ms))
                 ]
                 if excerpt.is_seal:
-                    self.proofs[reading] += self.combine_signatures(counted, excerpt.leaf_hash)
+                    seal = self.combine_signatures(reading, counted, excerpt.leaf_hash)
+                    self.proofs[reading] += seal
                 else:
                     testimony[reading] += counted
         for reading, counted in testimony.items():
-            if certificate := self.combine_signatures(counted, None):
+            if certificate := self.combine_signatures(reading, counted, None):
                 self.proofs[reading] += certificate
 
     def combine_signatures(
-        self, signed: list[tuple[int, int, int, bool]], leaf_hash: bytes | None
+        self, reading: Reading, signed: list[SignedTime], leaf_hash: bytes | None
     ) -> list[Proof]:
-        """Returns the proof, if any, from (stated_s, limited_s, slot, is_declared) of each key."""
+        """Returns the proof of reading, if signed amounts to one."""
         k = self.registry.k
-        stated = {slot: stated_s for stated_s, _, slot, _ in sorted(signed, reverse=True)}
+        stated = dict(sorted(((item.slot, item.stated_s) for item in signed), reverse=True))
         quorum_s = select_least(stated.values(), self.registry.q) if self.version > 4 else NEVER
-        counted = [
-            (max(stated_s, min(limited_s, quorum_s)), slot, is_declared)
-            for stated_s, limited_s, slot, is_declared in signed
-        ]
+        counted = []
+        for stated_s, limited_s, slot, signature in signed:
+            time_s = max(stated_s, min(limited_s, quorum_s))
+            is_declared = self.registry.is_declared(signature) or self.registry.is_exposed(
+                signature, self.page.sensor >> 20, reading.timestamp_ms, time_s
+            )
+            counted.append((time_s, slot, is_declared))
         earliest = {slot: received_s for received_s, slot, _ in sorted(counted, reverse=True)}
         if len(earliest) < self.registry.q:
             return []

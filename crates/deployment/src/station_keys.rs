@@ -19,8 +19,8 @@ pub struct StationKeys {
 }
 
 impl StationKeys {
-    /// Writes the station's keys directory: its signer, the secret of each slot that it holds in
-    /// `registry`, and the global records and those of its cells.
+    /// Writes the station's keys directory: its signer, its own and inherited secrets of each slot that it
+    /// holds in `registry`, and the global records and those of its cells.
     pub fn write_files(
         &self,
         registry: &Registry,
@@ -34,6 +34,11 @@ impl StationKeys {
                 let secret = issuer.derive_slot_secret(registry, cell, tenure.slot)?;
                 let name = get_slot_file_name(cell, tenure.slot, tenure.generation);
                 keys.replace_file(&name, &encode_key(&secret.0))?;
+                for inherited in registry.list_inherited_secrets(cell, tenure) {
+                    let secret = issuer.derive_tenure_secret(registry, cell, inherited.tenure)?;
+                    let name = get_slot_file_name(cell, tenure.slot, inherited.tenure.generation);
+                    keys.replace_file(&name, &encode_key(&secret.0))?;
+                }
                 scopes.push(Scope::Cell(cell));
             }
         }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{
-    Hash, Record, RecordBody, Recovery, Registry, Replacement, RootList, Scope, SigningHistory,
-    SlotChange, Station, get_exposure_limit, get_key_period, list_station_cells,
+    Hash, Inheritance, Record, RecordBody, Recovery, Registry, Replacement, RootList, Scope,
+    SigningHistory, SlotChange, Station, get_exposure_limit, get_key_period, list_station_cells,
 };
 use pastnet_protocol::{CellId, StationId};
 use rand::CryptoRng;
@@ -19,6 +19,9 @@ const MAX_RECORD_ROOTS: usize = 4096;
 
 /// A sensor that is silent for longer does not delay the next replacement.
 const MAX_SETTLING_MS: u64 = 600_000;
+
+/// An inherited vouch waits this many testimony intervals, which exceeds the usual age of a reading at its receipt.
+const INHERITANCE_DELAY_INTERVALS: u64 = 12;
 
 /// One station leaving, and the new one that takes its slots and its sensors.
 #[derive(Clone, Debug)]
@@ -70,6 +73,23 @@ pub fn get_settled_time_ms(registry: &Registry, cell: CellId) -> u64 {
     since_ms
         + windows.max().unwrap_or(0).min(MAX_SETTLING_MS)
         + 2 * registry.parameters().testimony_interval_ms
+}
+
+/// Returns the terms on which the successor of `retired` gets its secret, unless that is declared captured.
+fn create_inheritance(
+    registry: &Registry,
+    retired: StationId,
+    since_ms: u64,
+) -> Option<Inheritance> {
+    let max_delay_ms = registry.get_max_delay_ms();
+    registry
+        .get_capture_period(retired)
+        .is_none()
+        .then(|| Inheritance {
+            from_ms: since_ms.saturating_sub(max_delay_ms),
+            until_ms: since_ms.saturating_add(max_delay_ms),
+            delay_ms: INHERITANCE_DELAY_INTERVALS * registry.parameters().testimony_interval_ms,
+        })
 }
 
 /// Returns a record that revokes the transport key of `station`.
@@ -308,6 +328,7 @@ impl ChangeBuilder {
             .list_endorsed_records(cell)
             .filter(may_rest_on_retired_key);
         let listed_records = endorsed.map(Record::id).collect();
+        let inheritance = create_inheritance(registry, succession.retired, since_ms);
         let lists = list_survivor_root_lists(registry, cell, succession.retired);
         let mut root_list_ids = Vec::from_iter(lists.map(|(id, _)| id));
         let (listed_roots, further_roots) = roots.split_at(roots.len().min(MAX_RECORD_ROOTS));
@@ -322,6 +343,7 @@ impl ChangeBuilder {
             listed_records,
             listed_by: succession.history.list_sources(cell),
             root_list_ids,
+            inheritance,
         })
     }
 

@@ -48,8 +48,8 @@ pub use receive_time::{
 };
 pub use record::*;
 pub use registry::{
-    Member, Registry, SensorChange, SeriesTarget, StoredSeriesRecord, Tenure, TestimonyScope,
-    TransportPeer,
+    Exposure, InheritedSecret, Member, Registry, SensorChange, SeriesTarget, StoredSeriesRecord,
+    Tenure, TestimonyScope, TransportPeer,
 };
 pub use signature::{
     KEY_PERIOD_MS, KEY_PROOF_BYTES, Signature, SignatureVerifier, get_key_period,

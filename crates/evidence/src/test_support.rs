@@ -389,6 +389,7 @@ impl TestCell {
             since_ms,
             last_proven_period: self.signers[usize::from(member.station.0)].period(),
             root_list_ids: Vec::new(),
+            inheritance: None,
             listed_by: Vec::new(),
             listed_records: Vec::new(),
             listed_roots: listed

@@ -6,7 +6,7 @@ use pastnet_protocol::{Quorum, SensorId, StationId, get_clock_error_ms};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Deadlines, Proof, Reading, ReceiveTime, Registry, SignedTime, Timeliness};
+use crate::{Deadlines, Exposure, Proof, Reading, ReceiveTime, Registry, SignedTime, Timeliness};
 
 /// A verdict together with its reason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -132,6 +132,7 @@ pub struct VerdictContext {
     expiry_ms: u64,
     /// Each declared past or present member of the cell, with its first exposed key period.
     capture_periods: Vec<(StationId, u32)>,
+    exposures: Vec<Exposure>,
 }
 
 impl VerdictContext {
@@ -145,6 +146,7 @@ impl VerdictContext {
             capture_periods: stations
                 .filter_map(|station| Some((station, registry.get_capture_period(station)?)))
                 .collect(),
+            exposures: registry.list_exposures(sensor.cell()),
         }
     }
 
@@ -163,6 +165,10 @@ impl VerdictContext {
         let is_declared = |signed: &SignedTime| {
             (self.capture_periods.iter())
                 .any(|(station, period)| signed.station == *station && signed.period >= *period)
+                || self.exposures.iter().any(|exposure| {
+                    exposure.has_key(signed.station, signed.period)
+                        && exposure.has_reading(facts.timestamp_ms, signed.received_s)
+                })
         };
         (facts.proofs.iter())
             .filter_map(|proof| {

@@ -977,3 +977,91 @@ fn delivery_limit_replaces_an_earlier_one() {
 fn delivery_limit_replaces_an_earlier_one_with_a_future_date() {
     assert_last_stored_limit_applies(START_MS + 1_000_000);
 }
+
+/// Returns a cell in which stations 7 and 8 have inherited the secrets of 5 and 6, for the readings 10 to 29.
+fn create_inheriting_cell() -> TestCell {
+    let mut cell = TEST_CELL.clone();
+    let get_timestamp_ms = |index| TestReading::new(index).timestamp_ms;
+    for slot in [5, 6] {
+        let change = SlotChange {
+            inheritance: Some(Inheritance {
+                from_ms: get_timestamp_ms(10),
+                until_ms: get_timestamp_ms(30),
+                delay_ms: 60_000,
+            }),
+            ..cell.create_change(slot, u16::from(slot) + 2, get_timestamp_ms(20), &[])
+        };
+        cell.add_root_record(RecordBody::Replacement(Replacement {
+            cell: CELL,
+            change,
+            reason: "burned".to_owned(),
+        }));
+    }
+    cell
+}
+
+fn create_delayed_reading(index: u32, delay_s: u32) -> TestReading {
+    let reading = TestReading::new(index);
+    let received_s = (reading.timestamp_ms / 1000) as u32 + delay_s;
+    reading.with_received_s(received_s)
+}
+
+#[test]
+fn successors_testimony_counts_from_the_start_of_its_inherited_range() {
+    let cell = create_inheriting_cell();
+    let readings = [9, 10].map(|index| create_delayed_reading(index, 60));
+    let testimony = cell.sign_testimony([0, 1, 2, 7, 8], &readings);
+    let listed = [
+        readings[0].clone().with_received_s(UNCERTIFIED),
+        readings[1].clone(),
+    ];
+    let verdicts = compute_verdicts(&cell, &listed, &testimony);
+    assert_eq!(verdicts, [AwaitingWitnesses, Verified]);
+}
+
+#[test]
+fn declared_predecessor_distrusts_only_what_can_rest_on_its_secret() {
+    // The index, the delay of the receipt, the declared present members, the predecessors' capture.
+    for (index, delay_s, members, captured_ms, expected) in [
+        (25, 60, 0..1, START_MS, NotariesCompromised),
+        (25, 59, 0..1, START_MS, Verified),
+        (30, 60, 0..1, START_MS, Verified),
+        (25, 60, 0..1, NEXT_PERIOD_MS, Verified),
+        (25, 60, 0..0, START_MS, Verified),
+        // More than `k` captured holders can give a seal a prompt time.
+        (15, 1, 0..1, START_MS, NotariesCompromised),
+    ] {
+        let mut cell = create_inheriting_cell();
+        cell.declare_stations(members, START_MS, None);
+        cell.declare_stations(5..7, captured_ms, Some(0));
+        let (signers, readings) = ([0, 1, 2, 7, 8], [create_delayed_reading(index, delay_s)]);
+        let testimony = cell.sign_testimony(signers, &readings);
+        let seals = [cell.sign_seal(signers, &readings)];
+        let context = format!("index {index}, delay_s {delay_s}, captured_ms {captured_ms}");
+        assert_eq!(
+            compute_verdicts(&cell, &readings, &testimony),
+            [expected],
+            "{context}"
+        );
+        assert_eq!(
+            compute_sealed_verdicts(&cell, &seals),
+            [expected],
+            "{context}"
+        );
+    }
+}
+
+#[test]
+fn nothing_is_inherited_from_a_declared_station() {
+    let mut cell = create_inheriting_cell();
+    let list_generations = |cell: &TestCell| {
+        let tenure = cell
+            .registry
+            .get_tenure(CELL, pastnet_protocol::StationId(7));
+        let secrets = cell.registry.list_inherited_secrets(CELL, tenure.unwrap());
+        Vec::from_iter(secrets.iter().map(|secret| secret.tenure.generation))
+    };
+    assert_eq!(list_generations(&cell), [0]);
+    cell.declare_stations(5..6, START_MS, None);
+    assert!(list_generations(&cell).is_empty());
+}

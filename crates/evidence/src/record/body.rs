@@ -318,6 +318,28 @@ pub struct SlotChange {
     /// The records that the cell made and that stay effective, whichever keys endorsed them.
     #[serde(with = "hex_list", default, skip_serializing_if = "Vec::is_empty")]
     pub listed_records: Vec<Hash>,
+    /// Absent if the new holder does not get the previous holder's secret.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inheritance: Option<Inheritance>,
+}
+
+/// The terms on which a slot's later holders check witnesses with the secret of the one that a change retires.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inheritance {
+    /// The secret counts for reading timestamps from `from_ms` up to and excluding `until_ms`.
+    pub from_ms: u64,
+    pub until_ms: u64,
+    /// A vouch with the secret states a receive time of at least this long after the timestamp.
+    pub delay_ms: u64,
+}
+
+impl Inheritance {
+    /// Returns whether a vouch with the secret can have these times.
+    #[inline]
+    pub fn allows_vouch(&self, timestamp_ms: u64, received_s: u32) -> bool {
+        (self.from_ms..self.until_ms).contains(&timestamp_ms)
+            && u64::from(received_s) >= timestamp_ms.saturating_add(self.delay_ms) / 1000
+    }
 }
 
 /// Holds roots for a [`SlotChange`], and has no effect until one names it.
@@ -413,6 +435,7 @@ impl RecordBody {
     /// Returns the least format version that can express this body.
     pub(super) fn get_version(&self) -> u8 {
         match self {
+            _ if (self.get_slot_changes().iter()).any(|change| change.inheritance.is_some()) => 7,
             Self::SiteSeries(_) | Self::SiteLink(_) => 7,
             Self::Sensors(batch) if batch.sensors.iter().flatten().any(|it| !it.ids.is_empty()) => {
                 7

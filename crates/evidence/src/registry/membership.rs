@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use pastnet_protocol::{CellId, StationId};
 
-use crate::{Hash, Record, RecordBody, SlotChange, SlotId, get_key_period};
+use crate::{Hash, Inheritance, Record, RecordBody, SlotChange, SlotId, get_key_period};
 
 /// The current holder of a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,11 +27,18 @@ pub struct Tenure {
     pub until_ms: Option<u64>,
     /// Signatures from this key period on count only for `listed_roots`.
     pub retirement_period: Option<u32>,
+    /// The terms on which the holder has its predecessor's secret.
+    pub inheritance: Option<Inheritance>,
     pub(super) listed_roots: BTreeSet<Hash>,
     listed_by: Vec<StationId>,
 }
 
 impl Tenure {
+    /// Returns the first reading timestamp for which the holder's testimony counts.
+    pub fn get_first_timestamp_ms(&self) -> u64 {
+        (self.inheritance).map_or(self.since_ms, |it| it.from_ms.min(self.since_ms))
+    }
+
     /// Returns whether the station's retired keys count for the statement with `root`.
     pub fn is_root_listed(&self, root: &Hash) -> bool {
         self.listed_roots.contains(root)
@@ -84,7 +91,7 @@ impl Membership {
                     since_ms: 0,
                 };
                 membership.members.push(member);
-                membership.start_tenure(record, SlotId(slot as u8), member);
+                membership.start_tenure(record, SlotId(slot as u8), member, None);
             }
         }
         // Of two changes to one slot and generation the later record applies, so that the root
@@ -132,6 +139,7 @@ impl Membership {
             generation,
             since_ms,
         }: Member,
+        inheritance: Option<Inheritance>,
     ) {
         self.tenure_times_ms.push(record.get_issued_at_ms());
         self.tenures.push(Tenure {
@@ -141,6 +149,7 @@ impl Membership {
             since_ms,
             until_ms: None,
             retirement_period: None,
+            inheritance,
             listed_roots: BTreeSet::new(),
             listed_by: Vec::new(),
         });
@@ -177,7 +186,7 @@ impl Membership {
             since_ms: change.since_ms,
         };
         self.members[usize::from(change.slot)] = member;
-        self.start_tenure(record, change.slot, member);
+        self.start_tenure(record, change.slot, member, change.inheritance);
     }
 }
 

@@ -10,6 +10,7 @@ mod authority;
 mod disclosure;
 mod endorsed_record;
 mod index;
+mod inheritance;
 mod membership;
 mod overruled;
 mod rekeys;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 
 use pastnet_protocol::{CellId, SensorId};
 
+pub use inheritance::{Exposure, InheritedSecret};
 pub use membership::{Member, Tenure, TestimonyScope};
 pub use sensor_history::SensorChange;
 pub use series::StoredSeriesRecord;

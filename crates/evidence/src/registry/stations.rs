@@ -234,7 +234,7 @@ impl Registry {
     ) -> Option<TestimonyScope> {
         let tenure = self.get_signer_tenure(cell, signature, root)?;
         let from_ms = tenure
-            .since_ms
+            .get_first_timestamp_ms()
             .max(self.get_earliest_timestamp_ms(signature.period));
         Some(TestimonyScope {
             slot: tenure.slot,

@@ -25,6 +25,7 @@ pub(crate) use self::series::admission::Admission;
 pub use self::series::compact::encode_compact_leaves;
 use self::series::forks::AlarmQueues;
 pub(crate) use self::series::forks::{PROOF_BITS, SuspectWindow};
+pub(crate) use self::series::inheritance::{EarlierSecret, InheritedState};
 pub(crate) use self::series::observations::Observation;
 pub(crate) use self::series::orphans::OrphanAction;
 pub(crate) use self::series::prefetch::RowAccess;
@@ -89,6 +90,7 @@ pub(crate) struct Counters {
 pub(crate) struct CellState {
     rules: Rules,
     secret: SlotSecret,
+    inherited: InheritedState,
     /// The time of the rows being inserted. Each method of [`Ledger`] that can insert one sets it.
     arrival: Arrival,
     counters: Counters,
@@ -117,6 +119,7 @@ impl Ledger {
         let state = CellState {
             rules,
             secret,
+            inherited: InheritedState::default(),
             arrival: Arrival::default(),
             counters: Counters::default(),
             quotas: Quotas::default(),

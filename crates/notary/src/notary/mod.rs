@@ -3,7 +3,7 @@
 
 mod read;
 
-use pastnet_evidence::{Parameters, Record, Registry, SlotId, Tenure};
+use pastnet_evidence::{Exposure, Parameters, Record, Registry, SlotId, Tenure};
 use pastnet_protocol::{CellId, Frame, StationId};
 
 pub use self::read::refuse_request;
@@ -17,6 +17,7 @@ use crate::frame_list::Receiver;
 use crate::message::{CellMessage, Heartbeat, PeerMessage, SealMessage};
 use crate::packed::iterate_items;
 use crate::registry_store::RegistryStore;
+use crate::replacement::InheritedSecrets;
 use crate::save::{Origin, OriginIo, Route, Saver};
 use crate::seal::Sealer;
 use crate::station::Station;
@@ -35,6 +36,7 @@ struct RegistryView {
     parameters: Parameters,
     /// Each with the capture period of its station.
     tenures: Vec<(Tenure, Option<u32>)>,
+    exposures: Vec<Exposure>,
 }
 
 /// Returns the numbers of the sensors whose entries in `table` are selected.
@@ -49,6 +51,7 @@ impl RegistryView {
         Self {
             parameters: *registry.parameters(),
             tenures: tenures.collect(),
+            exposures: registry.list_exposures(cell),
         }
     }
 }
@@ -59,6 +62,7 @@ pub(crate) struct Notary {
     view: RegistryView,
     registry_digest: u64,
     store: Store,
+    inherited_secrets: InheritedSecrets,
     pub actions: Actions,
     pub clock: ClockAgreement,
     diagnosis: Diagnosis,
@@ -100,12 +104,13 @@ impl Notary {
             return Ok(None);
         };
         let parameters = registry.parameters();
-        let (store, locations) = Store::open(station, membership, tenure, secret)?;
+        let (mut store, locations) = Store::open(station, membership, tenure, secret)?;
         let mut notary = Self {
             membership,
             incarnation,
             view: RegistryView::new(registry, cell),
             registry_digest: 0,
+            inherited_secrets: InheritedSecrets::open(station, tenure, store.ledger_mut())?,
             store,
             actions: Actions::new(membership),
             clock: ClockAgreement::new(*parameters, incarnation),
@@ -178,6 +183,7 @@ impl Notary {
         for sensor in self.saver.rekeys.list_rekeyed_sensors() {
             self.store.ledger_mut().require_key_proof(sensor);
         }
+        InheritedSecrets::require_key_proofs(registry, cell, self.store.ledger_mut());
         !self.needs_reopen() && self.view == RegistryView::new(registry, cell)
     }
 
@@ -362,6 +368,7 @@ impl Notary {
             .run_maintenance(io, self.testifier.has_backlog(context))?;
         self.testifier.schedule_vouching(context.now.monotonic_ms);
         self.sealer.run_maintenance(io)?;
+        self.inherited_secrets.run_maintenance(io)?;
         let mut records = Vec::from_iter(self.attester.run_maintenance(io));
         if context.get_signer().is_some() {
             self.alarms.detector.collect_observations(io);
@@ -399,6 +406,7 @@ impl Notary {
             let io = &SlotIo::new(context, &mut self.store, &mut self.actions);
             self.sealer.handle_stored_seal(io, &id, sealed_count);
             self.sync.segments.set.handle_stored_segment(&id);
+            self.inherited_secrets.handle_stored_seal(&id);
         }
         let commit_delay_ms = self.actions.commit_delay_ms.take();
         if self.store.is_committed() {

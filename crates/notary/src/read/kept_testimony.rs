@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use pastnet_evidence::read::{EvidenceBundle, SensorRange};
-use pastnet_evidence::{Excerpt, Signature};
+use pastnet_evidence::{Excerpt, Exposure, Signature, list_leaf_entries};
 use pastnet_storage::Segment;
 
 use super::visit_certificates;
@@ -50,10 +50,17 @@ pub fn attach_testimony(io: &SlotIo<'_>, segment: &Segment) -> Option<Segment> {
 pub fn read_kept_testimony(io: &SlotIo<'_>, seals: &[Excerpt]) -> io::Result<Vec<Excerpt>> {
     let (context, segments) = (io.context, io.store.segments());
     let (registry, mut untrusted, mut excerpts) = (context.registry, BTreeMap::new(), Vec::new());
+    let exposures = registry.list_exposures(context.membership.cell);
     for seal in seals {
         let (cell, root) = (seal.statement.cell, seal.statement.root);
         let is_trusted = |signature: &&Signature| {
+            let is_exposed = |exposure: &Exposure| {
+                exposure.has_key(signature.station, signature.period)
+                    && list_leaf_entries(&seal.leaf)
+                        .any(|(it, time_s)| exposure.has_reading(it.timestamp_ms, time_s))
+            };
             !registry.is_signature_declared(signature)
+                && !exposures.iter().any(is_exposed)
                 && registry.get_signer_tenure(cell, signature, &root).is_some()
         };
         if seal.signatures.iter().filter(is_trusted).count() <= context.quorum().k.into()

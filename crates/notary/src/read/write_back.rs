@@ -83,7 +83,9 @@ fn find_new_certificates(
             let row = rows
                 .entry(reading)
                 .or_insert_with(|| Row::new(reading, None, Source::Testimony(scope.slot), 0));
-            row.add_testimony(scope.slot, scope.get_times_s(received_s), scope.is_trusted);
+            let times_s = scope.get_times_s(received_s);
+            let is_trusted = scope.is_trusted_for(reading.timestamp_ms, times_s);
+            row.add_testimony(scope.slot, times_s, is_trusted);
         }
     }
     let is_stale = store.is_stale();

@@ -5,6 +5,7 @@
 //! the replacement omits. If a proof needed that signature, its disk is stale until it holds another.
 
 mod fence;
+mod inherited_secrets;
 mod key_proof_file;
 mod listing;
 mod recent_statements;
@@ -14,6 +15,7 @@ mod voided_proofs;
 mod voided_seals;
 
 pub use self::fence::{Fence, RefillMarkers};
+pub use self::inherited_secrets::InheritedSecrets;
 pub use self::key_proof_file::{KeyProofFile, KeyProofs};
 pub use self::listing::list_statements;
 pub use self::recent_statements::RecentStatements;

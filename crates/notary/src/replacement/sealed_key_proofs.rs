@@ -1,4 +1,5 @@
-//! Derives a successor's key proofs from its seals, because releases up to 0.4 stored none.
+//! Derives key proofs from the seals: those that were lost with a slot's earlier holder, and those
+//! that releases up to 0.4 did not store.
 //!
 //! A sensor opens its rekey messages in order, so a valid witness of this successor or a later one
 //! proves that this slot's message was open. Seals show that an honest one had such a witness if their
@@ -7,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_evidence::{RecordBody, Scope, SlotId, SlotSet, Tenure, get_period_start_ms};
-use pastnet_protocol::{Quorum, StationId, get_rekey_epoch};
+use pastnet_protocol::{Quorum, SensorId, StationId, get_rekey_epoch};
 use pastnet_storage::SegmentReader;
 
 use super::KeyProofs;
@@ -23,13 +24,19 @@ struct Succession {
     key_epoch: u16,
     slot: SlotId,
     station: StationId,
+    /// The timestamp from which the slot's testimony needs the keys of this tenure or a later one.
     since_ms: u64,
 }
 
-/// Returns the proofs that the recent seals give for the sensors that need one.
-pub fn derive_key_proofs(io: &SlotIo<'_>) -> Result<KeyProofs> {
+/// Returns the proofs that the recent seals give for the messages of `sensors` with the keys of `station`.
+pub fn derive_key_proofs(
+    io: &SlotIo<'_>,
+    station: StationId,
+    sensors: Vec<SensorId>,
+) -> Result<KeyProofs> {
     let (context, segments) = (io.context, io.store.segments());
-    let (Some(last_seal), Some(successions)) = (io.store.last_seal(), list_successions(context))
+    let (Some(last_seal), Some(successions)) =
+        (io.store.last_seal(), list_successions(context, station))
     else {
         return Ok(Vec::new());
     };
@@ -39,8 +46,7 @@ pub fn derive_key_proofs(io: &SlotIo<'_>) -> Result<KeyProofs> {
     ids.retain(|id| id.is_signed);
     // Every stored seal existed by then. The timestamps correct a clock that was behind.
     let stored_ms = (ids.iter().map(|id| id.last_ms)).fold(last_seal.stored_ms, u64::max);
-    let sensors = io.store.ledger().list_rekeyed_sensors();
-    let mut signers = BTreeMap::from_iter(sensors.map(|it| (it, BTreeSet::new())));
+    let mut signers = BTreeMap::from_iter(sensors.into_iter().map(|it| (it, BTreeSet::new())));
     let (mut proofs, mut signed_ms) = (Vec::new(), 0);
     let mut add_proofs = |reader: SegmentReader<'_>| {
         let stations = Vec::from_iter(reader.signatures().iter().map(|it| it.station));
@@ -56,18 +62,20 @@ pub fn derive_key_proofs(io: &SlotIo<'_>) -> Result<KeyProofs> {
             proofs.extend(is_proven.then_some((*sensor, time_s)));
             !is_proven
         });
-        Ok(())
+        Ok(signers.is_empty())
     };
     for id in ids {
         // A damaged seal proves nothing, and the store records it for repair.
-        let _ = segments.read_segment(&id, &mut add_proofs);
+        if let Ok(true) = segments.read_segment(&id, &mut add_proofs) {
+            break;
+        }
     }
     Ok(proofs)
 }
 
-/// Returns this station's succession and the later ones, by ascending key epoch. Returns `None` if
+/// Returns the succession of `station` and the later ones, by ascending key epoch. Returns `None` if
 /// the records define no such order.
-fn list_successions(context: &Context<'_>) -> Option<Vec<Succession>> {
+fn list_successions(context: &Context<'_>, station: StationId) -> Option<Vec<Succession>> {
     let (registry, cell) = (context.registry, context.membership.cell);
     let mut pairs = BTreeSet::new();
     for record in registry.list_scope_records(Scope::Cell(cell)) {
@@ -85,10 +93,11 @@ fn list_successions(context: &Context<'_>) -> Option<Vec<Succession>> {
             key_epoch: *key_epochs.get(&(tenure.slot, tenure.generation))?,
             slot: tenure.slot,
             station: tenure.station,
-            since_ms: tenure.since_ms,
+            since_ms: (tenure.inheritance)
+                .map_or(tenure.since_ms, |it| it.until_ms.max(tenure.since_ms)),
         })
     };
-    let own = get_succession(registry.get_tenure(cell, context.membership.get_own_station())?)?;
+    let own = get_succession(registry.get_tenure(cell, station)?)?;
     let all = registry
         .list_tenures(cell)
         .iter()

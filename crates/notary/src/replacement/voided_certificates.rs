@@ -62,6 +62,7 @@ fn get_voided_scope(evidence: &Evidence<'_>, tenures: &[&Tenure]) -> Option<Sign
         earliest_s: 0,
         is_own: false,
         is_trusted: true,
+        exposures: Vec::new(),
     })
 }
 
@@ -81,7 +82,9 @@ fn add_testimony(
             {
                 let create_row = || Row::new(reading, None, Source::Testimony(scope.slot), 0);
                 let row = rows.entry(key).or_insert_with(create_row);
-                row.add_testimony(scope.slot, scope.get_times_s(received_s), scope.is_trusted);
+                let times_s = scope.get_times_s(received_s);
+                let is_trusted = scope.is_trusted_for(reading.timestamp_ms, times_s);
+                row.add_testimony(scope.slot, times_s, is_trusted);
             }
         }
     }

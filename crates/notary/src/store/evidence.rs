@@ -257,7 +257,10 @@ impl Store {
             .filter(|parts| self.is_cell_testimony(parts.0))?;
         let scope =
             (context.registry).get_testimony_scope(self.cell(), signature, &statement.root)?;
+        let mut exposures = context.registry.list_exposures(self.cell());
+        exposures.retain(|exposure| exposure.has_key(signature.station, signature.period));
         Some(SignerScope {
+            exposures,
             slot: scope.slot,
             timestamps: scope.timestamps,
             earliest_s: scope.earliest_s,

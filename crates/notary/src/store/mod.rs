@@ -79,7 +79,7 @@ impl Store {
             quorum: parameters.quorum,
             clock_tolerance_ms: parameters.clock_tolerance_ms,
             witness_retention_ms: parameters.witness_retention_ms,
-            tenure_start_ms: tenure.since_ms,
+            tenure_start_ms: tenure.get_first_timestamp_ms(),
             packing_age_ms: station.config.tuning.packing_age_ms,
         };
         let (directory, mut locations) = (format!("cell-{}/log", cell.0), Vec::new());

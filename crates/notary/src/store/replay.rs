@@ -69,7 +69,13 @@ fn restore_key_proofs(io: &mut SlotIo<'_>) -> Result<()> {
     let Some(file) = &mut io.store.key_proof_file else {
         return Ok(());
     };
-    let proofs = (file.read_proofs()?).map_or_else(|| derive_key_proofs(io), Ok)?;
+    let proofs = match file.read_proofs()? {
+        Some(proofs) => proofs,
+        None => {
+            let sensors = io.store.ledger.list_rekeyed_sensors().collect();
+            derive_key_proofs(io, io.context.membership.get_own_station(), sensors)?
+        }
+    };
     io.store.ledger.restore_key_proofs(&proofs);
     io.store.save_key_proofs()
 }

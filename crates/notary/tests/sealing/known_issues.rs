@@ -24,7 +24,7 @@ use pastnet_storage::FileSystem;
 use crate::captured::{MISSING_VALUE, SENSOR};
 use crate::cell::{CELL, SENSOR_COUNT, STATION_COUNT, TestCell};
 use crate::conflicts::{count_listed_forgeries, save_forged_blocks};
-use crate::rekey::replace_oldest_member;
+use crate::rekey::{replace_oldest_member, replace_without_inheritance};
 use crate::replacement::{INDEX, create_certificate, put_records, write_back};
 use crate::verdicts::create_declaration;
 use crate::{INTERVAL_MS, start_cell, start_change};
@@ -420,7 +420,7 @@ fn spare_sensor_without_a_key_epoch_is_certified_after_five_replacements() {
 /// station `stopped_index` stays down.
 fn assert_backlog_of_the_upgrade_is_certified(stopped_index: usize) {
     let mut cell = start_cell();
-    (0..5).for_each(|retired| replace_oldest_member(&mut cell, retired));
+    (0..5).for_each(|retired| replace_without_inheritance(&mut cell, retired));
     cell.run_for(8 * INTERVAL_MS);
     cell.is_sampling = false;
     cell.run_for(4 * INTERVAL_MS);

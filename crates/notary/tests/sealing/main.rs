@@ -8,6 +8,7 @@ mod clock;
 mod conflicts;
 mod custody;
 mod golden;
+mod inheritance;
 mod known_issues;
 mod lora;
 mod loss;

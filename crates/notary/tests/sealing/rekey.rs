@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use pastnet_deployment::Change;
+use pastnet_evidence::RecordBody;
 use pastnet_evidence::read::{Request, Response};
 use pastnet_protocol::{Decimal, StationId};
 use pastnet_sensor::Sensor;
@@ -17,10 +18,40 @@ use crate::{
 
 /// Replaces the station at `retired`, which must be the oldest member, and starts its successor.
 pub fn replace_oldest_member(cell: &mut TestCell, retired: usize) {
+    replace_with_edited_change(cell, retired, |_, _| {});
+}
+
+/// Like [`replace_oldest_member`], with the record of releases up to 0.5, which pass on no secret.
+pub fn replace_without_inheritance(cell: &mut TestCell, retired: usize) {
+    replace_with_edited_change(cell, retired, |cell, change| {
+        let (root_key, registry) = (&cell.provisioned.root_key, &cell.provisioned.registry);
+        for record in &mut change.records {
+            if let RecordBody::Replacement(mut replacement) = record.get_body().clone() {
+                replacement.change.inheritance = None;
+                let (time_ms, body) = (
+                    record.get_issued_at_ms(),
+                    RecordBody::Replacement(replacement),
+                );
+                *record = root_key
+                    .sign_record(&registry.fingerprint(), time_ms, body)
+                    .unwrap();
+            }
+        }
+        change.registry = registry.clone();
+        change.registry.insert_valid(change.records.clone());
+    });
+}
+
+fn replace_with_edited_change(
+    cell: &mut TestCell,
+    retired: usize,
+    edit: fn(&TestCell, &mut Change),
+) {
     cell.stations[retired].node = None;
     cell.run_for(3000);
     let members = retired + 1..cell.stations.len();
-    let change = create_replacement(cell, StationId(retired as u16), members.clone());
+    let mut change = create_replacement(cell, StationId(retired as u16), members.clone());
+    edit(cell, &mut change);
     publish_change(cell, change, members);
     cell.restart(cell.stations.len() - 1);
     cell.run_for(INTERVAL_MS);
@@ -47,6 +78,22 @@ fn publish_change(cell: &mut TestCell, change: Change, members: Range<usize>) {
     }
 }
 
+/// Adds the successors of the `lost` members without starting them. The later stations survive.
+pub fn recover_cell(cell: &mut TestCell, lost: Range<usize>) {
+    let survivors = lost.end..cell.stations.len();
+    let successions = Vec::from_iter(lost.map(|index| {
+        create_succession(
+            cell,
+            StationId(index as u16),
+            survivors.clone(),
+            100 + index,
+        )
+    }));
+    let (mut builder, rng) = (start_change(cell), &mut ChaCha8Rng::seed_from_u64(100));
+    (builder.recover_cell(&cell.provisioned.issuer, CELL, &successions, "test", rng)).unwrap();
+    publish_change(cell, builder.finish(), survivors);
+}
+
 #[test]
 fn readings_between_a_recovery_and_the_start_of_its_successors_are_certified() {
     for lost_count in [3, 4] {
@@ -54,13 +101,7 @@ fn readings_between_a_recovery_and_the_start_of_its_successors_are_certified() {
         cell.run_for(INTERVAL_MS);
         (0..lost_count).for_each(|index| cell.stations[index].node = None);
         cell.run_for(3 * INTERVAL_MS);
-        let survivors = lost_count..STATION_COUNT;
-        let successions = Vec::from_iter((0..lost_count).map(|index| {
-            create_succession(&mut cell, StationId(index as u16), survivors.clone(), index)
-        }));
-        let (mut builder, rng) = (start_change(&cell), &mut ChaCha8Rng::seed_from_u64(1));
-        (builder.recover_cell(&cell.provisioned.issuer, CELL, &successions, "test", rng)).unwrap();
-        publish_change(&mut cell, builder.finish(), survivors);
+        recover_cell(&mut cell, 0..lost_count);
         let is_rekeyed = |sensor: &Sensor| usize::from(sensor.key_epoch()) == lost_count;
         let deadline_ms = cell.now_ms + 2 * INTERVAL_MS;
         while !cell.sensors.iter().all(is_rekeyed) {
@@ -127,11 +168,11 @@ fn successor_awaits_a_silent_sensor_for_ten_minutes_also_after_a_restart() {
 /// Replaces `replacement_count` members, jams one sensor until no log has its testimony, and applies
 /// `interrupt` to the members. Checks that the sensor's readings from that time are certified.
 fn assert_backlog_is_certified(
-    replacement_count: usize,
+    (replacement_count, replace): (usize, fn(&mut TestCell, usize)),
     interrupt: fn(&mut TestCell, Range<usize>),
 ) {
     let mut cell = start_cell();
-    (0..replacement_count).for_each(|retired| replace_oldest_member(&mut cell, retired));
+    (0..replacement_count).for_each(|retired| replace(&mut cell, retired));
     let members = replacement_count..replacement_count + STATION_COUNT;
     cell.run_for(8 * INTERVAL_MS);
     cell.is_sampling = false;
@@ -154,7 +195,7 @@ fn assert_backlog_is_certified(
 
 #[test]
 fn backlog_is_certified_after_all_successors_lose_their_disks_in_turn() {
-    assert_backlog_is_certified(STATION_COUNT, |cell, members| {
+    assert_backlog_is_certified((STATION_COUNT, replace_oldest_member), |cell, members| {
         for index in members {
             cell.stations[index].data.erase();
             cell.restart(index);
@@ -166,14 +207,17 @@ fn backlog_is_certified_after_all_successors_lose_their_disks_in_turn() {
 #[test]
 fn backlog_is_certified_after_all_successors_start_without_key_proof_files() {
     for replacement_count in [5, STATION_COUNT] {
-        assert_backlog_is_certified(replacement_count, |cell, members| {
-            for index in members {
-                if index >= STATION_COUNT {
-                    cell.stations[index].keys.remove("key-proofs-0").unwrap();
+        assert_backlog_is_certified(
+            (replacement_count, replace_without_inheritance),
+            |cell, members| {
+                for index in members {
+                    if index >= STATION_COUNT {
+                        cell.stations[index].keys.remove("key-proofs-0").unwrap();
+                    }
+                    cell.restart(index);
                 }
-                cell.restart(index);
-            }
-        });
+            },
+        );
     }
 }
 

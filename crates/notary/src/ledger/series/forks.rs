@@ -124,6 +124,7 @@ impl Series {
             // any number of windows, which would not be independent evidence.
             let conflict = self.rows.iter().rfind(|row| {
                 row.has(flag::VOUCHED)
+                    && !self.may_be_inherited(state, row)
                     && (is_unchallenged || row.index == suspect.index)
                     && suspect.contradicts(row.reading())
             });

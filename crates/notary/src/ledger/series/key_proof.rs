@@ -24,6 +24,10 @@ pub(super) struct KeyProof {
 }
 
 impl KeyProof {
+    pub fn require(&mut self) {
+        self.is_required = true;
+    }
+
     #[inline]
     pub fn record_witness(&mut self, received_s: u32) {
         self.received_s = Some(received_s.min(self.received_s.unwrap_or(u32::MAX)));
@@ -49,7 +53,7 @@ impl KeyProof {
 impl Ledger {
     /// Records that a rekey message holds this slot's keys for `sensor`.
     pub fn require_key_proof(&mut self, sensor: SensorId) {
-        self.update_series(sensor, |series, _| series.key_proof.is_required = true);
+        self.update_series(sensor, |series, _| series.key_proof.require());
     }
 
     /// Returns the second of each sensor's first valid witness.

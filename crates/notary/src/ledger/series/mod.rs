@@ -4,6 +4,7 @@ pub mod admission;
 mod anomalies;
 pub mod compact;
 pub mod forks;
+pub mod inheritance;
 mod key_proof;
 pub mod observations;
 pub mod orphans;
@@ -79,6 +80,8 @@ pub struct Series {
     chunks: Vec<Chunk>,
     sealed_runs: timestamp_runs::SealedRuns,
     cursors: Cursors,
+    /// Empty, or one entry for each of the slot's inherited secrets.
+    inherited_keys: Vec<inheritance::InheritedKeys>,
     deadlines: Deadlines,
     /// True once this slot's witness was valid for a reading that contradicts a binding one.
     has_forked: bool,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pastnet_evidence::CompromiseCause::Tamper;
-use pastnet_evidence::{LeafRef, SlotId};
+use pastnet_evidence::{Exposure, LeafRef, SlotId};
 use pastnet_protocol::{SensorId, is_tamper_payload};
 
 use super::Series;
@@ -36,9 +36,17 @@ pub struct SignerScope {
     pub is_own: bool,
     /// False if the signer is declared captured before the end of the signature's key period.
     pub is_trusted: bool,
+    /// What the declarations of the slot's earlier holders expose of this signature.
+    pub exposures: Vec<Exposure>,
 }
 
 impl SignerScope {
+    /// Returns true if no declaration exposes the signature for a reading with these times.
+    #[inline]
+    pub fn is_trusted_for(&self, timestamp_ms: u64, [stated_s, _]: Signed<u32>) -> bool {
+        self.is_trusted && !(self.exposures.iter()).any(|it| it.has_reading(timestamp_ms, stated_s))
+    }
+
     pub fn get_times_s(&self, stated_s: u32) -> Signed<u32> {
         [stated_s, stated_s.max(self.earliest_s)]
     }
@@ -219,13 +227,8 @@ impl Series {
         scope: &SignerScope,
     ) -> Option<(u32, u32, usize)> {
         let quorum = state.rules.quorum;
-        let (slot, is_trusted, quorum_size) = (scope.slot, scope.is_trusted, quorum.size());
+        let (slot, quorum_size) = (scope.slot, quorum.size());
         let (is_own, timestamps) = (IS_OWN_SLOT && scope.is_own, scope.timestamps.clone());
-        let vouch_flag = match (is_own, IS_OWN_SLOT && is_trusted) {
-            (true, _) => flag::VOUCHED,
-            (false, true) => flag::INHERITED,
-            (false, false) => 0,
-        };
         let (mut new_count, mut certified_count, mut open_vouch_delta) = (0, 0, 0);
         let (mut first_index, mut last_index, mut binding) = (u32::MAX, 0, (0, 0));
         let (rows, mut earliest_ms) = (self.rows.as_mut_slice(), u64::MAX);
@@ -234,7 +237,17 @@ impl Series {
             prefetch_later_row(rows, entry.row_offset as usize);
             let row = &mut rows[entry.row_offset as usize];
             let times_s @ [_, received_s] = scope.get_times_s(entry.received_s);
-            if is_own {
+            let is_trusted = scope.is_trusted_for(row.timestamp_ms, times_s);
+            let vouch_flag = match (is_own, IS_OWN_SLOT && is_trusted) {
+                (true, _) => flag::VOUCHED,
+                (false, true) => flag::INHERITED,
+                (false, false) => 0,
+            };
+            if is_own
+                && !state
+                    .inherited
+                    .may_have_vouched(row.timestamp_ms, entry.received_s)
+            {
                 // No receive time precedes the first valid witness, so a replay or catch-up restores the proof.
                 self.key_proof.record_witness(received_s);
             }

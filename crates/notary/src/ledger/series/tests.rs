@@ -1,5 +1,7 @@
 //! The vouching rules of one slot, driven with blocks that a sensor or its thief can produce.
 
+mod inheritance;
+
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{LeafRef, LeafWriter, Registry, RootFingerprint, WITNESS_MISMATCH};
 use pastnet_protocol::{CellId, ClockError, Decimal, Payload, ReadingRef, SlotSecret};
@@ -292,6 +294,7 @@ fn forged_blocks_exhaust_only_their_origins_quota() {
 fn equivocating_testimony_does_not_exhaust_the_window_search() {
     let mut ledger = create_started_ledger();
     let scope = SignerScope {
+        exposures: Vec::new(),
         slot: SlotId(6),
         timestamps: 0..u64::MAX,
         earliest_s: 0,
@@ -406,6 +409,7 @@ fn certificate_with_an_earlier_time_outlives_a_seal() {
     let testimony = encode_leaf(&blocks, 100);
     for slot in 1..=5 {
         let scope = SignerScope {
+            exposures: Vec::new(),
             slot: SlotId(slot),
             timestamps: 0..u64::MAX,
             earliest_s: 0,
@@ -461,6 +465,7 @@ fn packed_rows_keep_their_certificates_and_exclude_forks() {
     };
     let testify = |ledger: &mut Ledger, slot: SlotId, blocks: &[Row], received_s| {
         let scope = SignerScope {
+            exposures: Vec::new(),
             slot,
             timestamps: 0..u64::MAX,
             earliest_s: 0,
@@ -663,6 +668,7 @@ fn vouch_counts_against_a_fork_unless_it_was_restored_from_testimony() {
         let blocks = create_window(&[1, 2, 3].map(get_sample), SlotId(1));
         if is_restored {
             let scope = SignerScope {
+                exposures: Vec::new(),
                 slot: SlotId(0),
                 timestamps: 0..u64::MAX,
                 earliest_s: 0,
@@ -692,6 +698,7 @@ fn vouch_counts_against_a_fork_unless_it_was_restored_from_testimony() {
 fn add_peer_testimony(ledger: &mut Ledger, blocks: &[Row], signer: u8, wall_ms: u64) {
     let leaf = encode_leaf(blocks, (wall_ms / 1000) as u32);
     let scope = SignerScope {
+        exposures: Vec::new(),
         slot: SlotId(signer),
         timestamps: 0..u64::MAX,
         earliest_s: 0,

@@ -24,13 +24,13 @@ pub struct UnsignedVouches {
     pub(super) series: Vec<u32>,
 }
 
-#[derive(PartialEq)]
-enum VouchOutcome {
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum VouchOutcome {
     /// The window needs no further work.
     Closed,
     /// Only another block can change the result.
     AwaitingBlocks,
-    /// The witness is valid, but a reading precedes the sensor's proof of this slot's keys.
+    /// The witness is valid, but a reading needs the testimony of other slots first.
     AwaitingTestimony,
     /// The window's last timestamp has not passed on this station's clock, or too many earlier
     /// vouches await their certificates.
@@ -88,7 +88,8 @@ impl Series {
     ) -> bool {
         let (first_index, last_index) = (window.first_index, window.last_index);
         let is_unambiguous = check.is_some();
-        let mut outcome = self.vouch_window(state, (first_index, last_index), check, wall_ms);
+        let mut outcome =
+            self.vouch_with_any_secret(state, (first_index, last_index), check, wall_ms);
         if is_unambiguous && outcome == VouchOutcome::Closed {
             return false;
         }
@@ -96,7 +97,7 @@ impl Series {
             && let Some(double) = self.layout.get_double_window(last_index)
             && self.may_need_vouch(double, &state.rules)
         {
-            outcome = self.vouch_window(state, double, None, wall_ms);
+            outcome = self.vouch_with_any_secret(state, double, None, wall_ms);
             closed_ranges.extend((outcome == VouchOutcome::Closed).then_some(double));
         }
         window.awaits_testimony = outcome == VouchOutcome::AwaitingTestimony;
@@ -114,6 +115,22 @@ impl Series {
         let start_ms = self.key_proof.get_start_ms(rules);
         !rows.iter().any(|row| row.has(flag::VOUCHED))
             || rows.iter().any(|row| row.timestamp_ms < start_ms)
+    }
+
+    #[inline]
+    fn vouch_with_any_secret(
+        &mut self,
+        state: &mut CellState,
+        indices: (u32, u32),
+        check: Option<Check>,
+        wall_ms: u64,
+    ) -> VouchOutcome {
+        match self.vouch_window(state, indices, check, wall_ms) {
+            VouchOutcome::AwaitingBlocks if !state.inherited.secrets.is_empty() => {
+                self.vouch_inherited_window(state, indices, wall_ms)
+            }
+            outcome => outcome,
+        }
     }
 
     /// Checks the window with the given indices, and vouches for it if that is allowed.
@@ -148,7 +165,7 @@ impl Series {
             self.guesses.record_search(1, check.is_valid);
             let (witness, readings) = (range.end - 1, range.collect());
             return match check.is_valid {
-                true => self.vouch_readings(state, &ValidWindow { readings, witness }, wall_ms),
+                true => self.vouch_readings(state, &ValidWindow::new(readings, witness), wall_ms),
                 false => VouchOutcome::AwaitingBlocks,
             };
         }
@@ -171,7 +188,7 @@ impl Series {
     }
 
     /// Vouches for the readings of `valid`, if their timestamps allow it.
-    fn vouch_readings(
+    pub(super) fn vouch_readings(
         &mut self,
         state: &mut CellState,
         valid: &ValidWindow,
@@ -189,7 +206,9 @@ impl Series {
             return VouchOutcome::AwaitingBlocks;
         }
         if !self.is_consistent(&valid.readings, rules) {
-            self.add_suspect_window(state, valid);
+            if valid.secret_numbers.is_empty() {
+                self.add_suspect_window(state, valid);
+            }
             return VouchOutcome::AwaitingBlocks;
         }
         if rows.clone().any(|row| self.exceeds_run_limit(row, rules)) {
@@ -199,26 +218,36 @@ impl Series {
         if last_ms > wall_ms {
             return VouchOutcome::Deferred;
         }
-        self.key_proof.record_witness(complete_s);
+        let newest_number = valid.secret_numbers.last().copied().unwrap_or(0);
+        self.record_key_proof(state, newest_number, complete_s);
         let mut outcome = VouchOutcome::Closed;
         let expiry_ms = wall_ms.saturating_sub(rules.witness_retention_ms);
         let earliest_ms = rules.tenure_start_ms.max(expiry_ms);
-        for &row_offset in &valid.readings {
-            let row = &mut self.rows[row_offset];
+        for (offset, &row_offset) in valid.readings.iter().enumerate() {
+            let row = &self.rows[row_offset];
             let (index, timestamp_ms) = (row.index, row.timestamp_ms);
             if row.has(flag::VOUCHED | flag::SEALED) || timestamp_ms < earliest_ms {
                 continue;
             }
-            if !self.key_proof.allows_vouch(row, rules) {
-                outcome = VouchOutcome::AwaitingTestimony;
-                continue;
-            }
+            let permission = match valid.secret_numbers.get(offset) {
+                Some(&number @ 1..) => self.check_inherited_vouch(state, (row, number), wall_ms),
+                _ if self.key_proof.allows_vouch(row, rules) => Ok(0),
+                _ => Err(VouchOutcome::AwaitingTestimony),
+            };
+            let delayed_s = match permission {
+                Ok(delayed_s) => delayed_s,
+                Err(obstacle) => {
+                    outcome = outcome.max(obstacle);
+                    continue;
+                }
+            };
+            let row = &mut self.rows[row_offset];
             // A reading that claims a large clock error can be stored long before its timestamp, and so
             // before an end of service that precedes that.
             let earliest_s = (timestamp_ms.saturating_sub(rules.clock_tolerance_ms) / 1000) as u32;
             // `row.stored_s` proves nothing: a captured origin can store a reading without the sensor's
             // keys, and supply its witness after a theft.
-            let received_s = earliest_s.max(complete_s);
+            let received_s = earliest_s.max(complete_s).max(delayed_s);
             let (is_open, unsigned) = (!row.is_settled(rules.quorum), &mut state.unsigned);
             row.flags |= flag::VOUCHED;
             (state.quotas).add_open_vouches(is_open.into(), &mut self.usage);
@@ -242,7 +271,7 @@ impl Series {
 
     /// Returns true if the readings at `row_offsets` keep one reading per index and ordered timestamps,
     /// together with every binding row and closed range. Other candidates at their indices are not binding.
-    fn is_consistent(&self, row_offsets: &[usize], rules: &Rules) -> bool {
+    pub(super) fn is_consistent(&self, row_offsets: &[usize], rules: &Rules) -> bool {
         let (first, last) = (row_offsets[0], row_offsets[row_offsets.len() - 1]);
         let mut lower_ms = match self.rows[first].timestamp_ms >= self.last_reading_ms {
             true => 0,

@@ -9,12 +9,26 @@ use smallvec::SmallVec;
 use super::{OpenWindow, Series, group_by_index};
 use crate::ledger::row::{Row, Source, flag};
 use crate::ledger::search::{MAX_GUESSES, find_zero_sum};
-use crate::ledger::{CellState, Ledger};
+use crate::ledger::{CellState, Ledger, Rules};
 
 /// The offsets in `Series::rows` of a window's readings, and of the block with its witness.
 pub struct ValidWindow {
     pub readings: SmallVec<[usize; MAX_WINDOW_LENGTH]>,
     pub witness: usize,
+    /// For each reading the secret of its tag: 0 for this station's, or the number of an inherited one.
+    /// Empty if all are 0.
+    pub secret_numbers: Vec<usize>,
+}
+
+impl ValidWindow {
+    /// Returns a window whose tags are all of this station's secret.
+    pub fn new(readings: SmallVec<[usize; MAX_WINDOW_LENGTH]>, witness: usize) -> Self {
+        Self {
+            readings,
+            witness,
+            secret_numbers: Vec::new(),
+        }
+    }
 }
 
 /// The witness check of a window that has one candidate per index, which is the usual case.
@@ -132,21 +146,13 @@ impl Series {
         is_unambiguous.then_some(start..end)
     }
 
-    /// Tries every combination of the candidates at `range`, which has at least one for each index.
-    pub(super) fn search_window(
-        &mut self,
-        state: &CellState,
+    /// Returns the offsets of each index's candidates at `range`, and the number of their combinations.
+    pub(super) fn list_window_candidates(
+        &self,
+        rules: &Rules,
         range: Range<usize>,
         branch: Branch,
-    ) -> Option<ValidWindow> {
-        let (rules, sensor, first) = (&state.rules, self.sensor, &self.rows[range.start]);
-        let mut cursor = (self.cursors).find_nearest(&first.reading(), &state.secret, sensor);
-        let mut compute_tag = |row_offset: usize| {
-            Some((
-                row_offset,
-                self.compute_tag(state, &mut cursor, &self.rows[row_offset])?,
-            ))
-        };
+    ) -> (Vec<Vec<usize>>, u64) {
         let is_refuted = |row: &Row| branch == Branch::Refuted && self.is_refuted_block(row, rules);
         let (mut groups, mut row_offsets, mut tried_count) = (Vec::new(), 0..range.start, 1_u64);
         for index_rows in group_by_index(&self.rows[range]) {
@@ -162,13 +168,37 @@ impl Series {
                 row if has_binding => rules.is_binding(row) || is_refuted(row),
                 row => get_sole_signer(row).is_none_or(|slot| testimony_counts[slot] == 1),
             };
-            let candidates = row_offsets.clone().filter(is_candidate);
-            let group = Vec::from_iter(candidates.filter_map(&mut compute_tag));
+            let group = Vec::from_iter(row_offsets.clone().filter(is_candidate));
             // `tried_count` includes one row per equivocating signer, which an earlier search may have tried.
             let equivocator_count = testimony_counts.iter().filter(|count| **count > 1).count();
             tried_count = tried_count.saturating_mul((group.len() + equivocator_count) as u64);
             groups.push(group);
         }
+        (groups, tried_count)
+    }
+
+    /// Tries every combination of the candidates at `range`, which has at least one for each index.
+    pub(super) fn search_window(
+        &mut self,
+        state: &CellState,
+        range: Range<usize>,
+        branch: Branch,
+    ) -> Option<ValidWindow> {
+        let (rules, sensor, first) = (&state.rules, self.sensor, &self.rows[range.start]);
+        let mut cursor = (self.cursors).find_nearest(&first.reading(), &state.secret, sensor);
+        let mut compute_tag = |row_offset: usize| {
+            Some((
+                row_offset,
+                self.compute_tag(state, &mut cursor, &self.rows[row_offset])?,
+            ))
+        };
+        let is_refuted = |row: &Row| self.is_refuted_block(row, rules);
+        let (candidates, mut tried_count) =
+            self.list_window_candidates(rules, range.clone(), branch);
+        let mut compute_group =
+            |offsets: Vec<usize>| offsets.into_iter().filter_map(&mut compute_tag).collect();
+        let mut groups: Vec<Vec<_>> = candidates.into_iter().map(&mut compute_group).collect();
+        let row_offsets = self.find_row_offset(self.rows[range.end - 1].index)..range.end;
         let get_witness = |offset| Some((offset, self.get_witness(offset, rules.slot)?));
         groups.push(Vec::from_iter(row_offsets.filter_map(get_witness)));
         tried_count = tried_count.saturating_mul(groups.last()?.len() as u64);
@@ -179,8 +209,7 @@ impl Series {
         let window = choices.as_ref().and_then(|choices| {
             let (&witness, readings) = choices.split_last()?;
             compute_tag(*readings.last()?);
-            let readings = readings.into();
-            Some(ValidWindow { readings, witness })
+            Some(ValidWindow::new(readings.into(), witness))
         });
         (self.guesses).record_search(tried_count.min(MAX_GUESSES), window.is_some());
         window.inspect(|_| self.cursors.insert(first.index, cursor))

@@ -1,0 +1,170 @@
+//! Successors that check the witnesses of an outage with their predecessors' secrets.
+
+use std::ops::Range;
+
+use pastnet_evidence::{KEY_PERIOD_MS, Parameters, SlotId, Subject};
+use pastnet_protocol::{Decimal, StationId};
+use pastnet_storage::FileSystem;
+use pastnet_storage::key_files::get_slot_file_name;
+
+use crate::cell::{CELL, SENSOR_COUNT, STATION_COUNT, TestCell};
+use crate::rekey::{recover_cell, replace_oldest_member};
+use crate::verdicts::create_declaration;
+use crate::{INTERVAL_MS, start_cell};
+
+/// Also the length of the inherited range on each side of a replacement.
+const RETENTION_MS: u64 = 1_500_000;
+const OUTAGE_READINGS: usize = 20;
+
+fn start_cell_with_short_retention() -> TestCell {
+    TestCell::start(Parameters {
+        testimony_interval_ms: 1000,
+        seal_interval_ms: INTERVAL_MS,
+        witness_retention_ms: RETENTION_MS,
+        ..Parameters::default()
+    })
+}
+
+/// Leaves the stations `members` off for `duration_ms`.
+fn skip_time(cell: &mut TestCell, members: Range<usize>, duration_ms: u64) {
+    cell.now_ms += duration_ms;
+    members.for_each(|index| cell.restart(index));
+    cell.run_for(2 * INTERVAL_MS);
+}
+
+/// Stops the members `lost` for good, and recovers the cell after an outage and `interrupt`. Returns
+/// how many readings of the outage the successors seal.
+fn count_recovered_readings(
+    cell: &mut TestCell,
+    lost: Range<usize>,
+    interrupt: fn(&mut TestCell),
+) -> usize {
+    (lost.clone()).for_each(|index| cell.stations[index].node = None);
+    let first_index = cell.sensors[0].next_index();
+    // The test cell needs a running station to deliver frames to.
+    let mut sensors = std::mem::take(&mut cell.sensors);
+    for _ in 0..OUTAGE_READINGS {
+        cell.run_for(1000);
+        for sensor in &mut sensors {
+            (sensor.take_reading(cell.now_ms, &[Some(Decimal::new(1, 0))])).unwrap();
+        }
+    }
+    cell.sensors = sensors;
+    let (indices, first_successor) = (
+        first_index..cell.sensors[0].next_index(),
+        cell.stations.len(),
+    );
+    cell.is_sampling = false;
+    recover_cell(cell, lost);
+    (first_successor..cell.stations.len()).for_each(|index| cell.restart(index));
+    interrupt(cell);
+    cell.run_for(20 * INTERVAL_MS);
+    let sealed = cell.read_segments(first_successor, true).into_keys();
+    sealed.filter(|(_, index)| indices.contains(index)).count()
+}
+
+#[test]
+fn readings_of_the_outage_are_certified_after_three_to_seven_members_are_lost() {
+    for lost_count in [3, 5, STATION_COUNT] {
+        let mut cell = start_cell();
+        cell.run_for(INTERVAL_MS);
+        let sealed_count = count_recovered_readings(&mut cell, 0..lost_count, |_| {});
+        assert_eq!(
+            sealed_count,
+            OUTAGE_READINGS * SENSOR_COUNT,
+            "{lost_count} lost"
+        );
+    }
+}
+
+#[test]
+fn successors_stop_using_the_secrets_of_declared_stations() {
+    let mut cell = start_cell();
+    cell.run_for(INTERVAL_MS);
+    let declare_lost_members = |cell: &mut TestCell| {
+        for station in (0..3).map(StationId) {
+            let subject = Subject::Station {
+                station,
+                last_proven_period: None,
+            };
+            let request = create_declaration(cell, subject, cell.now_ms);
+            (3..cell.stations.len()).for_each(|index| drop(cell.send_request(index, &request)));
+        }
+    };
+    assert_eq!(
+        count_recovered_readings(&mut cell, 0..3, declare_lost_members),
+        0
+    );
+}
+
+#[test]
+fn key_proofs_that_were_lost_with_five_successors_are_derived_from_seals() {
+    for (has_proving_seals, expected_count) in [(true, OUTAGE_READINGS * SENSOR_COUNT), (false, 0)]
+    {
+        let mut cell = start_cell_with_short_retention();
+        (0..STATION_COUNT).for_each(|retired| replace_oldest_member(&mut cell, retired));
+        let members = STATION_COUNT..2 * STATION_COUNT;
+        // Only a seal beyond the inherited range shows that a sensor has opened its messages.
+        let skipped_ms = RETENTION_MS * u64::from(has_proving_seals);
+        skip_time(&mut cell, members.clone(), skipped_ms);
+        cell.run_for(10 * INTERVAL_MS);
+        cell.is_sampling = false;
+        cell.run_for(4 * INTERVAL_MS);
+        // Seals date a proof only to the end of their key period.
+        skip_time(&mut cell, members.clone(), KEY_PERIOD_MS - RETENTION_MS);
+        let lost = members.start..members.start + 5;
+        assert_eq!(
+            count_recovered_readings(&mut cell, lost, |_| {}),
+            expected_count
+        );
+    }
+}
+
+#[test]
+fn sensor_that_missed_two_replacements_of_each_of_three_slots_loses_no_proof() {
+    let mut cell = start_cell();
+    cell.run_for(INTERVAL_MS);
+    let mut jammed = cell.sensors.pop().unwrap();
+    let (sensor, first_index) = (jammed.config().sensor, jammed.next_index());
+    cell.is_sampling = false;
+    for retired in 0..STATION_COUNT + 3 {
+        replace_oldest_member(&mut cell, retired);
+        (jammed.take_reading(cell.now_ms, &[Some(Decimal::new(1, 0))])).unwrap();
+    }
+    let indices = first_index..jammed.next_index();
+    cell.sensors.push(jammed);
+    // A certificate now needs a slot whose holder is two generations from the sensor's keys.
+    (STATION_COUNT + 3..STATION_COUNT + 5).for_each(|index| cell.stations[index].node = None);
+    cell.run_for(20 * INTERVAL_MS);
+    let sealed = cell.read_segments(cell.stations.len() - 1, true);
+    assert!(
+        indices
+            .into_iter()
+            .all(|index| sealed.contains_key(&(sensor, index)))
+    );
+}
+
+#[test]
+fn successor_erases_the_inherited_secret_once_its_readings_would_be_late() {
+    let mut cell = start_cell_with_short_retention();
+    replace_oldest_member(&mut cell, 0);
+    let has_secret = |cell: &TestCell, generation| {
+        let name = get_slot_file_name(
+            CELL,
+            SlotId(cell.get_status(STATION_COUNT).slot),
+            generation,
+        );
+        cell.stations[STATION_COUNT]
+            .keys
+            .read_file(&name)
+            .unwrap()
+            .is_some()
+    };
+    skip_time(&mut cell, 1..STATION_COUNT + 1, 2 * RETENTION_MS - 60_000);
+    assert!(has_secret(&cell, 0));
+    cell.run_for(60_000);
+    assert!(!has_secret(&cell, 0) && has_secret(&cell, 1));
+    cell.restart(STATION_COUNT);
+    cell.run_for(INTERVAL_MS);
+    assert!(cell.get_status(STATION_COUNT).is_caught_up);
+}
