@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use parquet::basic::ColumnOrder;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::RowAccessor;
 use pastnet_evidence::test_support::{CELL, START_MS, TestCell, TestReading, create_sensor};
@@ -67,6 +68,15 @@ fn write_file(format: Format, first_value: Decimal) -> Vec<u8> {
 
 fn open_parquet(first_value: Decimal) -> SerializedFileReader<bytes::Bytes> {
     SerializedFileReader::new(write_file(Format::Parquet, first_value).into()).unwrap()
+}
+
+/// polars 1.20 to 1.42 refuse a file with any other column order.
+#[test]
+fn parquet_declares_only_the_type_defined_column_order() {
+    let reader = open_parquet(Decimal::new(-50, 3));
+    let orders = reader.metadata().file_metadata().column_orders().unwrap();
+    let is_type_defined = |order| matches!(order, &ColumnOrder::TYPE_DEFINED_ORDER(_));
+    assert!(orders.iter().all(is_type_defined), "{orders:?}");
 }
 
 #[test]
