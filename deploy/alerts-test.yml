@@ -70,6 +70,32 @@ tests:
           - exp_labels: { severity: warning, cell: "0" }
             exp_annotations:
               summary: "Cell 0 has held readings for three hours and has no seal."
+  - name: a seal is overdue in a busy cell, unlike in an idle cell and one with a reading after a long pause
+    interval: 1m
+    input_series:
+      - { series: 'pastnet_gateway_last_seal_timestamp_seconds{cell="0"}', values: 0x420 }
+      - { series: 'pastnet_gateway_unsealed_readings{cell="0"}', values: 20+100x420 }
+      - { series: 'pastnet_gateway_uncertified_readings{cell="0"}', values: 10x420 }
+      - { series: 'pastnet_gateway_last_seal_timestamp_seconds{cell="1"}', values: 0x420 }
+      - { series: 'pastnet_gateway_unsealed_readings{cell="1"}', values: 0x420 }
+      - { series: 'pastnet_gateway_uncertified_readings{cell="1"}', values: 0x420 }
+      - { series: 'pastnet_slot_last_seal_timestamp_seconds{cell="2",instance="a"}', values: 0x420 }
+      - { series: 'pastnet_slot_unsealed_readings{cell="2",instance="a"}', values: 0x359 1x60 }
+      - { series: 'pastnet_slot_uncertified_readings{cell="2",instance="a"}', values: 0x420 }
+      - { series: 'pastnet_slot_last_seal_timestamp_seconds{cell="3",instance="b"}', values: 0x420 }
+      - { series: 'pastnet_slot_unsealed_readings{cell="3",instance="b"}', values: 1x420 }
+      - { series: 'pastnet_slot_uncertified_readings{cell="3",instance="b"}', values: 0x420 }
+    alert_rule_test:
+      - { eval_time: 175m, alertname: PastnetSealOverdue, exp_alerts: [] }
+      - eval_time: 420m
+        alertname: PastnetSealOverdue
+        exp_alerts:
+          - exp_labels: { severity: warning, cell: "0" }
+            exp_annotations:
+              summary: "Cell 0 has not sealed for three hours."
+          - exp_labels: { severity: warning, cell: "3" }
+            exp_annotations:
+              summary: "Cell 3 has not sealed for three hours."
   - name: a gateway that never archives, and an authority that fails
     interval: 1m
     input_series:

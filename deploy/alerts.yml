@@ -73,7 +73,13 @@ groups:
         annotations:
           summary: "Cell {{ $labels.cell }} certifies under 90% of what it stores."
       - alert: PastnetSealOverdue
-        expr: time() - max by (cell) (pastnet_slot_last_seal_timestamp_seconds or pastnet_gateway_last_seal_timestamp_seconds) > 3 * 3600
+        # An idle cell makes no seal, so the hours count only while it holds certified readings.
+        expr: >-
+          time() - max by (cell) (pastnet_slot_last_seal_timestamp_seconds or pastnet_gateway_last_seal_timestamp_seconds) > 3600
+          and on (cell) (
+          max by (cell) (pastnet_gateway_unsealed_readings - pastnet_gateway_uncertified_readings)
+          or quantile by (cell) (0.5, pastnet_slot_unsealed_readings - pastnet_slot_uncertified_readings)) > 0
+        for: 2h
         labels: { severity: warning }
         annotations:
           summary: "Cell {{ $labels.cell }} has not sealed for three hours."
