@@ -44,6 +44,15 @@ fn create_directories(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
         return Ok(());
     };
+    // The link's disk may only be unmounted, and a new directory would hide its data.
+    if let Ok(target) = fs::read_link(path) {
+        let message = format!(
+            "{} is a link to {}, which is no directory; mount its disk, or create it if the data is lost",
+            path.display(),
+            target.display()
+        );
+        return Err(io::Error::new(io::ErrorKind::NotFound, message));
+    }
     create_directories(parent)?;
     let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
     add_context(result, "create directory", path)?;
@@ -152,5 +161,24 @@ impl File for OsFile {
     fn sync(&self) -> io::Result<()> {
         SYNC_COUNT.fetch_add(1, Ordering::Relaxed);
         add_context(self.file.sync_data(), "sync", &self.path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn link_to_a_missing_directory_is_named_and_not_followed() {
+        let directory = tempfile::tempdir().unwrap();
+        let [link, target] = ["data", "disk"].map(|name| directory.path().join(name));
+        std::os::unix::fs::symlink(&target, &link).unwrap();
+        let message = OsFileSystem::open(&link).err().unwrap().to_string();
+        assert!(
+            message.contains("is a link to") && !target.exists(),
+            "{message}"
+        );
+        fs::create_dir(&target).unwrap();
+        OsFileSystem::open(&link).unwrap();
     }
 }
