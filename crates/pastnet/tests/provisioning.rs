@@ -365,17 +365,16 @@ fn find_table_error(table: &[u8], options: &[&str]) -> Option<String> {
 
 #[test]
 fn letters_in_a_single_byte_encoding_are_refused() {
-    // `Řeka` and `młyn` in Windows-1250, and `Río` in Mac Roman.
+    // `Řeka` and `młyn` in Windows-1250, `Río` in Mac Roman, and units in Windows-1252.
     for table in [
         &b"id,site\na,\xd8eka\n"[..],
         b"id,site\na,m\xb3yn\n",
         b"id,site\na,R\x92o\n",
+        b"id,variables,units\na,t;c;q,\xb0C;\xb5S/cm;m\xb3/s\n",
     ] {
         let error = find_table_error(table, &[]).unwrap();
         assert!(error.contains("line 2: the file is not UTF-8"), "{error}");
     }
-    let units = b"id,variables,units\na,t;c;q,\xb0C;\xb5S/cm;m\xb3/s\n";
-    assert_eq!(find_table_error(units, &[]), None);
     assert_eq!(find_table_error("id,site\na,Řeka\n".as_bytes(), &[]), None);
 }
 

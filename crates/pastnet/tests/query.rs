@@ -422,7 +422,7 @@ fn script_cannot_replay_an_overlap_after_another_variable() {
     cluster.start_stations();
     let replay_column = |name: &str, column: &str| {
         let arguments = format!(
-            "replay {name} --sensor a --column {column} --variable {column} --timeout 120s"
+            "replay {name} --sensor a --column {column} --variable {column} --file-order --timeout 120s"
         );
         let output = cluster.run_command(&Vec::from_iter(arguments.split(' ')));
         match output.status.success() {

@@ -41,12 +41,6 @@ const TOTAL_LABELS: [&str; 7] = [
     "count",
     "average",
 ];
-/// Characters beyond ASCII whose bytes are no letters in the Windows, Mac or DOS encodings of Latin text.
-const COMMON_SYMBOLS: &str = "°±";
-/// Words that no other encoding makes sense of.
-const UNIT_WORDS: [&str; 10] = [
-    "m²", "m³", "km²", "ft²", "ft³", "µS", "µs", "µg", "µm", "µmol",
-];
 /// The header must be among this many leading non-empty rows.
 const MAX_HEADER_SEARCH_ROWS: usize = 1000;
 
@@ -56,8 +50,8 @@ pub enum TableError {
     #[error("cannot read the file: {0}")]
     Read(io::Error),
     #[error(
-        "line {line}: the file is not UTF-8, so its encoding is ambiguous and {cell:?} may be \
-         misread; save it as \"CSV UTF-8\" or as .xlsx"
+        "line {line}: the file is not UTF-8, so its encoding is ambiguous and {cell:?} cannot be \
+         read; save it as \"CSV UTF-8\" or as .xlsx"
     )]
     AmbiguousEncoding { line: usize, cell: String },
     #[error("{subject} has more than {limit} {unit}, which is the limit")]
@@ -152,6 +146,21 @@ impl Row {
             .map_or(0, |index| index + 1)
     }
 
+    /// Returns the cells at `column_indices`, separated by spaces.
+    fn join_cells(&self, column_indices: &[usize]) -> String {
+        Vec::from_iter(column_indices.iter().map(|&index| self.get_cell(index))).join(" ")
+    }
+
+    fn check_encoding(&self) -> Result<(), TableError> {
+        match (self.cells.iter()).find(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
+            Some(cell) => Err(TableError::AmbiguousEncoding {
+                line: self.line,
+                cell: abbreviate(cell),
+            }),
+            None => Ok(()),
+        }
+    }
+
     /// Returns the cells as a list for a message.
     pub fn describe_cells(&self) -> String {
         abbreviate(&format!("{:?}", &self.cells[..self.count_fields()]))
@@ -194,8 +203,6 @@ pub struct Table {
     pub separator: Option<char>,
     /// Whether the file is text whose last line has no line ending, as after an interrupted copy.
     pub is_unterminated: bool,
-    /// Whether the file is neither Unicode nor ASCII, and was read as Windows-1252.
-    pub is_encoding_assumed: bool,
     /// Titles, comments and metadata above the header.
     pub preamble: Vec<Row>,
     pub header: Row,
@@ -221,31 +228,19 @@ impl Table {
                 "this program reads only text; save it as \"CSV UTF-8\"".to_owned(),
             ));
         }
-        let (text, is_encoding_assumed) = unicode::decode_text(&bytes);
-        Ok(Self {
-            is_encoding_assumed,
-            ..Self::parse(&text, is_header)?
-        })
+        Self::parse(&unicode::decode_text(&bytes), is_header)
     }
 
-    /// Fails if a cell would be other text in another single-byte encoding, which the file's bytes
-    /// cannot rule out. Call it for a table whose text is signed.
+    /// Fails if a cell had bytes that are not UTF-8. Call it for a table whose text is signed.
     pub fn check_encoding(&self) -> Result<(), TableError> {
-        let is_ambiguous = |cell: &&String| {
-            let is_separator = |character: char| {
-                character.is_ascii() && !character.is_alphabetic()
-                    || COMMON_SYMBOLS.contains(character)
-            };
-            !(cell.split(is_separator)).all(|word| word.is_ascii() || UNIT_WORDS.contains(&word))
-        };
-        let rows = [&self.header].into_iter().chain(&self.rows);
-        for row in rows.filter(|_| self.is_encoding_assumed) {
-            if let Some(cell) = row.cells.iter().find(is_ambiguous) {
-                let (line, cell) = (row.line, abbreviate(cell));
-                return Err(TableError::AmbiguousEncoding { line, cell });
-            }
-        }
-        Ok(())
+        ([&self.header].into_iter().chain(&self.rows)).try_for_each(Row::check_encoding)
+    }
+
+    /// Returns whether the table is from a Campbell Scientific TOA5 file.
+    pub fn is_toa5(&self) -> bool {
+        self.preamble
+            .last()
+            .is_some_and(Row::is_toa5_environment_row)
     }
 
     /// Reads a list of identifiers: a table with a header that `is_header` accepts, or else rows
@@ -320,7 +315,6 @@ impl Table {
         let separator = split::detect_separator(&text);
         Ok(Self {
             separator: Some(char::from(separator)),
-            is_encoding_assumed: false,
             is_unterminated: !text.ends_with('\n'),
             ..Self::from_rows(split::split_rows(&text, separator)?, is_header)?
         })
@@ -373,7 +367,6 @@ impl Table {
         }
         Ok(Self {
             separator: None,
-            is_encoding_assumed: false,
             is_unterminated: false,
             preamble: rows,
             header,
@@ -453,6 +446,7 @@ fn describe_missing_header(rows: &[Row], typical_width: usize) -> TableError {
             && !row.get_cell(0).starts_with("# ")
     });
     match likely_header.or(rows.first()) {
+        Some(row) if let Err(error) = row.check_encoding() => error,
         Some(row) => TableError::HeaderNotFound {
             line: row.line,
             columns: match row.count_fields() == 1 && row.get_cell(0).contains(' ') {

@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 
-pub(crate) fn decode_text(bytes: &[u8]) -> (Cow<'_, str>, bool) {
-    (String::from_utf8_lossy(bytes), false)
+pub(crate) fn decode_text(bytes: &[u8]) -> Cow<'_, str> {
+    String::from_utf8_lossy(bytes)
 }
 
 pub(crate) fn clean_cell(cell: &str) -> String {

@@ -89,6 +89,7 @@ pub fn read_rating(path: &Path, options: &RatingOptions) -> Result<Rating, Serie
         let has_column = |names: &[&str]| !list_columns(row, names).is_empty();
         has_column(&STAGE_NAMES) && (has_column(&DISCHARGE_NAMES) || row.contains_name("CORRINDEP"))
     })?;
+    table.check_encoding()?;
     if table.header.contains_name("CORRINDEP") {
         return Err(SeriesFileError::File(
             "this USGS file lists stage corrections, not discharges; use the base or exsa file"

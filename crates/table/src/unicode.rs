@@ -2,28 +2,14 @@
 
 use std::borrow::Cow;
 
-use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
-use encoding_rs::{UTF_8, WINDOWS_1252};
+use encoding_rs::UTF_8;
 use icu_properties::CodePointSetData;
 use icu_properties::props::DefaultIgnorableCodePoint;
 use unicode_normalization::UnicodeNormalization;
 
-/// Decodes UTF-8, Windows-1252, or UTF-16 with a byte order mark, and returns whether it assumed
-/// Windows-1252.
-pub(crate) fn decode_text(bytes: &[u8]) -> (Cow<'_, str>, bool) {
-    let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
-    // The detector is slow, and ASCII lines tell it nothing.
-    for line in bytes
-        .split_inclusive(|&byte| byte == b'\n')
-        .filter(|line| !line.is_ascii())
-    {
-        detector.feed(line, false);
-    }
-    detector.feed(&[], true);
-    // The detector takes units such as °C and µS/cm for Big5, so only one legacy encoding is allowed.
-    let is_utf_8 = detector.guess(None, Utf8Detection::Allow) == UTF_8;
-    let (text, encoding, _) = (if is_utf_8 { UTF_8 } else { WINDOWS_1252 }).decode(bytes);
-    (text, encoding == WINDOWS_1252)
+/// Decodes UTF-8, or UTF-16 with a byte order mark. Other bytes become U+FFFD.
+pub(crate) fn decode_text(bytes: &[u8]) -> Cow<'_, str> {
+    UTF_8.decode(bytes).0
 }
 
 /// Returns whether `character` has no glyph, like a zero-width space or a soft hyphen.

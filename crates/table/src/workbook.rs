@@ -2,7 +2,9 @@
 
 use std::io::{self, Cursor, Read};
 
-use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx, XlsxError};
+use calamine::{DataRef, ExcelDateTime, Reader, SheetType, SheetVisible, Xlsx, XlsxError};
+use jiff::civil::Date;
+use jiff::{SignedDuration, Unit};
 
 use crate::limits::{
     MAX_STYLES_BYTES, MAX_WORKBOOK_BYTES, RowCollector, check_limit, check_table_size,
@@ -114,16 +116,51 @@ fn format_cell(value: &DataRef<'_>, format_code: &str) -> String {
         }
         DataRef::Bool(value) => value.to_string().to_uppercase(),
         DataRef::Error(error) => error.to_string(),
-        DataRef::DateTime(time) => {
-            let (year, month, day, hour, minute, second, _) = time.to_ymd_hms_milli();
-            format!("{year:04}-{month:02}-{day:02} {hour:02}:{minute:02}:{second:02}")
-        }
+        DataRef::DateTime(time) => format_time(time, format_code),
     }
 }
 
-/// Writes the 15 significant digits that Excel keeps. Of all number formats only one like `0000`
-/// applies, because it makes an identifier's leading zeros.
+/// Rounds to the second, as a spreadsheet does, unless `format_code` shows fractions of one. A series
+/// that was filled by adding intervals drifts by milliseconds.
+fn format_time(time: &ExcelDateTime, format_code: &str) -> String {
+    let (year, month, day, hour, minute, second, millisecond) = time.to_ymd_hms_milli();
+    let seconds = (i64::from(hour) * 60 + i64::from(minute)) * 60 + i64::from(second);
+    let since_midnight = SignedDuration::from_millis(seconds * 1000 + i64::from(millisecond));
+    let has_fraction = format_code.to_ascii_lowercase().contains("s.0");
+    let unit = if has_fraction {
+        Unit::Millisecond
+    } else {
+        Unit::Second
+    };
+    match Date::new(year as i16, month as i8, day as i8)
+        .and_then(|date| date.at(0, 0, 0, 0).checked_add(since_midnight)?.round(unit))
+    {
+        Ok(time) => time.strftime("%Y-%m-%d %H:%M:%S%.f").to_string(),
+        // Excel's calendar has a 29 February 1900.
+        Err(_) => format!("{year:04}-{month:02}-{day:02} {hour:02}:{minute:02}:{second:02}"),
+    }
+}
+
+/// Returns whether `format_code` shows a hundred times the number. A quoted or escaped `%` is only text.
+fn is_percent_format(format_code: &str) -> bool {
+    let mut characters = format_code.chars();
+    while let Some(character) = characters.next() {
+        match character {
+            '%' => return true,
+            '"' => characters.find(|&character| character == '"'),
+            '\\' | '_' | '*' => characters.next(),
+            _ => None,
+        };
+    }
+    false
+}
+
+/// Writes the 15 significant digits that Excel keeps. Of all number formats only two apply: a
+/// percentage, and one like `0000`, which makes an identifier's leading zeros.
 fn format_number(number: f64, format_code: &str) -> String {
+    if is_percent_format(format_code) {
+        return format_number(number * 100.0, "") + "%";
+    }
     let scientific = format!("{number:.14E}");
     if number.abs() >= 1e15 {
         return scientific.replace('E', "E+");

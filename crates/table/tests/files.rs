@@ -14,14 +14,12 @@ fn read_table(file_name: &str, bytes: impl AsRef<[u8]>) -> Result<Table, TableEr
 
 #[test]
 fn every_supported_encoding_gives_the_same_cells() {
-    // So many units make a general encoding detector choose Big5.
     let text = format!("id,unit\r\n{}", "Río,°C;µS/cm\r\n".repeat(200));
     let marked = format!("\u{feff}{text}");
-    let files: [Vec<u8>; 6] = [
+    let files: [Vec<u8>; 5] = [
         text.clone().into(),
         marked.clone().into(),
         text.replace('í', "i\u{301}").into(),
-        encoding_rs::WINDOWS_1252.encode(&text).0.into(),
         marked.encode_utf16().flat_map(u16::to_le_bytes).collect(),
         marked.encode_utf16().flat_map(u16::to_be_bytes).collect(),
     ];
@@ -29,6 +27,51 @@ fn every_supported_encoding_gives_the_same_cells() {
         let table = read_table("table.csv", bytes).unwrap();
         assert_eq!(table.rows[199].cells, ["Río", "°C;µS/cm"], "file {index}");
     }
+}
+
+#[test]
+fn text_in_another_encoding_is_never_signed() {
+    let table = read_table("table.csv", b"id,unit\na,\xb5S/cm\n").unwrap();
+    let error = table.check_encoding().unwrap_err();
+    assert!(matches!(
+        error,
+        TableError::AmbiguousEncoding { line: 2, .. }
+    ));
+    let error = read_table("table.csv", b"\xedd,unit\na,m\n").unwrap_err();
+    assert!(matches!(
+        error,
+        TableError::AmbiguousEncoding { line: 1, .. }
+    ));
+}
+
+#[test]
+fn workbook_percentages_and_times_are_those_that_it_shows() {
+    let before_midnight = 46_391.0 - 0.003 / 86_400.0;
+    let cases = [
+        (0.253, "0.0%", "25.3%"),
+        (0.07, "0%", "7%"),
+        (-0.0125, "0.00%;[Red]-0.00%", "-1.25%"),
+        (25.3, "0.0\"%\"", "25.3"),
+        (25.3, "0.0\\%", "25.3"),
+        (before_midnight, "yyyy-mm-dd hh:mm", "2027-01-04 00:00:00"),
+        (
+            before_midnight,
+            "yyyy-mm-dd hh:mm:ss.000",
+            "2027-01-03 23:59:59.997",
+        ),
+    ];
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet();
+    sheet.write(0, 0, "id").unwrap();
+    for (row_index, (number, format_code, _)) in (1..).zip(cases) {
+        let format = Format::new().set_num_format(format_code);
+        sheet
+            .write_with_format(row_index, 0, number, &format)
+            .unwrap();
+    }
+    let table = read_table("book.xlsx", workbook.save_to_buffer().unwrap()).unwrap();
+    let cells = Vec::from_iter(table.rows.iter().map(|row| row.get_cell(0)));
+    assert_eq!(cells, cases.map(|(_, _, expected)| expected));
 }
 
 #[test]

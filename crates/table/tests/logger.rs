@@ -22,7 +22,8 @@ fn parse_with_options(
 fn create_csv(cells: &[&str]) -> String {
     let rows: String = cells
         .iter()
-        .map(|cell| format!("2024-01-01 00:00,{cell}\n"))
+        .enumerate()
+        .map(|(minute, cell)| format!("2024-01-01 00:{minute:02},{cell}\n"))
         .collect();
     format!("time,stage\n{rows}")
 }
@@ -188,7 +189,7 @@ fn rows_that_are_not_data_give_no_reading() {
     let toa5 = create_toa5("a", ROWS);
     assert_eq!(parse_values(&toa5, "RN").unwrap(), ["7", "7"]);
     assert_eq!(
-        parse_values(&toa5.repeat(2), "stage").unwrap(),
+        parse_values(&(toa5.clone() + &toa5.replace("2024", "2025")), "stage").unwrap(),
         ["1.2", "1.3", "1.2", "1.3"]
     );
     for text in [
@@ -271,10 +272,10 @@ fn wider_second_table_does_not_hide_the_first() {
 
 #[test]
 fn hydromet_code_is_missing_and_an_unknown_outlier_is_named() {
-    let text = create_csv(&["41.2", "998877.00", "40.9", "888888", "41.5"]);
+    let text = create_csv(&["41.2", "998877.00", "40.9", "812345", "41.5"]);
     let column = LoggerColumn::parse(&text, "stage", &ColumnOptions::default()).unwrap();
     assert_eq!(column.missing_counts, [("998877.00".to_owned(), 1)].into());
-    assert_eq!(column.outlier_counts, [("888888".to_owned(), 1)].into());
+    assert_eq!(column.outlier_counts, [("812345".to_owned(), 1)].into());
 }
 
 #[test]
@@ -284,7 +285,7 @@ fn interleaved_series_need_a_row_filter() {
             format!("{name},time,value\nQ,00:00,120\nH,00:00,3.10\nQ,00:15,121\nH,00:15,3.11\n");
         let message = parse_values(&text, "value").unwrap_err().to_string();
         assert!(
-            message.ends_with(&format!("--where '{name}=Q'")),
+            message.contains(&format!("--where '{name}=Q'")),
             "{message}"
         );
         let options = ColumnOptions {
@@ -313,14 +314,14 @@ fn create_hourly_csv(header: &str, list_rows: impl Fn(u32) -> &'static [&'static
 #[test]
 fn interleaved_series_are_refused_whatever_tells_them_apart() {
     let depths = create_hourly_csv("depth,value", |_| &["10,12.5", "50,38.5"]);
-    require_error(&(depths + "2026-06-01 11:00,50,38.5\n"), "'depth=10'");
+    require_error(&(depths + "2026-06-01 11:00,50,38.5\n"), "'depth=VALUE'");
     let rows = &["A,10,1", "A,50,2", "B,10,3", "B,50,4"];
     require_error(&create_hourly_csv("plot,depth,value", |_| rows), "'plot=A'");
     let late_depth = create_hourly_csv("depth,value", |hour| match hour {
         ..10 => &["10,12.5"],
         _ => &["10,12.5", "50,38.5"],
     });
-    require_error(&late_depth, "'depth=10'");
+    require_error(&late_depth, "'depth=VALUE'");
 }
 
 #[test]
@@ -365,7 +366,7 @@ fn no_truncation_of_a_file_changes_a_value() {
 fn remains_of_an_interrupted_row_are_refused() {
     let rows = "time,value\n3/2/25 23:30,1.21\n3/2/25 23:45:00,1.22\n3/3/25,1.24\n";
     assert_eq!(parse_values(rows, "value").unwrap().len(), 3);
-    let elapsed = "time,value\n22:00:00,1\n23:00:00,2\n1.00:00:00,3\n";
+    let elapsed = "time,value\n22:00:00,1\n23:00:00,2\n24:00:00,3\n";
     assert_eq!(parse_values(elapsed, "value").unwrap().len(), 3);
     for time in ["08:45:00", "25 08:45"] {
         require_error(&format!("{rows}{time},325\n"), "line 5 is not a data row");
@@ -390,19 +391,32 @@ fn code_that_could_be_a_measurement_is_refused() {
 fn channel_names_above_the_header_start_no_table() {
     let text = "Location:\nBore 7\nLEVEL\nUNIT: ft\nvalue\nUNIT: C\nDate,Time,LEVEL,value\n"
         .to_owned()
-        + &"2025/03/02,00:00:00,4.100,6.200\n".repeat(8);
+        + &String::from_iter((0..8).map(|hour| format!("2025/03/02,0{hour}:00:00,4.100,6.200\n")));
     assert_eq!(parse_values(&text, "value").unwrap(), ["6.200"; 8]);
 }
 
 #[test]
-fn noisy_column_beside_coarse_times_is_no_second_series() {
+fn coarse_times_need_the_file_order() {
     let text = create_hourly_csv("battery,value", |hour| match hour {
         0 | 1 | 5 => &["12.6,1", "12.7,2", "12.6,3"],
         2 | 6 | 9 => &["12.7,1", "12.7,2", "12.6,3"],
         3 | 7 | 10 => &["12.6,1", "12.6,2", "12.7,3"],
         _ => &["12.7,1", "12.6,2", "12.7,3"],
     });
-    assert_eq!(parse_values(&text, "value").unwrap().len(), 36);
+    require_error(&text, "--file-order");
+    let options = ColumnOptions {
+        keeps_file_order: true,
+        ..Default::default()
+    };
+    assert_eq!(
+        parse_with_options(&text, "value", &options).unwrap().len(),
+        36
+    );
+    let result = parse_with_options(&(text + "Total,,72\n"), "value", &options);
+    assert!(matches!(
+        result,
+        Err(LoggerFileError::InvalidTime { line: 38, .. })
+    ));
 }
 
 #[test]
@@ -419,7 +433,7 @@ fn series_that_follow_each_other_are_refused() {
 fn short_series_after_a_long_one_is_refused() {
     let first = create_hourly_csv("depth,value", |_| &["10,1"]);
     let second = "2026-06-01 00:00,50,2\n2026-06-01 01:00,50,3\n";
-    require_error(&(first + second), "'depth=10'");
+    require_error(&(first + second), "'depth=VALUE'");
 }
 
 #[test]
@@ -438,16 +452,10 @@ fn table_can_be_shorter_than_its_preamble() {
 }
 
 #[test]
-fn repeated_time_of_day_or_coarse_time_is_no_second_series() {
+fn repeated_time_of_day_is_no_second_series() {
     let rows = (0..30).map(|hour| format!("{},{:02}:00,1\n", 153 + hour / 24, hour % 24));
     let text = "DOY,Time,value\n".to_owned() + &String::from_iter(rows);
     assert_eq!(parse_values(&text, "value").unwrap().len(), 30);
-    let rows = (0..120).map(|index| {
-        let battery = 127 - u8::from(index >= 51) - u8::from(index >= 57);
-        format!("06/01/2020 00:{:02},{battery},1\n", index / 6)
-    });
-    let text = "Time,Battery,value\n".to_owned() + &String::from_iter(rows);
-    assert_eq!(parse_values(&text, "value").unwrap().len(), 120);
 }
 
 /// Three consecutive times in each form that has fewer than three groups of digits.
@@ -531,12 +539,12 @@ fn separate_parts_of_a_time_are_no_second_series() {
 
 #[test]
 fn daily_cycle_beside_a_short_date_and_an_hour_is_no_second_series() {
-    for cells in [["OFF", "ON"], ["-2", "-1"]] {
+    for (name, cells) in [("status", ["OFF", "ON"]), ("state", ["-2", "-1"])] {
         let rows = (0..240).map(|hour| {
             let cell = cells[usize::from((7..19).contains(&(hour % 24)))];
             format!("202701{},{},{cell},1\n", 10 + hour / 24, hour % 24)
         });
-        let text = format!("Date,Hour,state,value\n{}", String::from_iter(rows));
+        let text = format!("Date,Hour,{name},value\n{}", String::from_iter(rows));
         assert_eq!(parse_values(&text, "value").unwrap().len(), 240);
     }
 }
@@ -547,16 +555,4 @@ fn numeric_site_code_beside_a_short_date_is_no_hour() {
     let text = format!("Date,site_no,value\n{}", String::from_iter(rows));
     let result = LoggerColumn::parse(&text, "value", &ColumnOptions::default());
     assert!(matches!(result, Err(LoggerFileError::SeveralSeries { .. })));
-}
-
-#[test]
-fn sparse_date_duration_and_year_are_no_time_column() {
-    for text in [
-        "Date,Hour,value\n07-Jan-2027,0,1\n,1,1\n,2,1\n",
-        "Pump run time (min),value\n5,1\n,1\n0,1\n",
-        "Year,yday,value\n2026,1,1\n2026,2,1\n2026,3,1\n",
-    ] {
-        let column = LoggerColumn::parse(text, "value", &ColumnOptions::default()).unwrap();
-        assert_eq!(column.times, [""; 3], "{text}");
-    }
 }

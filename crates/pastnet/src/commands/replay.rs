@@ -33,9 +33,11 @@ Examples:
   pastnet replay samples/usgs_03287500_iv.rdb --sensor sensor-0 --column 02_00060
   pastnet replay logger.dat --sensor sensor-1 --column 'TerosB(1,1)'
 
-Readings carry the present time: the file's own timestamps can never be verified. Blank cells,
-NAN, NULL, -9999, -999999, 998877 and codes such as Ice become missing values. So do -999, 7999 and
-other common codes, if they are far from all other values; otherwise an option must decide.";
+Readings carry the present time: the file's own timestamps can never be verified. They must rise
+or fall throughout the selected rows, which are replayed oldest first.
+
+Blank cells, NAN, NULL, -9999, -999999, 998877 and codes such as Ice become missing values. So do -99,
+7999 and other common codes, if they are far from all other values; otherwise an option must decide.";
 
 /// Feed one column of a logger file (CSV, USGS RDB, Campbell TOA5, HOBO) through a simulated sensor
 #[derive(clap::Args)]
@@ -71,6 +73,15 @@ pub struct Arguments {
     /// Read only the rows with this value, such as parameter_code=00060; repeatable
     #[arg(long = "where", value_name = "COLUMN=VALUE", value_parser = parse_row_filter)]
     row_filters: Vec<(String, String)>,
+    /// The column that orders the rows, if its name is not recognized; repeat it for a date and a time of day
+    #[arg(long = "time-column", value_name = "NAME")]
+    time_columns: Vec<String>,
+    /// A column that holds neither the time nor the name of a series; repeatable
+    #[arg(long = "ignore-column", value_name = "NAME")]
+    ignored_columns: Vec<String>,
+    /// The rows are one series, oldest first, although their times repeat or are absent
+    #[arg(long)]
+    file_order: bool,
     /// The sensor's variable that receives the values, if it has several; the others are missing
     #[arg(long, value_name = "NAME")]
     variable: Option<String>,
@@ -100,6 +111,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         missing_values: arguments.missing_values.clone(),
         literal_values: arguments.literal_values.clone(),
         row_filters: arguments.row_filters.clone(),
+        time_columns: arguments.time_columns.clone(),
+        ignored_columns: arguments.ignored_columns.clone(),
+        keeps_file_order: arguments.file_order,
     };
     let column =
         LoggerColumn::read(&arguments.file, &arguments.column, &options).with_context(|| {
@@ -115,6 +129,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         column.values.len(),
         describe_counts(&column.missing_counts)
     );
+    if column.is_reversed {
+        eprintln!("The newest row is first, so the rows are read from the last to the first.");
+    }
     if !column.outlier_counts.is_empty() {
         tracing::warn!(
             "values over 1,000 times the column's median are kept as measurements: {}; see --missing-value",

@@ -1,21 +1,25 @@
 //! Reads one numeric column from a data logger's file: plain CSV, USGS RDB, Campbell Scientific
 //! TOA5 or a HOBOware export.
 //!
-//! Values keep every digit as written. The file's timestamps only identify its data rows.
+//! Values keep every digit as written. Column names and options decide the layout. The file's times only
+//! order its rows, and must rise or fall throughout.
 
+mod order;
 mod rows;
 mod sentinels;
 mod series;
+mod time;
 mod time_columns;
 mod value;
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use crate::{Table, TableError, abbreviate};
+use crate::{Row, Table, TableError, abbreviate};
 use pastnet_protocol::Decimal;
 
 use sentinels::Sentinels;
+use time_columns::TimeColumns;
 pub(crate) use value::parse_value;
 pub use value::{DecimalSeparator, ValueError};
 
@@ -72,11 +76,52 @@ pub enum LoggerFileError {
     #[error("column {name:?} has no numbers, only text such as {example:?}")]
     NotNumeric { name: String, example: String },
     #[error(
-        "the file holds several series, which column {name:?} tells apart with values such as \
-         {values:?}; choose one with --where '{name}={}'",
+        "column {name:?} has values such as {values:?}, so the file may hold several series; choose one with \
+         --where '{name}={}', or pass --ignore-column '{name}' if it is one series",
         values[0]
     )]
     SeveralSeries { name: String, values: [String; 2] },
+    #[error(
+        "no column among {columns} is named like a time; name it with --time-column, \
+         or pass --file-order if the rows are one series, oldest first"
+    )]
+    NoTimeColumn { columns: String },
+    #[error("the columns {names:?} could each hold the time; choose one with --time-column")]
+    AmbiguousTimeColumn { names: [String; 2] },
+    #[error(
+        "line {line} is not a data row: the time column {name:?} holds {cell:?}, which is no time in the column's \
+         notation; correct or remove the line, or choose another column with --time-column or --ignore-column"
+    )]
+    InvalidTime {
+        line: usize,
+        name: String,
+        cell: String,
+    },
+    #[error(
+        "line {}: the time {:?} is repeated or out of order after {:?} on line {}. If the file holds several series, \
+         choose one with --where '{example_name}=VALUE'. If another column completes the time, give --time-column for \
+         each part. Otherwise sort the rows, or pass --file-order if a clock was set back, as when daylight saving time ends",
+        lines[1], times[1], times[0], lines[0]
+    )]
+    UnorderedTimes {
+        lines: [usize; 2],
+        times: [String; 2],
+        example_name: String,
+    },
+    #[error(
+        "dates such as {times:?} rise or fall depending on the order of day, month and year; \
+         write them like 2027-01-31, or pass --file-order if the oldest row is first"
+    )]
+    AmbiguousDateOrder { times: [String; 2] },
+    #[error(
+        "line {line}: {cell:?} has no percent sign, unlike line {percent_line}, so it could be a fraction or a \
+         percentage; give all cells of the column one format"
+    )]
+    MixedPercentages {
+        line: usize,
+        cell: String,
+        percent_line: usize,
+    },
     #[error("no data row has {value:?} in column {name:?}")]
     NoMatchingRows { name: String, value: String },
 }
@@ -93,9 +138,15 @@ pub struct ColumnOptions {
     pub literal_values: Vec<String>,
     /// Pairs of a column name and the value that a row must have there.
     pub row_filters: Vec<(String, String)>,
+    /// The names of the columns that hold the time, most significant first. If it is empty, usual names are recognized.
+    pub time_columns: Vec<String>,
+    /// The names of columns that hold neither the time nor the name of a series.
+    pub ignored_columns: Vec<String>,
+    /// Takes the rows in the file's order, whatever their times.
+    pub keeps_file_order: bool,
 }
 
-/// The values of one column, one per data row, in file order.
+/// The values of one column, one per data row, oldest first.
 #[derive(Clone, Debug, PartialEq)]
 pub struct LoggerColumn {
     /// The column's name as the file spells it.
@@ -104,6 +155,8 @@ pub struct LoggerColumn {
     pub values: Vec<Option<Decimal>>,
     /// The time of each value as the file spells it. It is empty if the file has none.
     pub times: Vec<String>,
+    /// Whether the file has the newest row first.
+    pub is_reversed: bool,
     /// The number of missing values by their spelling in the file; a blank cell is `""`.
     pub missing_counts: BTreeMap<String, usize>,
     /// The number of values, by their spelling, that are a thousand times the column's median.
@@ -149,19 +202,15 @@ impl LoggerColumn {
                 });
             }
         };
-        let rows = rows::list_data_rows(table, column_index, options)?;
-        let rows = series::select_series(table, rows, column_index, &options.row_filters)?;
+        let (rows, time_columns, is_reversed) = select_rows(table, column_index, options)?;
         let sentinels = Sentinels::new(rows.iter().map(|row| row.get_cell(column_index)), options);
-        let (mut time_indices, part_indices) =
-            time_columns::list_time_columns(table, rows[0], column_index);
-        time_indices.extend(part_indices);
+        let is_percentage = |row: &&&Row| row.get_cell(column_index).ends_with('%');
+        let percent_line = rows.iter().find(is_percentage).map(|row| row.line);
         let mut column = Self {
             name: table.header.get_cell(column_index).to_owned(),
             values: Vec::with_capacity(rows.len()),
-            times: Vec::from_iter(
-                rows.iter()
-                    .map(|row| series::join_cells(row, &time_indices)),
-            ),
+            times: Vec::from_iter(rows.iter().map(|row| row.join_cells(&time_columns.indices))),
+            is_reversed,
             missing_counts: BTreeMap::new(),
             outlier_counts: BTreeMap::new(),
         };
@@ -169,16 +218,23 @@ impl LoggerColumn {
             let cell = row.get_cell(column_index);
             let value = match sentinels.is_missing(cell) {
                 true => None,
-                false => value::parse_value(cell, options.decimal_separator).map_err(|cause| {
-                    LoggerFileError::InvalidValue {
-                        line: row.line,
-                        cell: abbreviate(cell),
-                        cause,
-                    }
-                })?,
+                false => {
+                    value::parse_value(value::remove_percent_sign(cell), options.decimal_separator)
+                        .map_err(|cause| LoggerFileError::InvalidValue {
+                            line: row.line,
+                            cell: abbreviate(cell),
+                            cause,
+                        })?
+                }
             };
             if value.is_none() {
                 *column.missing_counts.entry(cell.to_owned()).or_default() += 1;
+            } else if let Some(percent_line) = percent_line.filter(|_| !cell.ends_with('%')) {
+                return Err(LoggerFileError::MixedPercentages {
+                    line: row.line,
+                    cell: abbreviate(cell),
+                    percent_line,
+                });
             } else if sentinels.is_ambiguous_code(cell) {
                 return Err(LoggerFileError::AmbiguousCode {
                     line: row.line,
@@ -201,4 +257,51 @@ impl LoggerColumn {
         }
         Ok(column)
     }
+}
+
+/// Returns the rows of one series, oldest first, their time columns, and whether the file has them in reverse.
+fn select_rows<'a>(
+    table: &'a Table,
+    value_index: usize,
+    options: &ColumnOptions,
+) -> Result<(Vec<&'a Row>, TimeColumns, bool), LoggerFileError> {
+    let mut other_indices =
+        Vec::from_iter((0..table.header.cells.len()).filter(|&index| index != value_index));
+    for name in &options.ignored_columns {
+        let ignored_indices = match table.list_columns(name) {
+            indices if indices.is_empty() => vec![table.find_column(name)?],
+            indices => indices,
+        };
+        other_indices.retain(|index| !ignored_indices.contains(index));
+    }
+    let time_columns = TimeColumns::find(table, &other_indices, options)?;
+    let time_index = time_columns.indices.first().copied();
+    let rows = rows::list_data_rows(table, value_index, time_index, options)?;
+    let mut rows = series::filter_rows(table, rows, &options.row_filters)?;
+    other_indices.retain(|&index| {
+        !time_columns.indices.contains(&index)
+            && time_columns.zone_index != Some(index)
+            && rows.iter().any(|row| !row.get_cell(index).is_empty())
+    });
+    let is_reversed = match time_index {
+        None if options.keeps_file_order || other_indices.is_empty() || rows.len() == 1 => {
+            Ok(false)
+        }
+        None => Err(LoggerFileError::NoTimeColumn {
+            columns: table.header.describe_cells(),
+        }),
+        Some(_) if options.keeps_file_order => {
+            order::check_times(table, &rows, &time_columns).map(|()| false)
+        }
+        Some(_) => order::is_newest_first(table, &rows, &time_columns, &other_indices),
+    };
+    // A column that names the series explains unordered times best. A TOA5 table is one series.
+    if !table.is_toa5() && !matches!(is_reversed, Err(LoggerFileError::InvalidTime { .. })) {
+        series::check_single_series(table, &rows, &other_indices)?;
+    }
+    let is_reversed = is_reversed?;
+    if is_reversed {
+        rows.reverse();
+    }
+    Ok((rows, time_columns, is_reversed))
 }

@@ -1,119 +1,157 @@
-//! Finds the time columns of a file whose times have too few groups of digits for [`is_time`].
+//! Selects the columns that hold a row's time, by their names alone.
 
-use crate::{Row, Table};
+use crate::{Table, abbreviate};
 
-use super::rows::{is_summary_label, is_time};
-use super::value::parse_number;
+use super::{ColumnOptions, LoggerFileError};
 
-/// A header that contains one of these tells a time from a serial number of the same form.
-const TIME_WORDS: [&str; 3] = ["date", "epoch", "time"];
-const MONTH_NAMES: [&str; 12] = [
-    "january",
-    "february",
-    "march",
-    "april",
-    "may",
-    "june",
-    "july",
-    "august",
-    "september",
-    "october",
-    "november",
-    "december",
+/// What a column contributes to a row's time, most significant first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    Timestamp,
+    Year,
+    Month,
+    Day,
+    Date,
+    Time,
+    Hour,
+    Minute,
+    Second,
+    Counter,
+}
+
+/// The names of each role, without spaces and [`QUALIFYING_WORDS`].
+#[rustfmt::skip]
+const ROLE_NAMES: [(Role, &[&str]); 10] = [
+    (Role::Timestamp, &[
+        "timestamp", "timestamps", "datetime", "epoch", "lastchanged", "createdat", "zeitstempel", "datumzeit",
+        "dateheure", "fechahora",
+    ]),
+    (Role::Year, &["year", "yyyy", "yr"]),
+    (Role::Month, &["month", "mo"]),
+    (Role::Day, &["day", "dd", "doy", "dayyear", "yday", "jd", "julianday"]),
+    (Role::Date, &["date", "datum", "fecha"]),
+    (Role::Time, &["time", "timeday", "hrmn", "hhmm", "zeit", "uhrzeit", "heure", "hora"]),
+    (Role::Hour, &["hour", "hourending", "hr", "hh"]),
+    (Role::Minute, &["minute", "min"]),
+    (Role::Second, &["second", "sec"]),
+    (Role::Counter, &["record", "index", "row", "scan"]),
 ];
-/// The length of `YYYYMMDD`.
-const COMPACT_DATE_LENGTH: usize = 8;
-const UNIX_SECONDS: std::ops::Range<u64> = 1_000_000_000..4_000_000_000;
+/// Words that only state a time's zone, unit or notation, as in `Date and Time GMT` or `unix_time_ms`.
+const QUALIFYING_WORDS: [&str; 11] = [
+    "and", "of", "utc", "gmt", "local", "lst", "unix", "iso", "s", "ms", "number",
+];
+/// A name such as `obsDate` or USGS's `sample_dt` has one of these among its words.
+const ROLE_WORDS: [(Role, &[&str]); 3] = [
+    (Role::Timestamp, &["timestamp", "datetime"]),
+    (Role::Date, &["date", "dt"]),
+    (Role::Time, &["time", "tm"]),
+];
+const ZONE_COLUMN_NAMES: [&str; 4] = ["tz_cd", "tz", "zone", "time zone"];
 
-/// Returns the indices of the columns other than `value_index` in which `row` has a time, and those
-/// of the columns that may hold the time of day of a short date, such as `Hour Ending`.
-pub fn list_time_columns(table: &Table, row: &Row, value_index: usize) -> (Vec<usize>, Vec<usize>) {
-    let indices = (0..table.header.cells.len()).filter(|&index| index != value_index);
-    let time_indices = Vec::from_iter(
-        indices
-            .clone()
-            .filter(|&index| is_time(row.get_cell(index))),
-    );
-    let short_index = find_short_time_column(table, row, value_index);
-    let Some(short_index) = short_index.filter(|_| time_indices.is_empty()) else {
-        return (time_indices, Vec::new());
-    };
-    let digit_count = list_digit_groups(row.get_cell(short_index))
-        .map(str::len)
-        .sum::<usize>();
-    let part_indices = indices.filter(|&index| {
-        let cell = row.get_cell(index).to_lowercase();
-        index != short_index
-            && digit_count <= COMPACT_DATE_LENGTH
-            && (cell.starts_with(char::is_numeric) || cell == "am" || cell == "pm")
+/// The columns that order a table's rows.
+#[derive(Debug, Default)]
+pub struct TimeColumns {
+    /// Most significant first. It is empty if the table has no time.
+    pub indices: Vec<usize>,
+    /// The column of abbreviations such as `EDT`.
+    pub zone_index: Option<usize>,
+    /// Whether falling numbers mean newest-first rows. Hours restart, and `Time remaining` falls.
+    pub can_numbers_fall: bool,
+}
+
+impl TimeColumns {
+    /// Takes the columns of `--time-column`, or else those of `candidates` with a recognized name.
+    pub fn find(
+        table: &Table,
+        candidates: &[usize],
+        options: &ColumnOptions,
+    ) -> Result<Self, LoggerFileError> {
+        let zone_index = (ZONE_COLUMN_NAMES.iter()).find_map(|name| table.find_column(name).ok());
+        if !options.time_columns.is_empty() {
+            let indices = (options.time_columns.iter()).map(|name| table.find_column(name));
+            return Ok(Self {
+                indices: indices.collect::<Result<_, _>>()?,
+                zone_index,
+                can_numbers_fall: true,
+            });
+        }
+        let list_columns = |find_role: fn(&str) -> Option<Role>| {
+            let columns = (candidates
+                .iter()
+                .filter(|&&index| Some(index) != zone_index))
+            .filter_map(|&index| Some((find_role(table.header.get_cell(index))?, index)));
+            remove_redundant_columns(columns.collect())
+        };
+        let (by_name, by_word) = (list_columns(find_role), list_columns(find_role_word));
+        let is_counter = |columns: &[(Role, usize)]| matches!(columns, [(Role::Counter, _), ..]);
+        let is_by_word = (by_name.is_empty() || is_counter(&by_name)) && !by_word.is_empty();
+        let columns = if is_by_word { by_word } else { by_name };
+        if let Some(pair) = columns.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            return Err(LoggerFileError::AmbiguousTimeColumn {
+                names: [pair[0].1, pair[1].1].map(|index| abbreviate(table.header.get_cell(index))),
+            });
+        }
+        Ok(Self {
+            can_numbers_fall: match columns.first() {
+                Some((Role::Month | Role::Day | Role::Hour, _)) => false,
+                Some((Role::Time, _)) => !is_by_word,
+                _ => true,
+            },
+            indices: Vec::from_iter(columns.iter().map(|(_, index)| *index)),
+            zone_index,
+        })
+    }
+}
+
+/// Sorts `columns`, and removes those that another includes, such as `Year` beside `Date`.
+fn remove_redundant_columns(mut columns: Vec<(Role, usize)>) -> Vec<(Role, usize)> {
+    columns.sort();
+    let roles = Vec::from_iter(columns.iter().map(|(role, _)| *role));
+    let has_role = |role| roles.contains(&role);
+    columns.retain(|(role, _)| match role {
+        Role::Timestamp => true,
+        _ if has_role(Role::Timestamp) => false,
+        Role::Year | Role::Month | Role::Day => !has_role(Role::Date),
+        Role::Date | Role::Time => true,
+        Role::Hour => !has_role(Role::Time),
+        // Without an hour, `Min` is a minimum.
+        Role::Minute | Role::Second => has_role(Role::Hour) && !has_role(Role::Time),
+        Role::Counter => roles.iter().all(|role| *role >= Role::Minute),
     });
-    (vec![short_index], Vec::from_iter(part_indices))
+    columns
 }
 
-/// Returns the first column other than `value_index` in which `row` has a time such as `07-Jan-2027`.
-/// A column that is empty in over a third of the rows has its date only where it changes, and is skipped.
-pub fn find_short_time_column(table: &Table, row: &Row, value_index: usize) -> Option<usize> {
-    (0..table.header.cells.len()).find(|&index| {
-        let empty_rows = table
-            .rows
-            .iter()
-            .filter(|row| row.get_cell(index).is_empty());
-        index != value_index
-            && is_short_time(row.get_cell(index), table.header.get_cell(index))
-            && empty_rows.count() * 3 <= table.rows.len()
-    })
-}
-
-/// Returns whether `cell` can be a time of the column that starts with `first_time`.
-pub fn matches_time_form(cell: &str, first_time: &str) -> bool {
-    let has_digits = match parse_number(first_time) {
-        Some(_) => parse_number(cell).is_some(),
-        None => list_digit_groups(cell).count() >= list_digit_groups(first_time).count().min(2),
-    };
-    let is_label = |word: &str| is_summary_label(&word.to_lowercase());
-    let is_day_and_month =
-        cell.starts_with(char::is_numeric) && list_words(cell).any(is_month_name);
-    (has_digits || is_day_and_month || starts_with_compact_date(cell))
-        && !list_words(cell).any(is_label)
-}
-
-fn is_short_time(cell: &str, column_name: &str) -> bool {
-    let column_name = column_name.to_lowercase();
-    let has_time_word = TIME_WORDS.iter().any(|word| column_name.contains(word));
-    if starts_with_compact_date(cell) {
-        return has_time_word || cell[COMPACT_DATE_LENGTH..].starts_with(['T', ' ']);
+/// Returns the lowercase words of a column name, up to a remark such as `(UTC)` or `, GMT-08:00`.
+pub fn list_name_words(name: &str) -> Vec<String> {
+    let name = name.split(['(', '[', ',']).next().unwrap_or_default();
+    let (mut spaced, mut is_after_lowercase) = (String::new(), false);
+    for character in name.chars() {
+        if character.is_uppercase() && is_after_lowercase {
+            spaced.push(' ');
+        }
+        is_after_lowercase = character.is_lowercase();
+        spaced.push(character);
     }
-    let words = Vec::from_iter(list_words(cell));
-    match (&words[..], &Vec::from_iter(list_digit_groups(cell))[..]) {
-        ([], [_]) => {
-            has_time_word
-                && cell
-                    .parse()
-                    .is_ok_and(|seconds| UNIX_SECONDS.contains(&seconds))
-        }
-        ([month], [_]) => has_time_word && is_month_name(month),
-        // The month may be in another language.
-        ([month], [day, year]) => {
-            is_month_name(month) || has_time_word && day.len() <= 2 && year.len() == 4
-        }
-        _ => false,
+    let words = spaced.split(|character: char| !character.is_alphabetic());
+    Vec::from_iter(words.filter(|word| !word.is_empty()).map(str::to_lowercase))
+}
+
+fn find_role(name: &str) -> Option<Role> {
+    let mut words = list_name_words(name);
+    words.retain(|word| !QUALIFYING_WORDS.contains(&word.as_str()));
+    let word = words.concat();
+    // `HR (%)` is a humidity.
+    let is_abbreviation_with_remark = word.len() <= 3 && word != "day" && name.len() > word.len();
+    let entry = (ROLE_NAMES.iter()).find(|(_, names)| names.contains(&word.as_str()));
+    match entry {
+        Some((role, _)) if !is_abbreviation_with_remark => Some(*role),
+        _ => (name == "#").then_some(Role::Counter),
     }
 }
 
-fn is_month_name(word: &str) -> bool {
-    let word = word.to_lowercase();
-    word.len() >= 3 && MONTH_NAMES.iter().any(|month| month.starts_with(&word))
-}
-
-fn starts_with_compact_date(cell: &str) -> bool {
-    cell.bytes().take_while(u8::is_ascii_digit).count() == COMPACT_DATE_LENGTH
-        && (cell.starts_with("19") || cell.starts_with("20"))
-}
-
-fn list_words(text: &str) -> impl Iterator<Item = &str> {
-    (text.split(|character: char| !character.is_alphabetic())).filter(|word| !word.is_empty())
-}
-
-fn list_digit_groups(text: &str) -> impl Iterator<Item = &str> {
-    (text.split(|character: char| !character.is_ascii_digit())).filter(|group| !group.is_empty())
+fn find_role_word(name: &str) -> Option<Role> {
+    let words = list_name_words(name);
+    let has_word = |word: &&str| words.iter().any(|other| other == word);
+    let entry = (ROLE_WORDS.iter()).find(|(_, words)| words.iter().any(has_word));
+    entry.filter(|_| !has_word(&"zone")).map(|(role, _)| *role)
 }

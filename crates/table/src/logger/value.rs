@@ -56,9 +56,14 @@ pub(crate) fn parse_value(
     })
 }
 
+/// Returns `cell` without a final percent sign.
+pub(super) fn remove_percent_sign(cell: &str) -> &str {
+    cell.strip_suffix('%').map_or(cell, str::trim_end)
+}
+
 /// Returns the number in `cell`, approximately, with either decimal separator.
 pub(super) fn parse_number(cell: &str) -> Option<f64> {
-    let number: f64 = cell
+    let number: f64 = remove_percent_sign(cell)
         .replace(',', ".")
         .replace('\u{2212}', "-")
         .parse()

@@ -1,0 +1,189 @@
+//! The time column of a logger file, the order of its rows, and the options that settle an ambiguity.
+
+use pastnet_table::logger::{ColumnOptions, LoggerColumn};
+
+/// Returns the values of the column `value`, separated by spaces, or the error's message.
+fn read_values(text: &str, options: &ColumnOptions) -> Result<String, String> {
+    let column = LoggerColumn::parse(text, "value", options).map_err(|error| error.to_string())?;
+    let format_value = |value: &Option<_>| value.as_ref().map_or("-".into(), ToString::to_string);
+    Ok(Vec::from_iter(column.values.iter().map(format_value)).join(" "))
+}
+
+fn require_values(text: &str, expected: &str) {
+    let result = read_values(text, &ColumnOptions::default());
+    assert_eq!(result.as_deref(), Ok(expected), "{text}");
+}
+
+fn require_error(text: &str, expected: &str) {
+    let message = read_values(text, &ColumnOptions::default()).expect_err(text);
+    assert!(message.contains(expected), "{text:?} gave {message:?}");
+}
+
+/// Each has the names of the time columns and three rising times.
+#[rustfmt::skip]
+const RISING_TIMES: [(&str, [&str; 3]); 22] = [
+    ("Timestamp", ["06-Jan-2027 23:45:00", "07-Jan-2027", "07-Jan-2027 00:15:00"]),
+    ("time", ["2026-11-01T01:30:00-04:00", "2026-11-01T01:00:00-05:00", "2026-11-01T06:30:00.5Z"]),
+    ("time", ["2026-11-01 01:30 EDT", "2026-11-01 01:00 EST", "2026-11-01 01:30 EST"]),
+    ("datetime;tz_cd", ["2026-11-01 01:30;EDT", "2026-11-01 01:00;EST", "2026-11-01 01:30;EST"]),
+    ("Date Time, GMT-08:00", ["12/31/26 11:00:00 PM", "01/01/27 12:00:00 AM", "01/01/27 12:00:00 PM"]),
+    ("Datum;Uhrzeit", ["31.01.2027;23:45", "01.02.2027;", "01.02.2027;0:15"]),
+    ("Time;Date", ["11:45 p.m.;1/31/2027", "12:00 a.m.;2/1/2027", "9:00 a.m.;2/1/2027"]),
+    ("date", ["Thursday, December 31, 2026", "Friday, January 1st, 2027", "2027-01-02"]),
+    ("Date", ["30 déc. 2026", "1 févr. 2027", "2 août 2027"]),
+    ("Date", ["31-Dec-99", "01-Jan-00", "02-Jan-00"]),
+    ("Month", ["2026-11", "2026-12", "2027-01"]),
+    ("Month", ["Nov 2026", "Dec 2026", "Jan 2027"]),
+    ("Year;Month", ["2026;Nov", "2026;Dec", "2027;Jan"]),
+    ("Year;yday", ["2026;364", "2026;365", "2027;1"]),
+    ("Date;Hour Ending", ["20270107;23", "20270107;24", "20270108;1"]),
+    ("obsDate", ["202701072300", "202701080000", "202701080100"]),
+    ("unix_time_ms", ["1799280000000", "1799280000001", "1799280000002"]),
+    ("Date", ["46394.5", "46394.75", "46395"]),
+    ("sample_dt;sample_tm", ["2027-01-07;08:00", "2027-01-07;09:00", "2027-01-08;07:00"]),
+    ("time;last_modified", ["2027-01-07;2027-03-03", "2027-01-08;2027-03-01", "2027-01-09;2027-03-02"]),
+    ("RECORD;TIMESTAMP", ["9;2027-01-07", "0;2027-01-08", "1;2027-01-09"]),
+    ("#", ["9", "10", "11"]),
+];
+
+#[test]
+fn rows_must_be_oldest_first_or_newest_first() {
+    for (names, times) in RISING_TIMES {
+        let create_file = |indices: &[usize]| {
+            let rows = indices
+                .iter()
+                .map(|&index| format!("{};{index}\n", times[index]));
+            format!("{names};value\n{}", String::from_iter(rows))
+        };
+        require_values(&create_file(&[0, 1, 2]), "0 1 2");
+        require_values(&create_file(&[2, 1, 0]), "0 1 2");
+        for indices in [[1, 0, 2], [0, 2, 1], [0, 1, 1], [2, 1, 1]] {
+            require_error(&create_file(&indices), "line 4: the time");
+        }
+    }
+}
+
+#[test]
+fn times_that_restart_are_not_taken_for_newest_first() {
+    for text in [
+        "time,value\n23:45,1\n00:00,2\n",
+        "Month,value\nDec,1\nJan,2\n",
+        "Day,value\n31,1\n1,2\n",
+        "Time remaining,value\n20,1\n10,2\n",
+    ] {
+        require_error(text, "--file-order");
+    }
+}
+
+#[test]
+fn dates_that_rise_or_fall_by_convention_are_refused() {
+    require_error(
+        "date,value\n01/02/2027,1\n02/01/2027,2\n",
+        "order of day, month and year",
+    );
+    require_values("date,value\n01/02/2027,1\n01/03/2027,2\n", "1 2");
+}
+
+#[test]
+fn series_that_never_share_a_time_are_refused() {
+    for (name, [first, second]) in [
+        ("entity_id", ["sensor.a", "sensor.b"]),
+        ("Well", ["1", "2"]),
+        ("devEUI", ["70B3", "70B4"]),
+        ("Messstelle", ["Nord", "Süd"]),
+    ] {
+        let text = format!(
+            "{name},time,value\n{first},08:00,1\n{second},08:01,400\n{first},09:00,2\n{second},09:01,401\n"
+        );
+        require_error(&text, &format!("--where '{name}={first}'"));
+        let mut options = ColumnOptions {
+            ignored_columns: vec![name.into()],
+            ..Default::default()
+        };
+        assert_eq!(read_values(&text, &options).unwrap(), "1 400 2 401");
+        options.row_filters.push((name.into(), second.into()));
+        assert_eq!(read_values(&text, &options).unwrap(), "400 401");
+    }
+}
+
+#[test]
+fn repeated_times_name_a_column_that_differs() {
+    require_error(
+        "code_station,date_obs,value\nX1,2027-01-07,1\n,2027-01-07,1\n",
+        "--where 'code_station=X1'",
+    );
+    require_error(
+        "Year,Month,Day,depth,value\n2027,1,7,10,1\n2027,1,7,50,2\n",
+        "'depth=VALUE'",
+    );
+}
+
+#[test]
+fn qualifiers_and_other_measurements_are_no_series() {
+    require_values(
+        "id,time,value,flag,Sensor 2,note\n1,08:00,1,P,5,\n2,09:00,2,A,5,cleaned\n3,10:00,3,P,6,\n",
+        "1 2 3",
+    );
+    require_values(
+        "Date,Register,value\n07-Jan-2027,\"1,204.5\",1\n08-Jan-2027,\"1,210\",2\n",
+        "1 2",
+    );
+}
+
+#[test]
+fn unknown_or_several_time_columns_need_the_option() {
+    for (names, expected) in [
+        ("when,battery", "name it with --time-column"),
+        ("start time,end time", "choose one with --time-column"),
+    ] {
+        let text = format!("{names},value\n2027-01-08,12,2\n2027-01-07,13,1\n");
+        require_error(&text, expected);
+        let options = ColumnOptions {
+            time_columns: Vec::from_iter(names.split(',').take(1).map(String::from)),
+            ..Default::default()
+        };
+        assert_eq!(read_values(&text, &options).unwrap(), "1 2");
+    }
+    require_error(
+        "Date,Hour,value\n07-Jan-2027,0,1\n,1,1\n",
+        "line 3 is not a data row",
+    );
+}
+
+#[test]
+fn annual_total_is_no_reading() {
+    for label in ["Annual Total", "Jahressumme", "2027", ""] {
+        require_error(
+            &format!("Month,value\nJan,10\nFeb,11\n{label},21\n"),
+            "line 4 is not a data row",
+        );
+    }
+}
+
+#[test]
+fn isolated_codes_are_never_measurements() {
+    require_values("value\n1.5\n-99\n3.1\n", "1.5 - 3.1");
+    require_error("value\n-60\n-99\n", "--missing-value -99");
+    for code in ["99", "999.0", "-888", "65535"] {
+        let text = format!("value\n1.5\n{code}\n3.1\n");
+        require_error(&text, &format!("--missing-value {code}"));
+        let options = ColumnOptions {
+            literal_values: vec![code.into()],
+            ..Default::default()
+        };
+        assert_eq!(
+            read_values(&text, &options).unwrap(),
+            format!("1.5 {code} 3.1")
+        );
+    }
+    require_values("value\n998\n999\n1000\n", "998 999 1000");
+}
+
+#[test]
+fn percentages_keep_their_digits_unless_the_column_mixes_formats() {
+    require_values("value\n25.3%\nNAN\n26.10 %\n", "25.3 - 26.10");
+    require_error(
+        "value\n25.3%\n0.261\n",
+        "line 3: \"0.261\" has no percent sign",
+    );
+}
