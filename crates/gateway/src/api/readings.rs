@@ -16,7 +16,7 @@ use pastnet_replica::{
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::documentation::{FormatName, RowFiles};
+use super::documentation::{FormatName, ParquetFile, RowFiles};
 use super::exhibit::{TimeZoneParameter, take_time_zone};
 use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::create_attested_response;
@@ -205,7 +205,7 @@ pub async fn get_readings(
     get,
     path = "/api/v1/export",
     params(DayParameter, SensorFilter, AllRowsParameter),
-    responses(RowFiles)
+    responses(ParquetFile)
 )]
 pub async fn export_day(
     State(gateway): State<Arc<Gateway>>,

@@ -25,9 +25,9 @@ use serde::Deserialize;
 use tokio::task::{JoinSet, block_in_place};
 use utoipa::{IntoParams, ToSchema};
 
-use super::documentation::RowFiles;
+use super::documentation::{TextFiles, TextFormatParameter};
 use super::exhibit::{TimeZoneParameter, take_time_zone};
-use super::readings::{FormatParameter, get_content_type};
+use super::readings::get_content_type;
 use super::selection::{RowSelection, SensorFilter};
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, Parsed, RangeParameters, VerdictParameters};
@@ -468,21 +468,16 @@ fn write_row(
         SummaryParameters,
         TimeZoneParameter,
         VerdictParameters,
-        FormatParameter
+        TextFormatParameter
     ),
-    responses(RowFiles)
+    responses(TextFiles)
 )]
 pub async fn get_summaries(
     State(gateway): State<Arc<Gateway>>,
     mut parameters: Parameters,
     request: request::Parts,
 ) -> ApiResult {
-    let format = parameters.take_fields::<FormatParameter>()?.format.0;
-    if format == Format::Parquet {
-        return Err(ApiError::invalid(
-            "format is \"parquet\"; expected csv or jsonl",
-        ));
-    }
+    let format = Format::from(parameters.take_fields::<TextFormatParameter>()?.format);
     let SummaryParameters { interval, group } = parameters.take_fields()?;
     let zone = take_time_zone(&mut parameters, &gateway.client.get_registry())?;
     let verdicts = (parameters

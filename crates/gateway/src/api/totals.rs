@@ -5,7 +5,6 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::StatusCode;
 use pastnet_client::Series;
-use pastnet_client::rows::Format;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_exhibit::MAX_TOTAL_ATTEMPTS;
 use pastnet_replica::{Attestation, Detail};
@@ -15,11 +14,11 @@ use pastnet_verify::totals::{
 };
 use tokio::task::block_in_place;
 
-use super::documentation::RowFiles;
+use super::documentation::{TextFiles, TextFormat, TextFormatParameter};
 use super::exhibit::{
     TimeZoneParameter, TotalsParameters, reject_request, take_time_zone, take_totals_options,
 };
-use super::readings::{FormatParameter, get_content_type};
+use super::readings::get_content_type;
 use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
@@ -40,9 +39,9 @@ const MAX_REPLICA_LAG_MS: u64 = 5000;
         RangeParameters,
         TimeZoneParameter,
         TotalsParameters,
-        FormatParameter
+        TextFormatParameter
     ),
-    responses(RowFiles)
+    responses(TextFiles)
 )]
 pub async fn get_totals(
     State(gateway): State<Arc<Gateway>>,
@@ -63,15 +62,10 @@ pub async fn get_totals(
     let options = take_totals_options(&mut parameters, variable)?;
     let registry = &selection.catalog.registry;
     let zone = take_time_zone(&mut parameters, registry)?;
-    let format = parameters.take_fields::<FormatParameter>()?.format.0;
+    let TextFormatParameter { format } = parameters.take_fields()?;
     let format_totals = match format {
-        Format::Csv => format_csv,
-        Format::JsonLines => format_json_lines,
-        Format::Parquet => {
-            return Err(ApiError::invalid(
-                "format is \"parquet\"; expected csv or jsonl",
-            ));
-        }
+        TextFormat::Csv => format_csv,
+        TextFormat::Jsonl => format_json_lines,
     };
     parameters.reject_unknown()?;
     let request = (options.resolve(registry, &sites, selection.range_ms.clone(), &zone))
@@ -84,7 +78,7 @@ pub async fn get_totals(
     let text = format_totals(&totals, &UtcOffsets::new(&zone, request.get_range_ms()));
     Ok(create_attested_response(
         &attestation,
-        (get_content_type(format), text),
+        (get_content_type(format.into()), text),
     ))
 }
 

@@ -24,6 +24,17 @@ pub enum Scalar {
     Point(f64, f64),
 }
 
+impl Scalar {
+    /// Returns the number that a text spells, and any other scalar unchanged.
+    pub fn convert_to_number(self) -> Self {
+        let number = match &self {
+            Self::Text(text) => text.parse().ok().filter(|number: &f64| number.is_finite()),
+            _ => None,
+        };
+        number.map_or(self, Self::Number)
+    }
+}
+
 /// A property, reached through zero or more relations.
 #[derive(Clone, Debug, PartialEq)]
 pub struct PropertyPath {
@@ -116,6 +127,15 @@ impl PropertyPath {
             .collect()
     }
 
+    /// Like [`Self::list_values`], with each numeric attribute as a number.
+    pub fn list_sort_values(&self, catalog: &Catalog, entity: Entity<'_>) -> Vec<Scalar> {
+        let values = self.list_values(catalog, entity);
+        match self.value_type {
+            ValueType::Attribute => values.into_iter().map(Scalar::convert_to_number).collect(),
+            _ => values,
+        }
+    }
+
     fn get_value(&self, catalog: &Catalog, entity: Entity<'_>) -> Scalar {
         let convert_time = |time_ms: u64| Scalar::Time(i128::from(time_ms) * NANOSECONDS_PER_MS);
         // These apply to millions of readings, so they bypass the JSON form.
@@ -156,6 +176,13 @@ impl PropertyPath {
 impl Condition {
     fn accepts(&self, value: &Scalar) -> bool {
         match (self, value) {
+            // An attribute that spells no number is neither less nor greater than one.
+            (Self::Compare(orders, Scalar::Number(other)), Scalar::Text(_)) => {
+                orders.contains(&match value.clone().convert_to_number() {
+                    Scalar::Number(number) => number.partial_cmp(other),
+                    _ => None,
+                })
+            }
             (Self::Compare(orders, other), _) => {
                 let is_one_null = (*value == Scalar::Null) != (*other == Scalar::Null);
                 orders.contains(&value.partial_cmp(other).filter(|_| !is_one_null))

@@ -243,7 +243,9 @@ impl<'a> Parser<'a> {
             ),
             _ => return Err(unsupported()),
         };
-        if path.value_type != value_type {
+        if path.value_type != value_type
+            && (path.value_type, value_type) != (ValueType::Attribute, ValueType::Text)
+        {
             return Err(unsupported());
         }
         let filter = Filter::Test(path, condition);
@@ -346,6 +348,16 @@ fn build_comparison(
         {
             "'verified', 'tainted', 'unverifiable' or 'pending'"
         }
+        // `gt '20'` orders numbers as `gt 20` does, but `eq '007'` does not match 7.
+        (ValueType::Attribute, Scalar::Text(_) | Scalar::Number(_)) => {
+            let is_ordering = orders.contains(&Some(Less)) != orders.contains(&Some(Greater));
+            let literal = if is_ordering {
+                literal.convert_to_number()
+            } else {
+                literal
+            };
+            return Ok(Filter::Test(path, Condition::Compare(orders, literal)));
+        }
         (_, Scalar::Null)
         | (ValueType::Text, Scalar::Text(_))
         | (ValueType::Number, Scalar::Number(_))
@@ -353,6 +365,7 @@ fn build_comparison(
             return Ok(Filter::Test(path, Condition::Compare(orders, literal)));
         }
         (ValueType::Text, _) => "a quoted string",
+        (ValueType::Attribute, _) => "a quoted string or a number",
         (ValueType::Number, _) => "a number",
         (ValueType::Time, _) => "an unquoted RFC 3339 time",
         (ValueType::Geometry, _) => "null",

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::IntoResponse;
 use axum::routing::get;
@@ -108,6 +109,7 @@ async fn handle_request(
         &resolver.attestation,
         match resource {
             Resource::Json(value) => Json(value).into_response(),
+            Resource::NullProperty => StatusCode::NO_CONTENT.into_response(),
             Resource::RawValue(Value::String(text)) => text.into_response(),
             Resource::RawValue(value) => value.to_string().into_response(),
         },

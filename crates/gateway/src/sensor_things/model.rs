@@ -31,6 +31,8 @@ pub enum Kind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ValueType {
     Text,
+    /// A column of the sensor table: text that can spell a number.
+    Attribute,
     Number,
     Time,
     Geometry,
@@ -180,7 +182,8 @@ impl Kind {
             "unitOfMeasurement/name" | "unitOfMeasurement/symbol" => Some(ValueType::Text),
             "resultQuality/qualifier" | "resultQuality/rating" => Some(ValueType::Text),
             "resultQuality" | "parameters" | "properties" | "unitOfMeasurement" => None,
-            _ => (path == property || property == "properties").then_some(ValueType::Text),
+            _ if property == "properties" => Some(ValueType::Attribute),
+            _ => (path == property).then_some(ValueType::Text),
         }
     }
 }

@@ -26,6 +26,8 @@ pub enum Resource {
     Json(Value),
     /// The result of `/$value`.
     RawValue(Value),
+    /// A property whose value is null, for which OData specifies 204 No Content.
+    NullProperty,
 }
 
 /// The state of one request.
@@ -170,6 +172,7 @@ impl<'a> Resolver<'a> {
         };
         let member = (names[1..].iter()).try_fold(&property, |value, name| value.get(name));
         Ok(member.map(|value| match is_raw {
+            _ if value.is_null() => Resource::NullProperty,
             true => Resource::RawValue(value.clone()),
             false => Resource::Json(json!({ names[names.len() - 1]: value })),
         }))
@@ -363,7 +366,7 @@ impl<'a> Resolver<'a> {
         {
             let mut keyed: Vec<_> = entities
                 .into_iter()
-                .map(|entity| (path.list_values(catalog, entity), entity))
+                .map(|entity| (path.list_sort_values(catalog, entity), entity))
                 .collect();
             keyed.sort_by(|left, right| {
                 let order = left.0.partial_cmp(&right.0).unwrap_or(Ordering::Equal);

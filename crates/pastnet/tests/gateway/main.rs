@@ -8,6 +8,7 @@ mod common;
 mod feed;
 mod forgeries;
 mod monitoring;
+mod openapi;
 mod recovery;
 mod replica;
 mod selection;

@@ -215,3 +215,28 @@ fn count_is_exact_when_the_order_interleaves_the_datastreams_of_two_sensors() {
     let page = fetch_ok(&cluster, target).parse_json();
     assert_eq!(page["@iot.count"], page["value"].as_array().unwrap().len());
 }
+
+#[test]
+fn numeric_attributes_are_ordered_as_numbers_and_a_null_property_has_no_content() {
+    let cluster = create_cluster_with("id,depth\na,5\nb,100\nc,020\nd,deep\n");
+    for (query, expected) in [
+        ("$filter=properties/depth gt 10", "b c"),
+        ("$filter=properties/depth le '20'", "a c"),
+        ("$filter=properties/depth eq 20", "c"),
+        ("$filter=properties/depth eq '20'", ""),
+        ("$filter=properties/depth ne 20", "a b d"),
+        ("$filter=startswith(properties/depth,'0')", "c"),
+        ("$orderby=properties/depth desc", "b c a d"),
+    ] {
+        let things = fetch_entities(&cluster, &format!("/sta/v1.1/Things?{query}"));
+        let ids = things
+            .iter()
+            .map(|thing| thing["@iot.id"].as_str().unwrap());
+        assert_eq!(Vec::from_iter(ids).join(" "), expected, "{query}");
+    }
+    for suffix in ["", "/$value"] {
+        let target = format!("/sta/v1.1/Datastreams('a:0')/phenomenonTime{suffix}");
+        let response = send_request(&cluster, &target);
+        assert_eq!((response.status, response.body.as_str()), (204, ""));
+    }
+}
