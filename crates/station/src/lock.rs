@@ -3,9 +3,8 @@
 //! A pid file goes stale, and its pid may be reused. A POSIX record lock ends with its process,
 //! and `F_GETLK` returns the pid of the present holder.
 
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::io::ErrorKind;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -57,9 +56,6 @@ pub fn find_lock_holder(path: &Path) -> Result<Option<u32>> {
 }
 
 pub fn create_private_directory(directory: &Path) -> Result<()> {
-    let result = DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(directory);
+    let result = pastnet_storage::OsFileSystem::open(directory).map(drop);
     result.with_context(|| format!("cannot create {}", directory.display()))
 }

@@ -105,13 +105,18 @@ async fn handle_request(
     let resource = resolver
         .resolve_path(&segments, parameters, &format!("{root_url}/{encoded_path}"))
         .await?;
-    Ok(create_attested_response(
+    let is_null = matches!(resource, Resource::NullProperty);
+    let mut response = create_attested_response(
         &resolver.attestation,
         match resource {
             Resource::Json(value) => Json(value).into_response(),
-            Resource::NullProperty => StatusCode::NO_CONTENT.into_response(),
+            Resource::NullProperty => ().into_response(),
             Resource::RawValue(Value::String(text)) => text.into_response(),
             Resource::RawValue(value) => value.to_string().into_response(),
         },
-    ))
+    );
+    if is_null && resolver.attestation.has_quorum() {
+        *response.status_mut() = StatusCode::NO_CONTENT;
+    }
+    Ok(response)
 }
