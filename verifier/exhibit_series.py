@@ -29,6 +29,13 @@ LENGTHS = {
     ("in", "inch", "inches"): 254,
 }
 ANNOTATIONS = "flag", "exclude", "offset"
+WEEKDAYS = "monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"
+RESET_SCHEDULE = (
+    rf"(daily|weekly (?P<weekday>{'|'.join(WEEKDAYS)})"
+    r"|(monthly |yearly (?P<month>0[1-9]|1[0-2])-)(?P<day>0[1-9]|1[0-9]|2[0-8]))"
+    r" (?P<time>([01][0-9]|2[0-3]):[0-5][0-9])"
+    r"(?P<offset>(?!-00:00)[+-]([01][0-9]|2[0-3]):[0-5][0-9])"
+)
 QUALIFIER_WORDS = "excluded", "offset", "shifted", "outside_rating", "overflow"
 
 
@@ -181,6 +188,22 @@ class Rating:
         return Number(discharge, scale)
 
 
+def parse_counter_effect(content: JsonValue, has_end: bool) -> tuple[str, JsonValue]:
+    """Returns its kind, and its number and unit, the text of its schedule, or None."""
+    if content in ("accept", "drop"):
+        require(has_end, f"the range of {content!r} has no end")
+        return content, None
+    ((kind, value),) = content.items()
+    if kind == "reset_schedule":
+        require(re.fullmatch(RESET_SCHEDULE, value), f"the reset schedule {value!r} is invalid")
+        return kind, value
+    require(kind in ("max_flow", "estimate"), f"the effect {kind!r} is unknown")
+    require(has_end or kind == "max_flow", "the range of an estimate has no end")
+    number, unit = get_members(value, "value", "unit")
+    require(parse_number(number).mantissa >= 0, f"the {kind} is negative")
+    return kind, (parse_number(number), get_text(unit))
+
+
 class SeriesEntry:
     """The entry of a series record. Raises ValueError if it is invalid."""
 
@@ -214,6 +237,8 @@ class SeriesEntry:
             case "meter_change":
                 members = get_members(content, "last", "first")
                 return [None if item is None else parse_number(item) for item in members]
+            case "counter":
+                return parse_counter_effect(content, self.to_ms < NEVER)
             case "withdrawal":
                 require(re.fullmatch("[0-9a-f]{64}", content), f"{content!r} is not a record id")
                 return content

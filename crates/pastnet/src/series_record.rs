@@ -62,6 +62,7 @@ pub fn describe_entry(entry: &SeriesEntry) -> String {
             format!("meter change ({last} to {first})")
         }
         SeriesEffect::MeterChange { .. } => "meter change".to_owned(),
+        SeriesEffect::Counter(effect) => effect.to_string(),
         SeriesEffect::Withdrawal(id) => return format!("withdrawal of {}", format_short_id(id)),
     };
     let end = (entry.to_ms).map(|to_ms| format!(" to {}", format_timestamp(to_ms)));

@@ -31,6 +31,7 @@ pub(crate) fn get_effect_name(effect: &SeriesEffect) -> &'static str {
         SeriesEffect::Exclude => "exclusion",
         SeriesEffect::Offset(_) => "offset",
         SeriesEffect::MeterChange { .. } => "meter change",
+        SeriesEffect::Counter(effect) => effect.get_name(),
         SeriesEffect::Withdrawal(_) => "withdrawal",
     }
 }

@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use pastnet_protocol::{Decimal, SensorId};
 use serde::{Deserialize, Serialize};
 
+use super::CounterEffect;
 use crate::Hash;
 
 /// The most points of a rating: 0.01 ft steps over 200 ft.
@@ -61,6 +62,7 @@ pub enum SeriesEffect {
         /// The new register's first value.
         first: Option<Decimal>,
     },
+    Counter(CounterEffect),
     /// Cancels the series record with this id.
     Withdrawal(#[serde(with = "hex")] Hash),
 }
@@ -188,6 +190,7 @@ impl SeriesEntry {
                 self.variable
             )),
             (SeriesEffect::Rating(rating), _) => rating.validate(),
+            (SeriesEffect::Counter(effect), to_ms) => effect.validate(to_ms.is_some()),
             (SeriesEffect::Flag(text), _) => validate_flag(text),
             _ => Ok(()),
         }
