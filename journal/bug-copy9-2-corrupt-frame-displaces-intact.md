@@ -5,7 +5,6 @@
   dropped instead, none was.
 - **Cause.** From reading: `Spool::append` identifies a frame by its blocks. The corrupt frame makes them confirmed, so the intact one gets a receipt
   and is not stored.
-- **Fix.** Open; no change was tried. A relay outside the cell cannot check a link tag, and storing every copy would let retransmissions fill the
-  spool. A radio's own checksum drops accidental corruption.
-- **Test.** The expected failure `copy9-2`.
-- **Cost.** None.
+- **Fix.** The [new spool](spool.md) stores every frame that gets a receipt. We had feared that retransmissions would fill it, which held only for its old limit.
+- **Test.** `readings_verify_although_a_copy_with_a_corrupt_link_tag_precedes_each_frame`.
+- **Cost.** The probes of slow sensors take space on disk.

@@ -21,3 +21,6 @@ four packets and the reply, and each miss costs a timeout. No case asserts that.
 The two tests `*_gives_a_receipt_for_a_fragmented_frame` matched only the untagged receipt, and now require one that the sensor accepts.
 
 **Cost.** After eight consecutive timeouts, also in a jam, such a sensor sends two frames per timeout instead of one.
+
+**Later.** A tagged receipt covers every byte of its frame, so the sensor refuses one for fragments of two frames. The relay now gives it at the first reassembly, which serves firmware 0.5.0 on LoRa and
+under packet loss. An untagged receipt names only the link tag, and still needs two.

@@ -131,6 +131,8 @@ class SensorHistory:
     # The indices that the sensor removed from a full buffer, and the readings per witness window.
     evicted_indices: set[int] = field(default_factory=set)
     deferred_indices: set[int] = field(default_factory=set)
+    # Whether a fault may forge the sensor's custody receipts, or destroy the frames that have them.
+    may_lose_custody: bool = False
     window_length: int = 1
     declarations: list[Declaration] = field(default_factory=list)
     service_ends: list[Declaration] = field(default_factory=list)
@@ -234,6 +236,7 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
             sensor.window_length = event["window_length"]
             sensor.stations = cells[event["cell"]]
             sensor.can_finish = not event["is_isolated"]
+            sensor.may_lose_custody = event.get("may_lose_custody", False)
             sensor.copies_from_ms = event.get("copies_from_ms") or math.inf
             sensor.certificate_loss_from_ms = event.get("certificate_loss_from_ms") or math.inf
         elif kind == "destroyed":

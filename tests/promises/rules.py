@@ -456,7 +456,8 @@ class Checker:
     def check_liveness(self, answer: Answer, sensor: SensorHistory) -> None:
         """After the faults, every reading of an intact sensor is acked and has its verdict.
 
-        A reading that the sensor evicted without an ack may be lost, with its window's verdicts.
+        After a fault of custody, a reading that the sensor evicted without an ack may be lost, with
+        its window's verdicts.
         """
         self.finished_sensors.add(answer.sensor)
         self.report.counts.update(f"finally {row.verdict}" for row in answer.rows)
@@ -471,7 +472,8 @@ class Checker:
         elif sensor.can_finish and not sensor.theft:
             decided = {row.reading for row in answer.rows if row.verdict != "pending"}
             lost = sensor.taken.keys() - {row.reading for row in answer.rows}
-            lost_indices = {reading.sensor_index for reading in lost} & sensor.evicted_indices
+            losable_indices = sensor.evicted_indices if sensor.may_lose_custody else set()
+            lost_indices = {reading.sensor_index for reading in lost} & losable_indices
             for reading in sensor.taken:
                 if reading in decided and reading in sensor.acked:
                     continue

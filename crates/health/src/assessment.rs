@@ -366,6 +366,8 @@ impl<'a> Assessor<'a> {
                 .filter(|_| bytes_per_day > 0.0)
                 .map(|bytes| (bytes as f64 / bytes_per_day) as u64),
             spooled_frames: observation.map(|observation| observation.status.relay.spooled_frames),
+            spool_hours: observation
+                .and_then(|observation| Some(observation.status.relay.spool_hours? as u64)),
         };
         let tolerance_ms = self.registry.parameters().clock_tolerance_ms;
         let lora_problem =

@@ -123,6 +123,8 @@ pub struct StationHealth {
     /// Free disk space divided by the expected growth of the station's sealed segments.
     pub disk_days_left: Option<u64>,
     pub spooled_frames: Option<u64>,
+    /// The further hours of an outage for which the station's spool would take all frames that it hears.
+    pub spool_hours: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]

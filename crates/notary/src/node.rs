@@ -435,7 +435,7 @@ impl StationLogic for Node {
             awaits_time_confirmation: !self.notaries.is_empty()
                 && !self.station.keys.is_clock_plausible(now),
             disk_available_bytes: self.station.data.get_available_bytes(),
-            relay: self.relay.get_status(),
+            relay: self.relay.get_status(now),
             slots: (self.notaries.values())
                 .map(|notary| notary.get_status(&notary.create_context(&self.station, now)))
                 .collect(),

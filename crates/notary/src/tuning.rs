@@ -3,7 +3,7 @@
 use pastnet_protocol::CellId;
 use serde::{Deserialize, Serialize};
 
-/// Timing parameters of one station. No value affects safety.
+/// Timing parameters and the spool's limits of one station. No value affects safety.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -26,6 +26,10 @@ pub struct Tuning {
     pub packing_age_ms: u64,
     /// A proposal up to this size is sent whole, and a larger one as an outline.
     pub max_whole_proposal_bytes: usize,
+    /// The relay's spool may take this share of the space that the disk's other files leave.
+    pub spool_disk_percent: u8,
+    /// A further limit of the spool's size.
+    pub max_spool_bytes: Option<u64>,
 }
 
 impl Default for Tuning {
@@ -39,6 +43,8 @@ impl Default for Tuning {
             urgent_testimony_interval_ms: 1000,
             packing_age_ms: 80_000,
             max_whole_proposal_bytes: 8192,
+            spool_disk_percent: 50,
+            max_spool_bytes: None,
         }
     }
 }

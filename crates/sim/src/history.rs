@@ -162,6 +162,9 @@ pub struct SensorFacts {
     pub has_healthy_relay: bool,
     /// Whether faults without an end may keep the sensor from reaching any station.
     pub is_isolated: bool,
+    /// Whether a fault may forge the sensor's custody receipts, or destroy the frames that have them.
+    #[serde(default)]
+    pub may_lose_custody: bool,
     /// From this time a captured member of the cell may add uncertified copies of a reading.
     #[serde(default)]
     pub copies_from_ms: Option<u64>,

@@ -51,6 +51,9 @@ const STATION_METRICS: &[Metric<StationReport>] = &[
     ("pastnet_relay_dropped_frames_total", "Frames dropped at a limit.", |report| convert_count(report.status.relay.dropped_frames)),
     ("pastnet_relay_timed_out_frames_total", "Frames without a reply.", |report| convert_count(report.status.relay.timed_out_frames)),
     ("pastnet_relay_spooled_frames", "Frames in the spool.", |report| convert_count(report.status.relay.spooled_frames)),
+    ("pastnet_relay_spool_bytes", "Size of the spool on disk.", |report| convert_count(report.status.relay.spool_bytes)),
+    ("pastnet_relay_spool_capacity_bytes", "The spool's share of the disk.", |report| convert_count(report.status.relay.spool_capacity_bytes?)),
+    ("pastnet_relay_spool_remaining_seconds", "Further outage for which the spool takes all frames.", |report| Some(report.status.relay.spool_hours? * 3600.0)),
 ];
 
 #[rustfmt::skip]

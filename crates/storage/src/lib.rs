@@ -14,7 +14,7 @@ mod store;
 pub use file_system::{
     File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFileSystem, PowerLoss, get_os_sync_count,
 };
-pub use log::{Location, Log, Recovery};
+pub use log::{Location, Log, RECORD_HEADER_BYTES, Recovery};
 pub use segment::{
     Leaf, Leaves, MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_BYTES, MAX_SEGMENT_LEAF_BYTES,
     MAX_SEGMENT_LEAVES, Segment, SegmentReader,

@@ -36,6 +36,13 @@ pub struct RelayStatus {
     pub timed_out_frames: u64,
     /// Frames in the spool now.
     pub spooled_frames: u64,
+    /// The size of the spool on disk.
+    pub spool_bytes: u64,
+    /// The spool's share of the disk, if the free space is known.
+    pub spool_capacity_bytes: Option<u64>,
+    /// The further hours of an outage for which the spool would take all frames that the radio has
+    /// lately heard. `None` without such frames.
+    pub spool_hours: Option<f64>,
     pub lora: LoraStatus,
 }
 

@@ -76,6 +76,17 @@ impl Quotas {
             && usage.repair[slot] < MAX_PER_REPAIR_PEER_AND_SENSOR / divisor
     }
 
+    /// Returns true if two thirds are used of a quota that the holes in a backlog from `origin` take.
+    pub fn is_nearly_exhausted(&self, origin: SlotId, usage: &SensorUsage) -> bool {
+        [
+            (usage.origin[origin], MAX_PER_SENSOR),
+            (self.origin[origin], MAX_PER_ORIGIN),
+            (self.open_vouches, MAX_OPEN_VOUCHES),
+        ]
+        .iter()
+        .any(|(count, limit)| *count >= limit / 3 * 2)
+    }
+
     /// Returns true if this notary may vouch for one more window of the sensor. No sensor takes more
     /// than remains free, so each stolen one leaves half of that to the others.
     pub fn has_vouch_capacity(&self, usage: &SensorUsage) -> bool {

@@ -1,9 +1,10 @@
 //! The keys with which a relay authenticates its custody receipts. A member of a sensor's cell derives
 //! them. Any other relay fetches and stores them while it has a backhaul, because it needs them without one.
-//! It cannot check them, so it fetches them from `k + 1` members and uses them in turn.
+//! It cannot check them, so it fetches them from `k + 1` members and uses the one that the sensor accepts.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
@@ -18,8 +19,14 @@ use crate::message::PeerMessage;
 /// A version byte, the map of each sensor's [`FetchedKey`]s in postcard encoding, and the hash of both.
 const FILE_NAME: &str = "custody-keys";
 const FILE_VERSION: u8 = 1;
-/// The interval between two requests for one cell, and between two writes of the file.
+/// The interval between two requests for one cell.
 const FETCH_INTERVAL_MS: u64 = 10_000;
+/// The least time between two writes of the file.
+const STORE_INTERVAL_MS: u64 = 1000;
+/// Less than a sensor's timeout in an outage.
+const MIN_TIMEOUT_MS: u64 = 3000;
+/// About the least size of a block in a frame, with its witnesses.
+const MIN_BLOCK_BYTES: usize = 16;
 /// The most sensors in one request. The others are requested after their next frames.
 const MAX_REQUEST_SENSORS: usize = 1024;
 /// A relay lacks the records of other cells' sensors, so a captured member can answer for any number.
@@ -31,6 +38,30 @@ struct FetchedKey {
     member: StationId,
     slot: u8,
     key: Key,
+}
+
+/// What a sensor's frames tell about the receipts for them.
+#[derive(Default)]
+struct Selection {
+    refusal_count: usize,
+    last_frame_ms: u64,
+    /// The first indices with which a frame can continue after the newest blocks so far.
+    next_indices: Range<u64>,
+}
+
+impl Selection {
+    /// After a valid receipt a sensor sends further blocks at once, or its next sample. After an invalid
+    /// one it waits for a timeout, and then repeats blocks or skips to its latest ones.
+    fn record_frame(&mut self, frame: &Frame<'_>, now_ms: u64) {
+        let first_index = u64::from(frame.first_index().unwrap_or(0));
+        let has_waited =
+            now_ms >= std::mem::replace(&mut self.last_frame_ms, now_ms) + MIN_TIMEOUT_MS;
+        self.refusal_count += usize::from(has_waited && !self.next_indices.contains(&first_index));
+        if has_waited || first_index >= self.next_indices.start {
+            let max_block_count = (frame.block_bytes().len() / MIN_BLOCK_BYTES).max(1);
+            self.next_indices = first_index + 1..first_index + 1 + max_block_count as u64;
+        }
+    }
 }
 
 /// The sensors of one cell whose keys are needed.
@@ -52,7 +83,10 @@ pub struct CustodyKeys {
     slot_secrets: BTreeMap<CellId, SlotSecret>,
     /// At most one key per sensor and member.
     fetched_keys: BTreeMap<SensorId, Vec<FetchedKey>>,
+    selections: BTreeMap<SensorId, Selection>,
     is_dirty: bool,
+    /// The earliest time of the next write of the file.
+    store_ms: u64,
     next_requests: BTreeMap<CellId, NextRequest>,
     sent_requests: BTreeMap<CellId, SentRequest>,
     fetch_ms: u64,
@@ -69,20 +103,24 @@ impl CustodyKeys {
             data,
             slot_secrets: BTreeMap::new(),
             fetched_keys: fetched_keys.unwrap_or_default(),
+            selections: BTreeMap::new(),
             is_dirty: false,
+            store_ms: 0,
             next_requests: BTreeMap::new(),
             sent_requests: BTreeMap::new(),
             fetch_ms: 0,
         }
     }
 
-    /// Returns the key for the receipt of `frame`. The link tag selects among fetched keys, so a wrong
-    /// one invalidates only its share of the receipts.
-    pub fn find_key(&mut self, io: &RelayIo<'_>, frame: &Frame<'_>) -> Option<CustodyKey> {
+    /// Returns the key for the receipt of `frame`. The relay keeps to one fetched key until the sensor
+    /// seems to have refused a receipt, and then tries the next.
+    pub fn select_key(&mut self, io: &RelayIo<'_>, frame: &Frame<'_>) -> Option<CustodyKey> {
         self.derive_key(io, frame.sensor()).or_else(|| {
             let keys = self.fetched_keys.get(&frame.sensor())?;
-            let key_index = usize::from(frame.link_tag()[2]).checked_rem(keys.len())?;
-            let FetchedKey { slot, key, .. } = keys[key_index];
+            let selection = self.selections.entry(frame.sensor()).or_default();
+            selection.record_frame(frame, io.now.monotonic_ms);
+            let FetchedKey { slot, key, .. } =
+                keys[selection.refusal_count.checked_rem(keys.len())?];
             Some(CustodyKey { slot, key })
         })
     }
@@ -163,19 +201,20 @@ impl CustodyKeys {
         }
     }
 
-    /// Stores the new keys and sends the next requests, if [`FETCH_INTERVAL_MS`] have passed.
+    /// Stores the new keys, and sends the next requests if [`FETCH_INTERVAL_MS`] have passed.
     pub fn run_maintenance(&mut self, io: &mut RelayIo<'_>) {
-        if io.now.monotonic_ms < self.fetch_ms {
-            return;
-        }
-        self.fetch_ms = io.now.monotonic_ms + FETCH_INTERVAL_MS;
-        if self.is_dirty {
+        if self.is_dirty && io.now.monotonic_ms >= self.store_ms {
+            self.store_ms = io.now.monotonic_ms + STORE_INTERVAL_MS;
             let mut bytes = encode_versioned(FILE_VERSION, &self.fetched_keys);
             bytes.extend(hash_leaf(&bytes));
             let result = (self.data.replace_secret_file(FILE_NAME, &bytes))
                 .inspect_err(|error| tracing::warn!(%error, "cannot store the custody keys"));
             self.is_dirty = result.is_err();
         }
+        if io.now.monotonic_ms < self.fetch_ms {
+            return;
+        }
+        self.fetch_ms = io.now.monotonic_ms + FETCH_INTERVAL_MS;
         for (cell, NextRequest { origin, sensors }) in std::mem::take(&mut self.next_requests) {
             if sensors.is_empty() {
                 continue;

@@ -6,6 +6,7 @@ mod admission;
 mod broadcast;
 mod custody_keys;
 mod pacing;
+mod receipts;
 mod spool;
 mod substitutes;
 mod usage;
@@ -18,8 +19,7 @@ use pastnet_evidence::Registry;
 use pastnet_protocol::lora::RECEIVE_DELAYS_MS;
 use pastnet_protocol::{
     CellId, Frame, FrameMode, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES, MAX_REPLY_BYTES, SensorId,
-    StationId, WindowLayout, encode_custody_receipt, encode_negative_ack, encode_tagged_receipt,
-    split_datagram,
+    StationId, encode_negative_ack, split_datagram,
 };
 use smallvec::SmallVec;
 
@@ -27,7 +27,8 @@ use self::admission::Admission;
 use self::broadcast::Broadcasts;
 use self::custody_keys::CustodyKeys;
 use self::pacing::{BacklogWindow, Charge};
-use self::spool::{Custody, Destination, Spool, SpooledFrame, get_destination};
+use self::receipts::Receipts;
+use self::spool::{Destination, Spool, SpooledFrame, get_destination};
 use self::substitutes::Substitutes;
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S, compress_backlog, is_backlog};
 use crate::frame_list::Receiver;
@@ -121,7 +122,7 @@ pub(crate) struct Relay {
     /// The encoded fresh requests that wait until `forward_ms`.
     held_forwards: Vec<(StationId, Vec<u8>)>,
     forward_ms: u64,
-    receipts: Vec<(SocketAddr, Vec<u8>)>,
+    receipts: Receipts,
     /// LoRa replies that wait for their frame's first receive window to pass, by the end of that wait.
     deferred_replies: BTreeMap<(u64, SensorId), (Sender, Vec<u8>)>,
     commit_ms: u64,
@@ -138,25 +139,27 @@ impl Relay {
             broadcasts: Broadcasts::default(),
             unreachable_ms: BTreeMap::new(),
             waiting_since_ms: BTreeMap::new(),
-            spool: Spool::open(station.data.clone(), station.config.station)?,
+            spool: Spool::open(
+                station.data.clone(),
+                station.config.station,
+                station.config.tuning,
+                station.now.monotonic_ms,
+            )?,
             custody_keys: CustodyKeys::open(station.data.clone()),
             substitutes: Substitutes::default(),
             windows: BTreeMap::new(),
             drain_ms: u64::MAX,
             held_forwards: Vec::new(),
             forward_ms: u64::MAX,
-            receipts: Vec::new(),
+            receipts: Receipts::default(),
             deferred_replies: BTreeMap::new(),
             commit_ms: u64::MAX,
             status: RelayStatus::default(),
         })
     }
 
-    pub fn get_status(&self) -> RelayStatus {
-        RelayStatus {
-            spooled_frames: self.spool.frame_count() as u64,
-            ..self.status.clone()
-        }
+    pub fn get_status(&self, now: Now) -> RelayStatus {
+        (self.spool).complete_status(self.status.clone(), now.monotonic_ms)
     }
 
     pub fn get_next_timeout(&self) -> u64 {
@@ -184,6 +187,7 @@ impl Relay {
             return self.status.invalid_frames += 1;
         };
         self.custody_keys.record_frame(io, &frame);
+        self.spool.forecast.record_frame(&frame);
         let sender = Sender {
             address,
             sensor: frame.sensor(),
@@ -330,6 +334,15 @@ impl Relay {
             _ => drop(self.waiting_since_ms.remove(&pending.destination.0)),
         }
         if let Some(pending) = self.pending[offset].take() {
+            // After a deferral the window holds one frame. A second one may be due to that frame's sensor.
+            if let (PeerMessage::Deferred { .. }, FrameSource::Spool(entries)) =
+                (message, &pending.source)
+                && let [probe] = entries[..]
+                && !self.is_cell_silent(&pending)
+            {
+                let now_s = (io.now.monotonic_ms / 1000) as u32;
+                (self.spool).postpone_sensor(pending.destination.1, probe.sensor, now_s);
+            }
             self.finish_pending(io, pending, !is_deferred, is_deferred);
         }
         while self.pending.front().is_some_and(Option::is_none) {
@@ -368,8 +381,8 @@ impl Relay {
             FrameSource::Spool(entries) => entries.into_iter().for_each(|entry| match is_settled {
                 true => self.spool.remove_frame(entry),
                 // The frame is not the cause of an outage.
-                false if is_cell_silent => self.spool.restore_frame(destination, entry),
-                false => self.spool.requeue_frame(destination, entry, retry_s),
+                false if is_cell_silent => self.spool.restore_frame(destination.1, entry),
+                false => self.spool.requeue_frame(destination.1, entry, retry_s),
             }),
         }
     }
@@ -429,9 +442,7 @@ impl Relay {
         if io.now.monotonic_ms >= self.commit_ms {
             self.commit_ms = u64::MAX;
             self.spool.commit()?;
-            for (address, receipt) in self.receipts.drain(..) {
-                io.outbox.transmit(address, &receipt);
-            }
+            self.receipts.transmit_receipts(io.outbox);
         }
         Ok(())
     }
@@ -460,7 +471,9 @@ impl Relay {
         }
         self.admission.usage.decay_counters();
         self.drain_ms = now_ms;
-        self.spool.compact()
+        let is_recent = |since_ms: &u64| now_ms - since_ms < UNREACHABLE_AFTER_MS;
+        let is_cell_reachable = |cell| self.waiting_since_ms.get(&cell).is_none_or(is_recent);
+        self.spool.run_maintenance(now_ms, is_cell_reachable)
     }
 
     fn spool_frame(
@@ -474,30 +487,13 @@ impl Relay {
         if frame.is_empty() || frame.ack_request().range.is_some() {
             return false;
         }
-        let parameters = io.registry.parameters();
-        let layout = (io.registry.get_sensor(frame.sensor())).map(|sensor| WindowLayout {
-            slot_count: parameters.quorum.slot_count() as u8,
-            window_length: sensor.window_length,
-            witness_length: parameters.witness_length,
-        });
-        let Some(custody) = self
-            .spool
-            .append(frame, layout, sender.is_reassembled, retry_s)
-        else {
+        if !self.spool.append(frame, retry_s, io.now.monotonic_ms) {
             self.status.dropped_frames += 1;
             return false;
-        };
-        if custody == Custody::Confirmed {
-            let mut receipt = [0; MAX_REPLY_BYTES];
-            let key = (frame.ack_request().needs_receipt_tag)
-                .then(|| self.custody_keys.find_key(io, frame));
-            let length = match key.flatten() {
-                Some(key) => encode_tagged_receipt(frame, &key, &mut receipt),
-                None => encode_custody_receipt(frame, &mut receipt),
-            };
-            self.receipts
-                .push((sender.address, receipt[..length].to_vec()));
         }
+        let key = (frame.ack_request().needs_receipt_tag)
+            .then(|| self.custody_keys.select_key(io, frame));
+        self.receipts.add_receipt(sender, frame, key.flatten());
         self.commit_ms = (self.commit_ms).min(io.now.monotonic_ms + SPOOL_COMMIT_DELAY_MS);
         true
     }
@@ -515,23 +511,25 @@ impl Relay {
         }
         self.drain_ms = u64::MAX;
         let now_s = (now_ms / 1000) as u32;
-        let mut destinations = self.spool.list_destinations(now_s);
+        let (mut destinations, mut has_more) = self.spool.list_destinations(now_s);
         destinations.retain(|_| self.pending.len() < MAX_PENDING_FRAMES);
         for destinations in destinations.chunk_by(|left, right| left.0 == right.0) {
-            let get_quota = |&key| {
+            let get_quota = |&key: &Destination| {
                 let receiver = self
                     .substitutes
                     .find_receiver(io, key)
                     .unwrap_or(io.station);
                 let window = self.windows.entry((key, receiver)).or_default();
-                (key, window.get_spool_quota(now_ms))
+                (key.1, window.get_spool_quota(now_ms))
             };
-            let quotas = destinations.iter().map(get_quota).collect();
-            let (lists, has_more) = self.spool.take_frames(quotas, now_s, &mut find_state);
-            if has_more {
-                self.drain_ms = now_ms + DRAIN_DELAY_MS;
-            }
-            for (destination @ (cell, _), (entries, frames)) in lists {
+            let (cell, quotas) = (
+                destinations[0].0,
+                destinations.iter().map(get_quota).collect(),
+            );
+            let (lists, is_cut) = self.spool.take_frames(cell, quotas, now_s, &mut find_state);
+            has_more |= is_cut;
+            for (origin, (entries, frames)) in lists {
+                let destination = (cell, origin);
                 let receiver = self
                     .substitutes
                     .find_receiver(io, destination)
@@ -554,6 +552,9 @@ impl Relay {
                 };
                 io.outbox.send(receiver, &message);
             }
+        }
+        if has_more {
+            self.drain_ms = now_ms + DRAIN_DELAY_MS;
         }
     }
 

@@ -292,10 +292,20 @@ impl Origin {
         }
         let (number, initial_count, mut is_deferred) =
             (self.next.number, self.next.frame_count, false);
-        for frame in frames {
+        let ledger = io.ledger;
+        let runs = frames.chunk_by(|left, right| left.sensor() == right.sensor());
+        let frames = runs.flat_map(|run| {
+            let is_halted = ledger.has_too_many_holes(run[0].sensor(), context.now.wall_ms);
+            run.iter().map(move |frame| (frame, is_halted))
+        });
+        for (frame, is_halted) in frames {
+            let is_in_hole = |index| ledger.is_in_hole(frame.sensor(), index);
+            if is_halted && !frame.first_index().is_none_or(is_in_hole) {
+                is_deferred = true;
+                continue;
+            }
             let is_orphaned =
                 frame.origin() != context.membership.slot.0 || !io.saver.rekeys.has_own_keys(frame);
-            let ledger = io.ledger;
             if is_orphaned {
                 is_deferred |= !(context.is_ready()
                     && self.has_capacity(context)

@@ -53,6 +53,8 @@ pub struct TestCell {
     pub tuning: Tuning,
     /// Whether each sensor takes a reading every second.
     pub is_sampling: bool,
+    /// Whether a copy with a corrupt link tag precedes each frame on the radio.
+    pub sends_corrupt_copies: bool,
     /// The numbers of the sensors to which `is_sampling` applies.
     pub sampled_sensors: Range<usize>,
     pub acked_count: usize,
@@ -113,6 +115,7 @@ impl TestCell {
             filter: Box::new(|_, _, _| true),
             tuning: Tuning::default(),
             is_sampling: true,
+            sends_corrupt_copies: false,
             sampled_sensors: 0..usize::MAX,
             acked_count: 0,
             transmission_times_ms: Vec::new(),
@@ -361,6 +364,11 @@ impl TestCell {
                     .position(|station| station.node.is_some())
                     .unwrap();
                 let source = SocketAddr::from(([127, 0, 0, 1], number as u16));
+                if self.sends_corrupt_copies {
+                    let datagram = &mut frame[..transmission.length].to_vec();
+                    datagram[transmission.length - 1] ^= 1;
+                    self.handle_input(relay, Input::Radio { source, datagram });
+                }
                 self.handle_input(
                     relay,
                     Input::Radio {

@@ -208,7 +208,7 @@ fn fragments_of_two_frames_get_no_receipt_and_do_not_displace_the_intact_frame()
         (&[&retry[0], &next[1]], (0, 1)),
         (&[&first[0], &retry[1]], (0, 1)),
         (&[&retry[0], &retry[1]], (1, 1)),
-        (&[&first[0], &first[1]], (1, 0)),
+        (&[&first[0], &first[1]], (1, 1)),
         (&[&next[0]], (0, 0)),
     ];
     for (step_index, (packets, expected)) in steps.into_iter().enumerate() {
@@ -221,6 +221,19 @@ fn fragments_of_two_frames_get_no_receipt_and_do_not_displace_the_intact_frame()
     cell.now_ms += 3000;
     count_receipts(&mut cell, &[&next[1]]);
     assert_eq!(count_spooled_frames(&cell), spooled_count);
+}
+
+#[test]
+fn readings_verify_although_a_copy_with_a_corrupt_link_tag_precedes_each_frame() {
+    let mut cell = start_cell();
+    cell.run_for(10_000);
+    cell.sends_corrupt_copies = true;
+    (4..STATION_COUNT).for_each(|index| cell.stations[index].node = None);
+    cell.run_for(400_000);
+    let sensor = &cell.sensors[0];
+    assert!(sensor.next_index() > sensor.buffered_block_count() + 100);
+    (4..STATION_COUNT).for_each(|index| cell.restart(index));
+    assert_every_reading_sealed(&mut cell);
 }
 
 #[test]
@@ -428,6 +441,23 @@ fn wrong_custody_keys_of_k_members_do_not_void_all_receipts() {
     assert!(
         receipt_count > 50 && requests.is_empty(),
         "{receipt_count} receipts"
+    );
+}
+
+#[test]
+fn relay_keeps_to_the_custody_key_that_the_sensor_accepts() {
+    let [valid_count, mixed_count] = [[false; 3], [true, true, false]].map(|are_obsolete| {
+        let mut relay = OutsideRelay::start();
+        let (requests, _) = relay.run_radio(60);
+        for (request, is_obsolete) in requests[requests.len() - 3..].iter().zip(are_obsolete) {
+            relay.answer_request(request, is_obsolete);
+        }
+        run_node(&mut relay.node, &mut relay.now, Input::Timeout, 1100);
+        relay.restart().run_radio(900).1
+    });
+    assert!(
+        valid_count > 500 && 10 * mixed_count > 9 * valid_count,
+        "{mixed_count} receipts instead of {valid_count}"
     );
 }
 

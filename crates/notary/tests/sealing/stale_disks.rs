@@ -119,6 +119,10 @@ fn unreadable_sector_in_any_log_does_not_stop_the_station() {
     for directory in ["cell-0/log/", "registry/", "spool/"] {
         let mut cell = start_cell();
         store_declaration(&mut cell);
+        // The relay creates its log in an outage.
+        (4..STATION_COUNT).for_each(|index| cell.stations[index].node = None);
+        cell.run_for(30_000);
+        (4..STATION_COUNT).for_each(|index| cell.restart(index));
         cell.run_for(5000);
         let data = &cell.stations[0].data;
         let mut names = data.list_all_files().into_iter().map(|(name, _)| name);

@@ -292,8 +292,18 @@ fn format_report(report: &StatusReport<'_>) -> String {
         (
             "Least disk left",
             format_figure(
-                stations.filter_map(|station| station.disk_days_left).min(),
+                stations
+                    .clone()
+                    .filter_map(|station| station.disk_days_left)
+                    .min(),
                 "days",
+            ),
+        ),
+        (
+            "Least spool left",
+            format_figure(
+                stations.filter_map(|station| station.spool_hours).min(),
+                "hours of outage",
             ),
         ),
         (

@@ -64,7 +64,7 @@ pub(super) struct TakenReading {
     pub seen_ms: u64,
     /// Likewise for `retired`.
     pub seen_retired_ms: u64,
-    /// Whether the sensor removed the reading from a full buffer.
+    /// Whether the sensor removed the reading from a full buffer, and a fault may have broken its custody.
     is_evicted: bool,
     is_deferred: bool,
     /// Whether the final query returned the reading.
@@ -221,9 +221,11 @@ impl SensorLog {
         }
     }
 
-    /// Records an eviction, unless the sensor holds too few later readings to have a full buffer.
+    /// Records an eviction that may lose a reading: the sensor holds enough later readings to have a full
+    /// buffer, and its relays' receipts may be worthless.
     pub fn record_eviction(&mut self, index: u32) {
         if let Some(offset) = self.find_taken(index)
+            && self.facts.may_lose_custody
             && self.taken.len() - offset >= MIN_BUFFERED_READINGS
         {
             self.taken[offset].is_evicted = true;
@@ -299,7 +301,8 @@ impl SensorLog {
     /// Returns whether a window of the reading at `offset` may stay incomplete through no fault of
     /// the stations, given the acks until `now_ms`.
     ///
-    /// An evicted block without an ack may never arrive. A destroyed or isolated sensor delivers neither its buffer nor its closing blocks, a
+    /// An evicted block without an ack may never arrive if a fault breaks its custody.
+    /// A destroyed or isolated sensor delivers neither its buffer nor its closing blocks, a
     /// series that starts above index 0 has incomplete first windows, and a thief can fork windows. After a
     /// recovery, too few notaries remain for the windows that a sensor opened with its previous keys.
     /// A window that spans `witness_retention` loses its first blocks to expiry.

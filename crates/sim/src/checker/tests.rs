@@ -111,6 +111,7 @@ fn start_checker() -> Checker {
         window_length: 1,
         has_healthy_relay: true,
         is_isolated: false,
+        may_lose_custody: false,
         copies_from_ms: None,
         certificate_loss_from_ms: None,
         at_ms: 0,
@@ -556,11 +557,12 @@ fn copy_of_a_certified_reading_must_not_be_certified() {
 }
 
 #[test]
-fn unacked_reading_may_be_lost_only_by_eviction_from_a_full_buffer() {
-    for (later_count, is_evicted, expected) in [
-        (20, true, &[][..]),
-        (20, false, &[Rule::Liveness]),
-        (2, true, &[Rule::Liveness]),
+fn unacked_reading_may_be_lost_only_by_eviction_from_a_full_buffer_after_a_fault_of_custody() {
+    for (later_count, is_evicted, may_lose_custody, expected) in [
+        (20, true, true, &[][..]),
+        (20, true, false, &[Rule::Liveness]),
+        (20, false, true, &[Rule::Liveness]),
+        (2, true, true, &[Rule::Liveness]),
     ] {
         let later: Vec<_> = (7..7 + later_count)
             .map(|index| create_reading(index, 110, "2", 110))
@@ -580,7 +582,15 @@ fn unacked_reading_may_be_lost_only_by_eviction_from_a_full_buffer() {
             is_final: true,
             ..create_query(500, rows)
         };
-        assert_rules(events, [Event::Query(query)], expected);
+        let mut checker = start_checker();
+        checker.get_log(SENSOR).unwrap().facts.may_lose_custody = may_lose_custody;
+        for event in events.into_iter().chain([Event::Query(query)]) {
+            checker.observe_event(&event).unwrap();
+        }
+        assert_eq!(
+            Vec::from_iter(checker.violations.counts.into_keys()),
+            expected
+        );
     }
 }
 

@@ -72,13 +72,19 @@ pub fn provision_deployment(
         });
     }
     let deployment = Deployment::create(directory, &spec)?;
-    if let Some(window) = scenario.deployment.batch_window {
-        for station in deployment.list_local_stations()? {
-            let path = station
-                .get_directory()
-                .join(pastnet_station::TUNING_FILE_NAME);
-            std::fs::write(path, format!("batch_window_ms = {}", window.ms))?;
-        }
+    let shape = &scenario.deployment;
+    let settings = [
+        (
+            "batch_window_ms",
+            shape.batch_window.map(|window| window.ms),
+        ),
+        ("max_spool_bytes", shape.max_spool_bytes),
+    ];
+    let lines = settings.map(|(key, value)| value.map(|value| format!("{key} = {value}\n")));
+    let tuning = String::from_iter(lines.into_iter().flatten());
+    for station in deployment.list_local_stations()? {
+        let path = (station.get_directory()).join(pastnet_station::TUNING_FILE_NAME);
+        std::fs::write(path, &tuning)?;
     }
     std::fs::write(directory.join(SCENARIO_FILE_NAME), scenario.to_toml()?)?;
     Ok(deployment)

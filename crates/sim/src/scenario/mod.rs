@@ -77,6 +77,8 @@ pub struct DeploymentShape {
     pub max_delivery_delay: Option<Interval>,
     /// Overrides the stations' batch window.
     pub batch_window: Option<Interval>,
+    /// Limits the spool of each station.
+    pub max_spool_bytes: Option<u64>,
 }
 
 /// One `[[sensors]]` table.

@@ -219,6 +219,7 @@ impl Host {
                     [usize::from(self.station.0) % 3],
                 max_whole_proposal_bytes: [0, Tuning::default().max_whole_proposal_bytes]
                     [usize::from(self.station.0) % 2],
+                max_spool_bytes: self.context.scenario.deployment.max_spool_bytes,
                 ..Tuning::default()
             },
             seed: self.random.random(),

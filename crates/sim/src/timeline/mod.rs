@@ -350,6 +350,22 @@ impl Timeline {
             .any(|fault| fault.impairs_stations() && fault.stations.contains(&station))
     }
 
+    /// Returns whether a relay of `sensor` is captured, loses data or stays impaired, or one of the
+    /// `members` of its cell is captured, which as an origin can discard spooled frames.
+    pub fn may_lose_custody(&self, sensor: &SensorPlan, members: &[StationId]) -> bool {
+        let relays = &sensor.audible_stations;
+        let breaks_custody = |fault: &ScheduledFault| {
+            let affects =
+                |stations: &[StationId]| stations.iter().any(|id| fault.stations.contains(id));
+            (fault.kind.may_lose_certificates() && affects(relays))
+                || (matches!(fault.kind, FaultKind::Capture { .. }) && affects(members))
+        };
+        self.faults.iter().any(breaks_custody)
+            || relays
+                .iter()
+                .any(|relay| self.is_impaired(*relay, NEVER - 1))
+    }
+
     /// Returns whether faults without an end jam `sensor` or impair every station that it hears.
     pub fn is_isolated(&self, sensor: &SensorPlan) -> bool {
         let is_silencing = |fault: &ScheduledFault| {

@@ -332,6 +332,11 @@ impl MemoryFileSystem {
 }
 
 impl FileSystem for MemoryFileSystem {
+    fn get_available_bytes(&self) -> Option<u64> {
+        let state = self.lock();
+        Some((state.faults.capacity_bytes?).saturating_sub(state.disk.get_used_bytes()))
+    }
+
     fn open_file(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {
         let mut state = self.lock();
         state.begin_call()?;

@@ -158,16 +158,16 @@ pub(super) struct EntryReader<'a> {
 }
 
 impl<'a> EntryReader<'a> {
-    pub fn new(file: &'a dyn File, salt: u32) -> io::Result<Self> {
-        let file_length = file.get_length()?.min(u32::MAX.into()) as usize;
-        Ok(Self {
+    /// Reads the first `file_length` bytes of `file`.
+    pub fn new(file: &'a dyn File, salt: u32, file_length: usize) -> Self {
+        Self {
             file,
             salt,
             file_length,
             buffer_offset: 0,
             buffer: Vec::new(),
             has_unreadable_page: false,
-        })
+        }
     }
 
     /// Returns at least `length` bytes from `offset`, or none if the file is shorter.

@@ -2,6 +2,7 @@
 
 mod format;
 mod recovery;
+mod scan;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,6 +11,8 @@ use std::sync::Arc;
 use crate::file_system::{File, FileSystem, create_data_error, join_path};
 use format::{FileName, HEADER_BYTES, LogEntry, MANIFEST_NAME, MARKER_BYTES};
 
+/// What a record takes in a file besides its own bytes.
+pub const RECORD_HEADER_BYTES: usize = HEADER_BYTES;
 /// A commit that leaves the file longer than this starts a new file.
 const ROTATION_BYTES: u32 = 256 << 20;
 /// Small commits overwrite zeros written earlier, so that their sync writes no metadata. The
@@ -38,6 +41,11 @@ impl Location {
     /// Returns the length of the record in bytes.
     pub fn length(&self) -> u32 {
         self.length
+    }
+
+    /// Returns the length of the record with its header.
+    pub fn get_disk_bytes(&self) -> u64 {
+        HEADER_BYTES as u64 + u64::from(self.length)
     }
 }
 
@@ -161,6 +169,29 @@ impl Log {
         self.active.name.number
     }
 
+    /// Returns the lowest number of a file that has not been removed.
+    pub fn first_file_number(&self) -> u32 {
+        self.first_number
+    }
+
+    /// Returns the size of the committed entries in the file that the next record goes to.
+    pub fn get_active_file_bytes(&self) -> u64 {
+        self.active.length.into()
+    }
+
+    /// Returns whether `directory` has a log, or what an interrupted [`Self::delete`] left of one.
+    pub fn exists(file_system: &dyn FileSystem, directory: &str) -> io::Result<bool> {
+        Ok(!list_log_paths(file_system, directory)?.is_empty())
+    }
+
+    /// Removes all files of the log. A crash can leave any of them.
+    pub fn delete(self) -> io::Result<()> {
+        for path in list_log_paths(&*self.file_system, &self.directory)? {
+            self.file_system.remove(&path)?;
+        }
+        self.file_system.sync_directory(&self.directory)
+    }
+
     /// Commits, starts a new file and returns its number.
     pub fn rotate(&mut self) -> io::Result<u32> {
         self.rotate_to_sequence(self.sequence)
@@ -271,6 +302,16 @@ impl Log {
         self.file_system
             .replace_file(&join_path(&self.directory, MANIFEST_NAME), &bytes)
     }
+}
+
+fn list_log_paths(file_system: &dyn FileSystem, directory: &str) -> io::Result<Vec<String>> {
+    let mut paths = Vec::new();
+    for name in file_system.list(directory)? {
+        if name.starts_with(MANIFEST_NAME) || FileName::parse(&name)?.is_some() {
+            paths.push(join_path(directory, &name));
+        }
+    }
+    Ok(paths)
 }
 
 fn create_log_file(

@@ -23,7 +23,8 @@ fn replay_file(
     is_last: bool,
     replay: &mut impl FnMut(Location, &[u8]),
 ) -> io::Result<FileScan> {
-    let mut reader = EntryReader::new(&*file.file, file.name.salt)?;
+    let file_length = file.file.get_length()?.min(u32::MAX.into()) as usize;
+    let mut reader = EntryReader::new(&*file.file, file.name.salt, file_length);
     let end_sequence = file.name.first_sequence;
     let mut scan = FileScan {
         end_sequence,

@@ -88,6 +88,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             testimony_interval: None,
             seal_interval: Some(Interval::from_seconds(seal_interval_s)),
             batch_window: None,
+            max_spool_bytes: None,
             max_delivery_delay: (seed % 6 == 5).then(|| Interval::from_seconds(40)),
             witness_retention: has_short_retention
                 .then(|| Interval::from_seconds(if is_long { 3600 } else { 100 })),
