@@ -7,6 +7,7 @@ mod addition;
 mod attestation;
 mod isolated_stations;
 mod keys;
+mod listed_columns;
 mod outbox;
 mod publication;
 mod rekeys;

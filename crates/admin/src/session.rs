@@ -146,7 +146,7 @@ impl Session {
     ) -> Result<ChangeBuilder> {
         let clock_check = self.client.check_clock_within(self.max_minority_offset_ms);
         let is_clock_checked = !self.is_offline && self.runtime.block_on(clock_check)?;
-        let coverage = self.deployment.load_current_coverage(&registry)?;
+        let coverage = self.deployment.load_optional_coverage(&registry)?;
         let builder = ChangeBuilder::new(registry, coverage, key, get_wall_time_ms());
         Ok(match is_clock_checked {
             true => builder,

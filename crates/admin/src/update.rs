@@ -13,6 +13,7 @@ use pastnet_evidence::{
 use pastnet_protocol::{SensorId, StationId};
 
 use crate::addition::{require_distinct_addresses, require_free_metrics_port};
+use crate::listed_columns::remove_listed_columns;
 use crate::{Addition, Session};
 
 /// Which past readings an update describes.
@@ -343,8 +344,9 @@ impl Session {
         correction: Option<Correction>,
     ) -> Result<Update> {
         let registry = self.get_registry();
-        let coverage = self.deployment.load_current_coverage(&registry)?;
+        let coverage = self.deployment.load_optional_coverage(&registry)?;
         let inventory = &mut addition.inventory;
+        remove_listed_columns(&registry, inventory)?;
         let row_count = inventory.stations.len() + inventory.sensors.len();
         let mut update = Update {
             correction,

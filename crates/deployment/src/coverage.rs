@@ -31,6 +31,11 @@ impl Coverage {
         stations.map_or(&[], |stations| stations)
     }
 
+    /// Returns whether no sensor hears a station.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.cells.values().flatten().all(StationList::is_empty)
+    }
+
     /// Replaces the stations that `sensor` hears.
     pub fn set_audible_stations(&mut self, sensor: SensorId, stations: StationList) {
         let cell = self.cells.entry(sensor.cell()).or_default();

@@ -274,6 +274,19 @@ impl Deployment {
         Ok(coverage)
     }
 
+    /// Like [`Self::load_current_coverage`], but empty on a machine without the file. Only the
+    /// placement of new sensors and the radio plan need its content.
+    pub fn load_optional_coverage(&self, registry: &Registry) -> Result<Coverage> {
+        match self.has_coverage() {
+            true => self.load_current_coverage(registry),
+            false => Ok(Coverage::default()),
+        }
+    }
+
+    pub(crate) fn has_coverage(&self) -> bool {
+        self.directory.join(COVERAGE_FILE).exists()
+    }
+
     /// Reads the settings of the radio plan, if the deployment has one.
     pub fn load_radio_settings(&self) -> Result<Option<RadioSettings>> {
         let path = self.directory.join(RADIO_FILE);

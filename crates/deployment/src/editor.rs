@@ -1,14 +1,16 @@
 //! Stores changes in a deployment directory.
 
-use std::fs;
+use std::fs::{self, File, TryLockError};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pastnet_evidence::{Record, Registry, encode_records};
 use pastnet_storage::{FileSystem, OsFileSystem, copy_directory};
 
 use crate::change::Change;
-use crate::deployment::{COVERAGE_FILE, Deployment, assign_local_addresses, write_stations};
+use crate::deployment::{
+    CONFIG_FILE, COVERAGE_FILE, Deployment, assign_local_addresses, write_stations,
+};
 use crate::outbox::{OUTBOX_DIRECTORY, UnpublishedChange, is_change_provisional};
 use crate::registry_file::{REGISTRY_FILE, append_records};
 use crate::spec::StationSpec;
@@ -37,6 +39,31 @@ impl DeploymentEditor {
         editor.erase_retired_keys()?;
         editor.remove_empty_changes()?;
         Ok(editor)
+    }
+
+    /// Lets other editors change the deployment until `wait`, which must not use this editor, completes.
+    /// It then waits until they have finished.
+    pub async fn run_unlocked<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        self.transaction.unlock()?;
+        let output = wait.await;
+        self.transaction.relock()?;
+        self.remove_empty_changes()?;
+        Ok(output)
+    }
+
+    /// Excludes other replacements of stations until the file is dropped, also during
+    /// [`Self::run_unlocked`]. They would share [`Self::get_lock_id`], and so ignore each other's leases.
+    pub fn lock_replacements(&self) -> Result<File> {
+        let directory = self.deployment.get_directory();
+        let lock = File::open(directory.join(CONFIG_FILE))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!(
+                "another command is changing {}: it replaces a station",
+                directory.display()
+            ),
+            result => result?,
+        }
+        Ok(lock)
     }
 
     /// Returns a value that is equal only for editors that exclude each other.
@@ -93,7 +120,10 @@ impl DeploymentEditor {
         if !records.is_empty() {
             staging.replace_file(&format!("{OUTBOX_DIRECTORY}/{number:012}"), &records)?;
         }
-        staging.replace_file(COVERAGE_FILE, &change.coverage.encode()?)?;
+        // An empty file in place of a missing one would state that no sensor hears a station.
+        if self.deployment.has_coverage() || !change.coverage.is_empty() {
+            staging.replace_file(COVERAGE_FILE, &change.coverage.encode()?)?;
+        }
         Ok(stations)
     }
 

@@ -26,7 +26,7 @@ pub(crate) const DISCARDED_FILE: &str = "discarded";
 /// The exclusive right to change a deployment directory.
 pub(crate) struct Transaction {
     directory: PathBuf,
-    _lock: File,
+    lock: File,
     /// See [`compute_lock_id`].
     pub lock_id: [u8; 32],
 }
@@ -45,11 +45,25 @@ impl Transaction {
         let transaction = Self {
             directory: directory.to_owned(),
             lock_id: compute_lock_id(&lock),
-            _lock: lock,
+            lock,
         };
-        transaction.remove_staging()?;
-        transaction.install_committed_files()?;
+        transaction.recover()?;
         Ok(transaction)
+    }
+
+    fn recover(&self) -> Result<()> {
+        self.remove_staging()?;
+        self.install_committed_files()
+    }
+
+    pub fn unlock(&self) -> Result<()> {
+        Ok(self.lock.unlock()?)
+    }
+
+    /// Waits for the lock, and completes or discards a transaction that was interrupted meanwhile.
+    pub fn relock(&self) -> Result<()> {
+        self.lock.lock()?;
+        self.recover()
     }
 
     fn remove_staging(&self) -> Result<()> {

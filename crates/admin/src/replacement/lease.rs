@@ -70,7 +70,9 @@ impl<'a> ReplacementLease<'a> {
             if !std::mem::replace(&mut has_waited, true) {
                 tracing::info!("waiting for another machine's replacement");
             }
-            environment.sleep(POLL_INTERVAL_MS).await;
+            environment
+                .run_unlocked(environment.sleep(POLL_INTERVAL_MS))
+                .await?;
         }
     }
 

@@ -31,6 +31,11 @@ pub trait OperatorEnvironment {
     /// Returns the Unix time.
     fn get_time_ms(&self) -> u64;
     async fn sleep(&self, duration_ms: u64);
+
+    /// Awaits `wait`, which only reads, while other commands of this machine may publish changes.
+    async fn run_unlocked<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        Ok(wait.await)
+    }
     /// Fails if the connection fails or makes no progress, however long the response takes.
     async fn send_request(&self, station: StationId, request: &Request) -> Result<Response>;
     fn get_registry(&self) -> Arc<Registry>;

@@ -82,8 +82,9 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
                 loop {
                     let counted_members = list_members();
                     for cell in &cells {
-                        wait_until_replaceable(environment, *cell, retired.id, options.timeout)
-                            .await?;
+                        let wait =
+                            wait_until_replaceable(environment, *cell, retired.id, options.timeout);
+                        environment.run_unlocked(wait).await??;
                     }
                     let has_waited = lease.acquire(environment, options.timeout).await?;
                     if !has_waited && counted_members == list_members() {
@@ -158,7 +159,10 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         let deadline_ms = (environment.get_time_ms()).saturating_add(timeout.as_millis() as u64);
         let collections = (cells.iter())
             .map(|cell| collect_final_lists(environment, (*cell, retired), deadline_ms));
-        for history in try_join_all(collections).await? {
+        for history in environment
+            .run_unlocked(try_join_all(collections))
+            .await??
+        {
             succession.history.merge(history);
         }
         // The record probably needs no longer to reach a quorum than these steps took.

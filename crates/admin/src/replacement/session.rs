@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pastnet_deployment::time::{TypedTime, get_wall_time_ms};
 use pastnet_deployment::{Change, ChangeBuilder};
 use pastnet_evidence::read::{Request, Response};
@@ -39,6 +39,7 @@ impl Session {
         reason: &str,
         options: ReplacementOptions,
     ) -> Result<String> {
+        let _lock = self.editor.lock_replacements()?;
         let mut procedure = Procedure {
             environment: self,
             issuer: &self.deployment.load_issuer()?,
@@ -57,6 +58,7 @@ impl Session {
         reason: &str,
         options: RecoveryOptions,
     ) -> Result<Vec<String>> {
+        let _lock = self.editor.lock_replacements()?;
         let mut procedure = Procedure {
             environment: self,
             issuer: &self.deployment.load_issuer()?,
@@ -123,6 +125,20 @@ impl OperatorEnvironment for Session {
 
     async fn sleep(&self, duration_ms: u64) {
         tokio::time::sleep(Duration::from_millis(duration_ms)).await;
+    }
+
+    async fn run_unlocked<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        let queued = self.deployment.list_unpublished_changes()?;
+        let output = self.editor.run_unlocked(wait).await?;
+        // Only the start of a session checks the queued changes against the published records.
+        ensure!(
+            (self.deployment.list_unpublished_changes()?.iter())
+                .all(|change| queued.iter().any(|known| known.records == change.records)),
+            "another command has left an unpublished change during the wait; run this command again"
+        );
+        let registry = self.deployment.load_published_registry()?;
+        self.client.merge_registry(&Arc::new(registry));
+        Ok(output)
     }
 
     async fn send_request(&self, station: StationId, request: &Request) -> Result<Response> {
