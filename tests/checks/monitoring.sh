@@ -45,3 +45,6 @@ for unit in deploy/*.service; do
     # systemd-analyze only warns about an unknown setting.
     if systemd-analyze verify "$copy" 2>&1 | grep pastnet; then exit 1; fi
 done
+# The gateway writes to an archive outside its state directory, and asks the kernel for each client's user.
+grep -qx 'ProtectSystem=full' deploy/pastnet-gateway.service
+grep -q '^RestrictAddressFamilies=.*AF_NETLINK' deploy/pastnet-gateway.service

@@ -487,6 +487,8 @@ def test_derived_variable_and_qualifiers_are_marked(cluster: Cluster, url: str) 
         expect(adjustments).to_contain_text(
             f"excluded (5 readings), offset; {MARKUP_REASON} (20 readings)"
         )
+        records = page.locator("#series-records li")
+        expect(records.filter(has_text="offset 0.1 for stage")).to_contain_text("by operator")
         page.get_by_label("Unit of the totals").select_option("m3")
         expect(page.locator("#totals")).to_contain_text(
             re.compile(r"m3 without annotations.* s excluded")
@@ -564,7 +566,7 @@ def test_registry_changes_are_marked(cluster: Cluster, url: str) -> None:
         expect(page.locator("#panel")).to_contain_text("44.30000°, -114.00000°never")
         check_view(page, "silent")
         text = download_file(page, "Download CSV").path().read_text()
-        assert "\nspare,'=1+1,44.3,-114,\n" in text
+        assert "\nspare,'=1+1,44.3,-114,,silent\n" in text
 
 
 def test_pointer_selects_among_devices_with_readings_at_one_time(url: str) -> None:
@@ -658,3 +660,5 @@ def test_stopped_stations_are_named_and_make_readings_pending(
         search_for(page, other_cell[3])
         expect(page.locator("#panel h2").first).to_contain_text("running, without a quorum")
         expect(health).to_contain_text("0 silent sensors, not counting 302 sensors")
+        health.get_by_role("link", name="0 silent sensors").click()
+        expect(page.locator("#panel")).to_contain_text("302 further sensors may be silent")

@@ -1,6 +1,6 @@
 //! A stored quorum read, which proves what a cell held at one time.
 
-use std::io::Read;
+use std::io::{Read, Write};
 
 use anyhow::{Result, bail, ensure};
 use pastnet_evidence::Excerpt;
@@ -46,9 +46,11 @@ impl Checkpoint {
             "the checkpoint has {} bytes; the limit is {MAX_OBJECT_BYTES}",
             content.len()
         );
-        let mut bytes = vec![VERSION];
-        zstd::stream::copy_encode(content.as_slice(), &mut bytes, COMPRESSION_LEVEL)?;
-        Ok(bytes)
+        let mut encoder = zstd::Encoder::new(vec![VERSION], COMPRESSION_LEVEL)?;
+        // No signature covers a page's ranges, nor the number of pages and excerpts.
+        encoder.include_checksum(true)?;
+        encoder.write_all(&content)?;
+        Ok(encoder.finish()?)
     }
 
     /// Parses a checkpoint file, without checking its signatures.

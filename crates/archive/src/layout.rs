@@ -26,6 +26,13 @@ impl CheckpointId {
         self.first_ms..self.last_ms.saturating_add(1)
     }
 
+    /// Returns whether both were taken after the same seal and for the same range, as by two gateways.
+    pub fn has_same_seal(&self, other: &Self) -> bool {
+        self.seal_root != Hash::default()
+            && self.seal_root == other.seal_root
+            && self.get_range_ms() == other.get_range_ms()
+    }
+
     /// Returns the `seal_root` of a checkpoint of the same range that readers use instead of this one.
     pub fn get_replacement_root(&self) -> Hash {
         let times = [self.first_ms, self.last_ms, self.as_of_ms].map(u64::to_be_bytes);

@@ -6,6 +6,7 @@
 
 mod checkpoint;
 mod layout;
+mod records;
 mod sensor_reader;
 mod store;
 
@@ -13,22 +14,19 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
 use pastnet_anchor::Token;
 use pastnet_evidence::read::SegmentId;
-use pastnet_evidence::{Registry, RootFingerprint, decode_records, encode_records, hash_leaf};
+use pastnet_evidence::{RootFingerprint, hash_leaf};
 use pastnet_protocol::CellId;
 use pastnet_storage::Segment;
 
 pub use checkpoint::{Checkpoint, CheckpointPage};
 use layout::ObjectName;
 pub use layout::{CheckpointId, TokenId};
+pub use records::DamagedRecord;
 pub use sensor_reader::{SensorEvidence, SensorReader};
 use store::Store;
 pub use store::get_tls_provider;
-
-const REGISTRY_DIRECTORY: &str = "registry";
-const CONCURRENT_REQUEST_COUNT: usize = 16;
 
 /// One deployment's archive. Its methods need a tokio runtime.
 #[derive(Clone)]
@@ -37,25 +35,21 @@ pub struct Archive {
     root: RootFingerprint,
 }
 
-/// The context of an error of [`Archive::read_token`] whose object, at this path, is no token.
+/// The context of an error of [`Archive::read_token`] whose object, at this path, is damaged.
 #[derive(Debug)]
 pub struct DamagedToken(String);
 
 impl std::fmt::Display for DamagedToken {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "cannot parse {}", self.0)
+        write!(formatter, "the token {} is damaged", self.0)
     }
 }
 
-/// The name of a cell's record includes its endorsers, since a later copy can replace a void one.
-fn format_record_name(record: &pastnet_evidence::Record) -> String {
-    let endorsers =
-        (record.get_endorsements().iter()).map(|signature| format!("-{}", signature.station.0));
-    format!(
-        "{}{}.record",
-        hex::encode(record.id()),
-        String::from_iter(endorsers)
-    )
+fn compute_content_id(bytes: &[u8]) -> Option<u64> {
+    hash_leaf(bytes)
+        .first_chunk()
+        .copied()
+        .map(u64::from_be_bytes)
 }
 
 impl Archive {
@@ -66,85 +60,6 @@ impl Archive {
         let store = Store::open(location, &prefix)
             .with_context(|| format!("cannot open the archive {location:?}"))?;
         Ok(Self { store, root })
-    }
-
-    /// Stores the records of `registry` that the archive lacks, and returns their number.
-    pub async fn save_registry(&self, registry: &Registry) -> Result<usize> {
-        let mut stored =
-            HashSet::<String>::from_iter(self.store.list_objects(REGISTRY_DIRECTORY).await?);
-        let mut missing = Vec::from_iter(
-            (registry.list_records())
-                .filter(|record| !stored.contains(&format_record_name(record))),
-        );
-        missing.sort_by_key(|record| {
-            (
-                !registry.is_root_key(record.get_signer()),
-                record.get_issued_at_ms(),
-            )
-        });
-        for &record in &missing {
-            // With this order, an interrupted copy is a valid registry.
-            for record in registry.list_dependencies(record).iter().chain([record]) {
-                let name = format_record_name(record);
-                if stored.insert(name.clone()) {
-                    let path = format!("{REGISTRY_DIRECTORY}/{name}");
-                    self.store
-                        .write_object(&path, encode_records([record]))
-                        .await?;
-                }
-            }
-        }
-        Ok(missing.len())
-    }
-
-    /// Stores each record of `registry` again whose archived copy differs, and returns their number.
-    pub async fn repair_records(&self, registry: &Registry) -> Result<usize> {
-        let stored_names =
-            HashSet::<String>::from_iter(self.store.list_objects(REGISTRY_DIRECTORY).await?);
-        let records = Vec::from_iter(
-            (registry.list_records())
-                .filter(|record| stored_names.contains(&format_record_name(record)))
-                .cloned(),
-        );
-        let repair_record = |record: pastnet_evidence::Record| async move {
-            let path = format!("{REGISTRY_DIRECTORY}/{}", format_record_name(&record));
-            let stored = decode_records(&self.store.read_object(&path).await?);
-            if stored.is_ok_and(|stored| stored == std::slice::from_ref(&record)) {
-                return Ok(0);
-            }
-            let result = self.store.write_object(&path, encode_records([&record]));
-            result.await.map(|()| 1)
-        };
-        stream::iter(records)
-            .map(repair_record)
-            .buffer_unordered(CONCURRENT_REQUEST_COUNT)
-            .try_fold(0, |total, count| async move { Ok(total + count) })
-            .await
-    }
-
-    /// Loads and verifies all archived records.
-    pub async fn load_registry(&self) -> Result<Registry> {
-        let mut names = self.store.list_objects(REGISTRY_DIRECTORY).await?;
-        // Desktops and S3 consoles leave files of their own, such as `._NAME.record`.
-        names.retain(|name| name.ends_with(".record") && !name.starts_with('.'));
-        ensure!(
-            !names.is_empty(),
-            "the archive has no registry with root fingerprint {}",
-            hex::encode(self.root.0)
-        );
-        let read_records = |name: String| async move {
-            let bytes = self
-                .store
-                .read_object(&format!("{REGISTRY_DIRECTORY}/{name}"))
-                .await?;
-            decode_records(&bytes).with_context(|| format!("the archived record {name} is corrupt"))
-        };
-        let records = stream::iter(names)
-            .map(read_records)
-            .buffered(CONCURRENT_REQUEST_COUNT)
-            .try_concat()
-            .await?;
-        Registry::from_records(self.root, records).context("the archived registry is invalid")
     }
 
     /// Stores `segment` of `cell`, whose signatures the caller has checked.
@@ -245,10 +160,7 @@ impl Archive {
         let id = TokenId {
             seal,
             authority: authority.into(),
-            content_id: hash_leaf(&token)
-                .first_chunk()
-                .copied()
-                .map(u64::from_be_bytes),
+            content_id: compute_content_id(&token),
         };
         self.store.write_object(&id.format_path(cell), token).await
     }
@@ -261,7 +173,15 @@ impl Archive {
     /// Returns a token, without checking its signature. It covers its seal's statement digest.
     pub async fn read_token(&self, cell: CellId, id: &TokenId) -> Result<Token> {
         let path = id.format_path(cell);
-        Token::parse(&self.store.read_object(&path).await?).context(DamagedToken(path))
+        let bytes = self.store.read_object(&path).await?;
+        let parse_token = || {
+            ensure!(
+                id.content_id.is_none() || id.content_id == compute_content_id(&bytes),
+                "its hash differs from the one in its name"
+            );
+            Ok(Token::parse(&bytes)?)
+        };
+        parse_token().context(DamagedToken(path))
     }
 
     async fn list_names<N: ObjectName + Ord>(

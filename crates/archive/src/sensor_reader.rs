@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use pastnet_evidence::read::{SegmentId, SensorRange, SummaryExcerpt};
 use pastnet_evidence::{Excerpt, Hash, Registry, hash_leaf};
 use pastnet_protocol::{CellId, SensorId};
@@ -32,6 +32,13 @@ pub struct SensorEvidence {
 /// What one object holds of each selected sensor.
 type Parts<T> = BTreeMap<SensorId, Vec<T>>;
 
+/// The result of reading one object. Objects are read ahead, so a failure counts only once one is needed.
+type Loaded<T> = Result<Parts<T>>;
+
+fn require_loaded<T>(loaded: &Loaded<T>) -> Result<&Parts<T>> {
+    loaded.as_ref().map_err(|error| anyhow!("{error:#}"))
+}
+
 /// Yields, for each sensor and each part of a time range, the evidence of the newest checkpoint that
 /// covers it. Each sensor's parts ascend in time, and those of different sensors interleave.
 pub struct SensorReader {
@@ -52,8 +59,8 @@ pub struct SensorReader {
     /// Ascending, each with the latest `last_ms` up to it.
     seals: Vec<(SegmentId, u64)>,
     /// The checkpoints and seals that were read and can be needed again.
-    loaded_checkpoints: BTreeMap<CheckpointId, Parts<SensorEvidence>>,
-    loaded_seals: BTreeMap<SegmentId, Parts<Excerpt>>,
+    loaded_checkpoints: BTreeMap<CheckpointId, Loaded<SensorEvidence>>,
+    loaded_seals: BTreeMap<SegmentId, Loaded<Excerpt>>,
 }
 
 impl SensorReader {
@@ -70,6 +77,17 @@ impl SensorReader {
         let checkpoints = archive
             .list_current_checkpoints(cell, range_ms.clone())
             .await?;
+        Self::open_checkpoints(archive, cell, sensors, range_ms, checkpoints).await
+    }
+
+    /// Like [`Self::open`], as if the archive had only `checkpoints`, which ascend.
+    pub async fn open_checkpoints(
+        archive: &Archive,
+        cell: CellId,
+        sensors: &[SensorId],
+        range_ms: Range<u64>,
+        checkpoints: Vec<CheckpointId>,
+    ) -> Result<Self> {
         let first_ms = checkpoints.iter().map(|id| id.first_ms).min().unwrap_or(0);
         let last_ms = checkpoints.iter().map(|id| id.last_ms).max().unwrap_or(0);
         let segments = (archive.list_segments(cell, first_ms..last_ms.saturating_add(1))).await?;
@@ -182,21 +200,28 @@ impl SensorReader {
         time_ms: u64,
     ) -> Result<(Option<SensorEvidence>, u64)> {
         let (mut found, mut end_ms, mut as_of_ms) = (None, self.to_ms, 0);
+        // The newest checkpoint that cannot be read. Only another one of its seal can take its place,
+        // since an older one can lack late readings.
+        let mut damaged: Option<&CheckpointId> = None;
         for id in &self.current_checkpoints {
+            if damaged.is_some_and(|damaged| !damaged.has_same_seal(id)) {
+                break;
+            }
             if !self.loaded_checkpoints.contains_key(id) {
                 let upcoming = (self.upcoming_checkpoints.iter())
                     .take(BATCH_SIZE - 1)
                     .filter(|id| !self.loaded_checkpoints.contains_key(id));
                 let batch = self
                     .load_checkpoints(upcoming.chain([id]).copied().collect())
-                    .await?;
+                    .await;
                 self.loaded_checkpoints.extend(batch);
             }
-            for part in self.loaded_checkpoints[id]
-                .get(&sensor)
-                .into_iter()
-                .flatten()
-            {
+            let Ok(parts) = &self.loaded_checkpoints[id] else {
+                damaged = Some(id);
+                continue;
+            };
+            damaged = None;
+            for part in parts.get(&sensor).into_iter().flatten() {
                 if part.range.contains(time_ms) {
                     (found, end_ms) = (Some(part.clone()), end_ms.min(part.range.to_ms));
                 } else if part.range.from_ms > time_ms {
@@ -213,6 +238,9 @@ impl SensorReader {
                 break;
             }
         }
+        if let Some(id) = damaged {
+            require_loaded(&self.loaded_checkpoints[id])?;
+        }
         let newer = (self.upcoming_checkpoints.iter())
             .take_while(|id| id.first_ms < end_ms)
             .find(|id| id.as_of_ms >= as_of_ms);
@@ -223,29 +251,30 @@ impl SensorReader {
     async fn load_checkpoints(
         &self,
         ids: Vec<CheckpointId>,
-    ) -> Result<Vec<(CheckpointId, Parts<SensorEvidence>)>> {
+    ) -> Vec<(CheckpointId, Loaded<SensorEvidence>)> {
         let mut tasks = JoinSet::new();
         for id in ids {
             let (archive, cell, sensors) =
                 (self.archive.clone(), self.cell, Arc::clone(&self.sensors));
             tasks.spawn(async move {
-                Ok((
+                let checkpoint = archive.read_checkpoint(cell, &id).await;
+                (
                     id,
-                    extract_sensors(archive.read_checkpoint(cell, &id).await?, &sensors),
-                ))
+                    checkpoint.map(|checkpoint| extract_sensors(checkpoint, &sensors)),
+                )
             });
         }
-        tasks.join_all().await.into_iter().collect()
+        tasks.join_all().await
     }
 
-    async fn load_seals(&self, ids: Vec<SegmentId>) -> Result<Vec<(SegmentId, Parts<Excerpt>)>> {
+    async fn load_seals(&self, ids: Vec<SegmentId>) -> Vec<(SegmentId, Loaded<Excerpt>)> {
         let mut tasks = JoinSet::new();
         for id in ids {
             let (archive, cell, sensors) =
                 (self.archive.clone(), self.cell, Arc::clone(&self.sensors));
-            tasks.spawn(async move { Ok((id, read_seal(&archive, cell, &id, &sensors).await?)) });
+            tasks.spawn(async move { (id, read_seal(&archive, cell, &id, &sensors).await) });
         }
-        tasks.join_all().await.into_iter().collect()
+        tasks.join_all().await
     }
 
     async fn add_seals(&mut self, evidence: &mut SensorEvidence) -> Result<()> {
@@ -270,14 +299,16 @@ impl SensorReader {
             let ids = (remaining.take(needed_ids.len() + BATCH_SIZE))
                 .filter(|id| !self.loaded_seals.contains_key(id));
             for ids in Vec::from_iter(ids).chunks(2 * BATCH_SIZE) {
-                let batch = self.load_seals(ids.to_vec()).await?;
+                let batch = self.load_seals(ids.to_vec()).await;
                 self.loaded_seals.extend(batch);
             }
         }
-        let parts = needed_ids
-            .iter()
-            .filter_map(|id| self.loaded_seals[id].get(&evidence.range.sensor));
-        evidence.excerpts.extend(parts.flatten().cloned());
+        for id in &needed_ids {
+            let parts = require_loaded(&self.loaded_seals[id])?.get(&evidence.range.sensor);
+            evidence
+                .excerpts
+                .extend(parts.into_iter().flatten().cloned());
+        }
         self.add_refuting_seals(evidence, from_ms..to_ms).await
     }
 
@@ -304,17 +335,22 @@ impl SensorReader {
             (range_ms.start.saturating_sub(id.last_ms))
                 .max(id.first_ms.saturating_sub(range_ms.end))
         });
+        let mut unread_error = None;
         for id in ids.iter().take(MAX_SEARCHED_SEALS) {
-            let mut parts = read_seal(&self.archive, self.cell, id, &[sensor].into()).await?;
+            let mut parts = (read_seal(&self.archive, self.cell, id, &[sensor].into()).await)
+                .unwrap_or_else(|error| {
+                    unread_error.get_or_insert(error);
+                    Parts::new()
+                });
             let excerpts = parts.remove(&sensor).unwrap_or_default();
             if (excerpts.first()).is_some_and(|seal| missing.remove(&hash_leaf(&seal.leaf))) {
                 evidence.excerpts.extend(excerpts);
             }
             if missing.is_empty() {
-                break;
+                return Ok(());
             }
         }
-        Ok(())
+        unread_error.map_or(Ok(()), Err)
     }
 }
 

@@ -176,3 +176,29 @@ async fn foreign_file_in_the_registry_directory_is_ignored() {
     }
     assert_eq!(archive.load_registry().await.unwrap().len(), registry.len());
 }
+
+#[tokio::test]
+async fn token_with_a_flipped_signature_bit_is_damaged() {
+    let (golden, directory) = (open_golden_archive(), tempfile::tempdir().unwrap());
+    let id = &golden.list_tokens(CELL, 0..u64::MAX).await.unwrap()[0];
+    let mut token = golden
+        .read_token(CELL, id)
+        .await
+        .unwrap()
+        .as_bytes()
+        .to_vec();
+    let archive = open_archive(directory.path().to_str().unwrap());
+    (archive
+        .save_token(CELL, id.seal, "local", token.clone())
+        .await)
+        .unwrap();
+    let mut path = directory.path().to_owned();
+    while path.is_dir() {
+        path = path.read_dir().unwrap().next().unwrap().unwrap().path();
+    }
+    *token.last_mut().unwrap() ^= 1;
+    std::fs::write(path, token).unwrap();
+    let id = &archive.list_tokens(CELL, 0..u64::MAX).await.unwrap()[0];
+    let error = archive.read_token(CELL, id).await.err().unwrap();
+    assert!(error.is::<pastnet_archive::DamagedToken>());
+}

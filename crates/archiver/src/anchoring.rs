@@ -126,7 +126,10 @@ impl Archiver {
             for id in ids {
                 has_valid_token |= match self.archive.read_token(cell, id).await {
                     Ok(token) => token.covers(&digest) && token.verify(&authority.roots).is_ok(),
-                    Err(error) if error.is::<DamagedToken>() => false,
+                    Err(error) if error.is::<DamagedToken>() => {
+                        self.report_damage("token", format_args!("{error:#}"));
+                        false
+                    }
                     Err(error) => return Err(error),
                 };
             }

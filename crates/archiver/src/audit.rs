@@ -228,7 +228,15 @@ impl Archiver {
             let bytes = self.archive.read_checkpoint_file(cell, &id).await?;
             let shared_registry = registry.clone();
             let verify = move || verify_checkpoint(&shared_registry, cell, &bytes);
-            let checkpoint = match tokio::task::spawn_blocking(verify).await? {
+            let mut content = tokio::task::spawn_blocking(verify).await?;
+            // A long checkpoint overlaps many windows, and only one of them has its end.
+            if let Ok(checkpoint) = &content
+                && window_ms.contains(&id.last_ms)
+                && let Some(refusal) = self.find_reader_refusal(cell, id, checkpoint).await?
+            {
+                content = Err(refusal);
+            }
+            let checkpoint = match content {
                 Ok(checkpoint) if !needs_trusted_summaries(&registry, cell, &id, &checkpoint) => {
                     checkpoint
                 }
@@ -266,10 +274,7 @@ impl Archiver {
                 .map(|range| range.sensor)
                 .collect(),
             Err(error) => {
-                tracing::warn!(
-                    cell = cell.0,
-                    "replacing the archived checkpoint of {range_ms:?} ms: {error:#}"
-                );
+                self.report_damage("checkpoint", format_args!("replacing the archived checkpoint of {range_ms:?} ms of cell {}: {error:#}", cell.0));
                 (registry.list_cell_sensors(cell))
                     .filter(|(_, sensor)| sensor.installed_at_ms < range_ms.end.max(id.as_of_ms))
                     .map(|(sensor, _)| sensor)

@@ -8,7 +8,7 @@ use pastnet_archive::{Checkpoint, CheckpointId, CheckpointPage};
 use pastnet_client::{Query, Series};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::read::{SensorRange, Summary};
-use pastnet_evidence::{Hash, StatementKind};
+use pastnet_evidence::{Hash, Registry, StatementKind};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_storage::SegmentReader;
 
@@ -18,6 +18,18 @@ use crate::segments::is_near_replacement;
 
 /// Added to two seal intervals, the age at which a seal with no successor gets its checkpoint.
 const SETTLING_DELAY_MS: u64 = 10_000;
+
+/// Returns whether a retirement has voided a summary of `pages`.
+pub(crate) fn has_void_summary(
+    registry: &Registry,
+    cell: CellId,
+    pages: &[CheckpointPage],
+) -> bool {
+    (pages.iter().flat_map(|page| &page.summaries)).any(|summary: &Summary| {
+        let digest = summary.body.digest(&registry.fingerprint());
+        (registry.get_signer_tenure(cell, &summary.signature, &digest)).is_none()
+    })
+}
 
 impl Archiver {
     pub(crate) async fn take_checkpoints(
@@ -158,11 +170,7 @@ impl Archiver {
                 continue;
             };
             // A recovery lists the archived summaries, and its new members cannot prove as much.
-            let is_void = |summary: &Summary| {
-                let digest = summary.body.digest(&registry.fingerprint());
-                (registry.get_signer_tenure(cell, &summary.signature, &digest)).is_none()
-            };
-            if is_incomplete || pages.iter().flat_map(|page| &page.summaries).any(is_void) {
+            if is_incomplete || has_void_summary(&registry, cell, &pages) {
                 let sensors: BTreeSet<SensorId> = pages
                     .iter()
                     .flat_map(|page| &page.ranges)

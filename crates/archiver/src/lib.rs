@@ -7,6 +7,7 @@
 mod anchoring;
 mod audit;
 mod checkpoints;
+mod object_audit;
 mod records;
 mod segments;
 mod signatures;
@@ -15,7 +16,7 @@ mod unsealable;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -49,6 +50,7 @@ const CONCURRENT_CELL_COUNT: usize = 4;
 #[derive(Clone)]
 pub struct ArchiveMetrics {
     pub archived_objects: IntCounterVec,
+    pub damaged_objects: IntCounterVec,
     pub archive_failures: IntCounterVec,
     /// It has no labels, and no sample if the archive is disabled.
     pub last_archive_pass_seconds: GaugeVec,
@@ -67,7 +69,7 @@ pub struct Archiver {
     /// The length of the last registry that was saved.
     saved_record_count: tokio::sync::Mutex<usize>,
     skipped_index_trackers: Mutex<BTreeMap<CellId, SkippedIndexTracker>>,
-    /// When the archived records were last compared with the registry.
+    /// When the archived records last passed the audit.
     records_audited_ms: AtomicU64,
 }
 
@@ -147,7 +149,7 @@ impl Archiver {
         let scopes = Vec::from_iter(cell_scopes.chain([Scope::Global]));
         let has_quorum = self.client.refresh_registry(&scopes).await.is_ok();
         let save_registry = async {
-            if self.repair_registry().await? {
+            if self.restore_lost_records().await? {
                 // The storage has lost objects, so any time may lack some.
                 (cells.values_mut()).for_each(|progress| progress.last_full_pass_ms = 0);
             }
@@ -159,6 +161,11 @@ impl Archiver {
             Ok(())
         };
         let mut is_complete = self.report_step("registry", None, save_registry.await);
+        let audit = self.audit_records().await;
+        if matches!(audit, Ok(1..)) {
+            (cells.values_mut()).for_each(|progress| progress.last_full_pass_ms = 0);
+        }
+        is_complete &= self.report_step("audit", None, audit.map(drop));
         let jobs = Vec::from_iter(
             (self.replica.list_cell_ids().into_iter())
                 .map(|cell| (cell, cells.remove(&cell).unwrap_or_default())),
@@ -217,22 +224,17 @@ impl Archiver {
         is_complete & self.report_step("checkpoints", Some(cell), take_checkpoints.await)
     }
 
-    /// Stores the records again that the archive has lost, and once in [`FULL_PASS_INTERVAL_MS`] the
-    /// damaged ones. Returns whether there were any.
-    async fn repair_registry(&self) -> Result<bool> {
-        let (registry, now_ms) = (self.client.get_registry(), get_wall_time_ms());
-        let mut repaired_count = 0;
-        if registry.len() == *self.saved_record_count.lock().await {
-            repaired_count += self.archive.save_registry(&registry).await?;
+    /// Stores the records again that the archive has lost. Returns whether there were any.
+    async fn restore_lost_records(&self) -> Result<bool> {
+        let registry = self.client.get_registry();
+        if registry.len() != *self.saved_record_count.lock().await {
+            return Ok(false);
         }
-        if now_ms >= self.records_audited_ms.load(Ordering::Relaxed) + FULL_PASS_INTERVAL_MS {
-            repaired_count += self.archive.repair_records(&registry).await?;
-            self.records_audited_ms.store(now_ms, Ordering::Relaxed);
+        let lost_count = self.archive.save_registry(&registry).await?;
+        if lost_count > 0 {
+            tracing::warn!("stored {lost_count} lost records in the archive again");
         }
-        if repaired_count > 0 {
-            tracing::warn!("stored {repaired_count} lost or damaged records in the archive again");
-        }
-        Ok(repaired_count > 0)
+        Ok(lost_count > 0)
     }
 
     async fn save_new_records(&self) -> Result<()> {
@@ -259,6 +261,15 @@ impl Archiver {
                 .inc();
         }
         result.is_ok()
+    }
+
+    /// Logs and counts an archived object of `kind` that the audit has found damaged.
+    fn report_damage(&self, kind: &str, description: std::fmt::Arguments) {
+        tracing::warn!("{description}");
+        self.metrics
+            .damaged_objects
+            .with_label_values(&[kind])
+            .inc();
     }
 
     fn count_object(&self, kind: &str) {

@@ -168,9 +168,12 @@ impl Archiver {
         else {
             bail!("segment {root} is invalid, and no station delivered a valid copy: {error:#}");
         };
-        tracing::warn!(
-            cell = cell.0,
-            "replacing the archived segment {root}: {error:#}"
+        self.report_damage(
+            "segment",
+            format_args!(
+                "replacing the archived segment {root} of cell {}: {error:#}",
+                cell.0
+            ),
         );
         self.archive.save_segment(cell, &segment).await?;
         self.count_object("segment");

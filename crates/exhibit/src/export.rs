@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use pastnet_archive::{Archive, DamagedToken, SensorReader, TokenId};
 use pastnet_client::{Client, Page, PageStream, Query};
 use pastnet_evidence::read::{SensorRange, SummaryExcerpt};
@@ -20,6 +21,40 @@ use crate::request::Plan;
 use crate::{ExhibitRequest, ExhibitWriter, find_archive_extent, refresh_sites};
 
 const CONCURRENT_TOKEN_READS: usize = 16;
+/// Limits the wait for one cell's list of optional tokens, and for each such token.
+const OPTIONAL_TOKEN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The archive from which an exhibit takes the timestamp tokens of its seals.
+#[derive(Clone, Copy)]
+pub struct TokenSource<'a> {
+    pub archive: &'a Archive,
+    /// Whether an exhibit with a seal fails while the archive is unavailable. Otherwise it has no tokens.
+    pub is_required: bool,
+}
+
+impl<'a> TokenSource<'a> {
+    pub fn require_archive(archive: &'a Archive) -> Self {
+        Self {
+            archive,
+            is_required: true,
+        }
+    }
+
+    /// Returns `None` if `read` fails or times out, and the tokens are optional.
+    async fn run_read<T>(self, read: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+        if self.is_required {
+            return read
+                .await
+                .map(Some)
+                .context("cannot read the seals' timestamp tokens");
+        }
+        let result = tokio::time::timeout(OPTIONAL_TOKEN_TIMEOUT, read).await;
+        let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        let report_error =
+            |error: &_| tracing::warn!("the exhibit omits any further timestamp tokens: {error:#}");
+        Ok(result.inspect_err(report_error).ok())
+    }
+}
 
 /// Returns the next of `pages`, and fails if it has no quorum.
 pub(crate) async fn read_quorum_page(
@@ -40,15 +75,15 @@ pub(crate) async fn read_quorum_page(
 }
 
 /// Writes the exhibit of `request` to `output_directory`, from a quorum read. Timestamp tokens
-/// come from `archive`, if given. Without a quorum nothing is written.
+/// come from `tokens`, if given. Without a quorum nothing is written.
 pub async fn export_exhibit(
     client: &Client,
-    archive: Option<&Archive>,
+    tokens: Option<TokenSource<'_>>,
     request: &ExhibitRequest,
     output_directory: &Path,
 ) -> Result<Findings> {
     let plan = request.plan(&*refresh_sites(client, &request.header.sites).await?)?;
-    let mut exporter = Exporter::create(archive, &plan, output_directory)?;
+    let mut exporter = Exporter::create(tokens, &plan, output_directory)?;
     for sensors in &plan.sensor_groups {
         let query = Query {
             keep_evidence: true,
@@ -86,7 +121,11 @@ pub async fn export_archived_exhibit(
         request.range_ms.end = extent.await?.end_ms;
     }
     let plan = request.plan(&registry)?;
-    let mut exporter = Exporter::create(Some(archive), &plan, output_directory)?;
+    let mut exporter = Exporter::create(
+        Some(TokenSource::require_archive(archive)),
+        &plan,
+        output_directory,
+    )?;
     let cell_groups = (plan.sensor_groups.iter())
         .flat_map(|sensors| sensors.chunk_by(|first, second| first.cell() == second.cell()));
     for sensors in Vec::from_iter(
@@ -155,7 +194,7 @@ pub(crate) fn split_page(page: Page) -> Vec<(SensorRange, Vec<SummaryExcerpt>, V
 /// An [`ExhibitWriter`] that attaches the archive's timestamp tokens to the seals.
 struct Exporter<'a> {
     writer: ExhibitWriter,
-    archive: Option<&'a Archive>,
+    tokens: Option<TokenSource<'a>>,
     range_ms: Range<u64>,
     /// The cell whose tokens `token_ids` holds, by seal root.
     listed_cell: Option<CellId>,
@@ -163,11 +202,15 @@ struct Exporter<'a> {
 }
 
 impl<'a> Exporter<'a> {
-    fn create(archive: Option<&'a Archive>, plan: &Plan, output_directory: &Path) -> Result<Self> {
+    fn create(
+        tokens: Option<TokenSource<'a>>,
+        plan: &Plan,
+        output_directory: &Path,
+    ) -> Result<Self> {
         let writer = ExhibitWriter::create(output_directory, plan.may_disclose)?;
         Ok(Self {
             writer,
-            archive,
+            tokens,
             range_ms: plan.range_ms.clone(),
             listed_cell: None,
             token_ids: BTreeMap::new(),
@@ -180,20 +223,18 @@ impl<'a> Exporter<'a> {
         summaries: Vec<SummaryExcerpt>,
         excerpts: Vec<Excerpt>,
     ) -> Result<EvidencePage> {
-        let cell = range.sensor.cell();
-        if let Some(archive) = self.archive
-            && self.listed_cell.replace(cell) != Some(cell)
+        let mut excerpts = Vec::from_iter(excerpts.into_iter().map(AnchoredExcerpt::from));
+        // Readings that are not sealed yet have no token.
+        if let Some(source) = self.tokens
+            && excerpts
+                .iter()
+                .any(|anchored| anchored.excerpt.statement.kind == StatementKind::Seal)
+            && !self
+                .attach_tokens(source, range.sensor.cell(), &mut excerpts)
+                .await?
         {
-            self.token_ids.clear();
-            for id in archive.list_tokens(cell, self.range_ms.clone()).await? {
-                self.token_ids.entry(id.seal.root).or_default().push(id);
-            }
+            self.tokens = None;
         }
-        let anchored = stream::iter(excerpts).map(|excerpt| self.attach_tokens(excerpt));
-        let excerpts = anchored
-            .buffered(CONCURRENT_TOKEN_READS)
-            .try_collect()
-            .await?;
         Ok(EvidencePage {
             range,
             summaries,
@@ -201,29 +242,65 @@ impl<'a> Exporter<'a> {
         })
     }
 
-    async fn attach_tokens(&self, excerpt: Excerpt) -> Result<AnchoredExcerpt> {
-        let statement = excerpt.statement;
-        let mut anchored = AnchoredExcerpt::from(excerpt);
-        if statement.kind == StatementKind::Seal
-            && let Some((archive, ids)) = self.archive.zip(self.token_ids.get(&statement.root))
-        {
+    /// Returns whether the archive has answered.
+    async fn attach_tokens(
+        &mut self,
+        source: TokenSource<'_>,
+        cell: CellId,
+        excerpts: &mut [AnchoredExcerpt],
+    ) -> Result<bool> {
+        if self.listed_cell.replace(cell) != Some(cell) {
+            let listing = source.archive.list_tokens(cell, self.range_ms.clone());
+            let Some(ids) = source.run_read(listing).await? else {
+                return Ok(false);
+            };
+            self.token_ids.clear();
             for id in ids {
-                match archive.read_token(statement.cell, id).await {
-                    Ok(token) => anchored.timestamp_tokens.push(token.as_bytes().to_vec()),
-                    // A token affects no verdict, and the report states how many readings have one.
-                    Err(error) if error.is::<DamagedToken>() => {
-                        tracing::warn!("the exhibit omits a timestamp token: {error:#}")
-                    }
-                    Err(error) => return Err(error),
-                }
+                self.token_ids.entry(id.seal.root).or_default().push(id);
             }
         }
-        Ok(anchored)
+        let mut reads = Vec::new();
+        for (index, anchored) in excerpts.iter().enumerate() {
+            let statement = &anchored.excerpt.statement;
+            let ids = (self.token_ids.get(&statement.root))
+                .filter(|_| statement.kind == StatementKind::Seal);
+            for id in ids.into_iter().flatten() {
+                reads.push(
+                    source
+                        .run_read(read_intact_token(source.archive, cell, id))
+                        .map_ok(move |token| (index, token)),
+                );
+            }
+        }
+        let mut tokens = stream::iter(reads).buffered(CONCURRENT_TOKEN_READS);
+        while let Some((index, token)) = tokens.try_next().await? {
+            let Some(token) = token else {
+                return Ok(false);
+            };
+            excerpts[index].timestamp_tokens.extend(token);
+        }
+        Ok(true)
     }
 
     async fn finish(self, registry: Arc<Registry>, header: Header) -> Result<Findings> {
         let writer = self.writer;
         tokio::task::spawn_blocking(move || writer.finish(&registry, header)).await?
+    }
+}
+
+/// Returns `None` for a damaged token. It affects no verdict, and the report states how many readings have one.
+async fn read_intact_token(
+    archive: &Archive,
+    cell: CellId,
+    id: &TokenId,
+) -> Result<Option<Vec<u8>>> {
+    match archive.read_token(cell, id).await {
+        Ok(token) => Ok(Some(token.as_bytes().to_vec())),
+        Err(error) if error.is::<DamagedToken>() => {
+            tracing::warn!("the exhibit omits a timestamp token: {error:#}");
+            Ok(None)
+        }
+        Err(error) => Err(error),
     }
 }
 
@@ -252,7 +329,7 @@ mod tests {
             .unwrap();
         let mut exporter = Exporter {
             writer: ExhibitWriter::create(&directory.path().join("exhibit"), false).unwrap(),
-            archive: Some(&archive),
+            tokens: Some(TokenSource::require_archive(&archive)),
             range_ms: 0..u64::MAX,
             listed_cell: None,
             token_ids: BTreeMap::new(),
@@ -268,5 +345,45 @@ mod tests {
             .unwrap();
         assert_eq!(exporter.token_ids.len(), 1);
         assert_eq!(page.excerpts, [seal.into()]);
+    }
+
+    #[tokio::test]
+    async fn unavailable_archive_fails_only_a_seal_whose_tokens_are_required() {
+        let (cell, directory) = (TestCell::new(1), tempfile::tempdir().unwrap());
+        let root = cell.registry.fingerprint();
+        let archive = Archive::open(directory.path().to_str().unwrap(), root).unwrap();
+        // Every listing fails in a loop of symbolic links.
+        std::os::unix::fs::symlink("v1", directory.path().join("v1")).unwrap();
+        let readings = [TestReading::at_time(0, START_MS)];
+        let (sealed, unsealed) = (
+            vec![cell.sign_seal(0..5, &readings)],
+            cell.sign_testimony([1], &readings),
+        );
+        for (is_required, excerpts, is_success) in [
+            (true, &sealed, false),
+            (true, &unsealed, true),
+            (false, &sealed, true),
+        ] {
+            let output_directory = tempfile::tempdir().unwrap();
+            let mut exporter = Exporter {
+                writer: ExhibitWriter::create(&output_directory.path().join("exhibit"), false)
+                    .unwrap(),
+                tokens: Some(TokenSource {
+                    archive: &archive,
+                    is_required,
+                }),
+                range_ms: 0..u64::MAX,
+                listed_cell: None,
+                token_ids: BTreeMap::new(),
+            };
+            let range = SensorRange::new(SENSOR, 0, u64::MAX);
+            let page = exporter
+                .create_page(range, Vec::new(), excerpts.clone())
+                .await;
+            assert_eq!(
+                page.ok().map(|page| page.excerpts.len()),
+                is_success.then_some(excerpts.len())
+            );
+        }
     }
 }

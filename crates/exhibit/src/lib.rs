@@ -10,7 +10,7 @@ mod totals;
 mod writer;
 
 pub use archive_extent::{ArchiveExtent, find_archive_extent};
-pub use export::{export_archived_exhibit, export_exhibit};
+pub use export::{TokenSource, export_archived_exhibit, export_exhibit};
 pub use list::{ExhibitEntry, ExhibitList};
 pub use records::{
     UnmigratedRegistry, export_exhibit_records, export_listed_records, export_records,

@@ -14,12 +14,14 @@ use subtle::{Choice, ConstantTimeEq};
 use zeroize::Zeroizing;
 
 use crate::error::ApiError;
+use crate::peer::Peer;
 
 const MIN_TOKEN_LENGTH: usize = 32;
 
 pub enum AccessPolicy {
-    /// Any local client. The `Host` header must name a loopback address, which defeats DNS rebinding.
-    Loopback,
+    /// The programs of the local user with this id. The `Host` header must name a loopback address,
+    /// which defeats DNS rebinding in that user's browser.
+    Owner(u32),
     /// Clients that present a token with one of these SHA-256 digests.
     Tokens(Vec<[u8; 32]>),
 }
@@ -48,19 +50,20 @@ impl AccessPolicy {
         Ok(Self::Tokens(digests))
     }
 
-    pub fn check_request(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+    pub fn check_request(&self, headers: &HeaderMap, peer: Option<&Peer>) -> Result<(), ApiError> {
+        let forbid = |code, message| Err(ApiError::new(StatusCode::FORBIDDEN, code, message));
+        let is_loopback =
+            get_authority(headers).is_some_and(|authority| is_loopback_host(authority.host()));
         match self {
-            Self::Loopback
-                if get_authority(headers)
-                    .is_some_and(|authority| is_loopback_host(authority.host())) =>
-            {
-                Ok(())
-            }
-            Self::Loopback => Err(ApiError::new(
-                StatusCode::FORBIDDEN,
+            Self::Owner(_) if !is_loopback => forbid(
                 "forbidden_host",
                 "the Host header must be localhost or a loopback address unless tokens_file is set",
-            )),
+            ),
+            Self::Owner(owner) if peer.and_then(Peer::get_user_id) == Some(*owner) => Ok(()),
+            Self::Owner(_) => forbid(
+                "forbidden_user",
+                "without tokens_file, the gateway serves only the user who runs it; other users need a token",
+            ),
             Self::Tokens(digests) => {
                 let presented = Sha256::digest(extract_token(headers).unwrap_or_default());
                 let is_known = digests.iter().fold(Choice::from(0), |is_known, digest| {
@@ -128,13 +131,21 @@ fn extract_token(headers: &HeaderMap) -> Option<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
+    use rustix::process::geteuid;
+
     use super::*;
 
     const TOKEN: &str = "0123456789abcdef0123456789abcdef";
 
     fn is_allowed(policy: &AccessPolicy, name: header::HeaderName, value: &str) -> bool {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let peer = Peer::new(client.local_addr().unwrap(), client.peer_addr().unwrap());
         policy
-            .check_request(&HeaderMap::from_iter([(name, value.parse().unwrap())]))
+            .check_request(
+                &HeaderMap::from_iter([(name, value.parse().unwrap())]),
+                Some(&peer),
+            )
             .is_ok()
     }
 
@@ -166,6 +177,12 @@ mod tests {
     }
 
     #[test]
+    fn without_tokens_another_user_is_refused() {
+        let policy = AccessPolicy::Owner(geteuid().as_raw() ^ 1);
+        assert!(!is_allowed(&policy, header::HOST, "localhost"));
+    }
+
+    #[test]
     fn short_tokens_and_empty_files_are_refused() {
         assert!(
             AccessPolicy::parse_tokens("\nshort")
@@ -186,7 +203,7 @@ mod tests {
             ("localhost.example", false),
         ] {
             assert_eq!(
-                is_allowed(&AccessPolicy::Loopback, header::HOST, host),
+                is_allowed(&AccessPolicy::Owner(geteuid().as_raw()), header::HOST, host),
                 expected,
                 "{host}"
             );

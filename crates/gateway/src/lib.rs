@@ -16,6 +16,7 @@ mod limits;
 mod local_registry;
 mod metrics;
 mod parameters;
+mod peer;
 mod sensor_things;
 mod server;
 mod state;

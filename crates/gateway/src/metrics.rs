@@ -87,6 +87,12 @@ impl Default for Metrics {
                     "Objects written to the archive, by kind.",
                     &["kind"],
                 ),
+                damaged_objects: add_counter(
+                    &registry,
+                    "archive_damaged_objects_total",
+                    "Damaged objects that the archive's audit has found, by kind.",
+                    &["kind"],
+                ),
                 archive_failures: add_counter(
                     &registry,
                     "archive_failures_total",

@@ -11,7 +11,9 @@ use axum::http::{HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use pastnet_archive::{Archive, get_tls_provider};
@@ -21,6 +23,7 @@ use pastnet_deployment::Deployment;
 use pastnet_exhibit::ExhibitList;
 use pastnet_protocol::CellId;
 use pastnet_replica::Replica;
+use rustix::process::geteuid;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -40,6 +43,7 @@ use crate::api::documentation::{Document, complete_document};
 use crate::attestation::{AS_OF_HEADER, CELLS_HEADER};
 use crate::error::ApiError;
 use crate::local_registry::follow_local_registry;
+use crate::peer::Peer;
 use crate::state::Gateway;
 use crate::streaming::OMITTED_ROWS_HEADER;
 use crate::timestamp_client::load_authority;
@@ -68,10 +72,10 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
         .zip(config.tls_key.as_deref())
         .map(load_tls_acceptor)
         .transpose()?;
-    let policy = config
-        .tokens_file
-        .as_deref()
-        .map_or(Ok(AccessPolicy::Loopback), AccessPolicy::load_tokens)?;
+    let policy = config.tokens_file.as_deref().map_or(
+        Ok(AccessPolicy::Owner(geteuid().as_raw())),
+        AccessPolicy::load_tokens,
+    )?;
     let archive = config
         .get_archive_location()
         .map(|location| open_archive(location, deployment))
@@ -98,6 +102,7 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
         client,
         replica.clone(),
         archive,
+        !config.timestamp_authorities.is_empty(),
         exhibits,
         scheme,
     ));
@@ -253,7 +258,10 @@ async fn handle_request(
     let started_at = Instant::now();
     let matched_path = request.extensions().get::<MatchedPath>().cloned();
     let route = matched_path.as_ref().map_or("other", MatchedPath::as_str);
-    let mut response = match policy.check_request(request.headers()) {
+    let mut response = match policy.check_request(
+        request.headers(),
+        request.extensions().get::<Arc<Peer>>().map(Arc::as_ref),
+    ) {
         Err(error) if route != LIVENESS_PATH => error.into_response(),
         _ if request
             .uri()
@@ -291,12 +299,12 @@ async fn accept_connections(
     let connection_permits = Arc::new(Semaphore::new(limits::MAX_CONNECTIONS));
     loop {
         let permit = connection_permits.clone().acquire_owned().await?;
-        let stream = match listener
-            .accept()
-            .await
-            .and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream))
-        {
-            Ok(stream) => WriteTimeout::new(stream, send_timeout),
+        let connection = listener.accept().await.and_then(|(stream, address)| {
+            stream.set_nodelay(true)?;
+            Ok((Arc::new(Peer::new(address, stream.local_addr()?)), stream))
+        });
+        let (peer, stream) = match connection {
+            Ok((peer, stream)) => (peer, WriteTimeout::new(stream, send_timeout)),
             Err(error) => {
                 tracing::warn!("accept failed: {error}");
                 sleep(ACCEPT_RETRY_DELAY).await;
@@ -307,12 +315,12 @@ async fn accept_connections(
         tokio::spawn(async move {
             let _permit = permit;
             match tls {
-                None => serve_connection(stream, router).await,
+                None => serve_connection(stream, peer, router).await,
                 Some(tls) => {
                     if let Ok(Ok(stream)) =
                         timeout(limits::HEADER_TIMEOUT, tls.accept(stream)).await
                     {
-                        serve_connection(stream, router).await;
+                        serve_connection(stream, peer, router).await;
                     }
                 }
             }
@@ -320,12 +328,21 @@ async fn accept_connections(
     }
 }
 
-async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    peer: Arc<Peer>,
+    router: Router,
+) {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: hyper::Request<Incoming>| {
+        request.extensions_mut().insert(peer.clone());
+        router.call(request)
+    });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(limits::HEADER_TIMEOUT)
         .max_buf_size(limits::MAX_HEADER_BYTES)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+        .serve_connection(TokioIo::new(stream), service);
     if let Err(error) = connection.await {
         tracing::debug!("connection ended: {error}");
     }

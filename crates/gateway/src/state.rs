@@ -57,6 +57,8 @@ pub struct Gateway {
     pub client: Client,
     pub replica: Arc<Replica>,
     pub archive: Option<Archive>,
+    /// Whether the archive gets timestamp tokens, without which an exhibit of a seal is then not complete.
+    pub has_timestamp_authority: bool,
     pub exhibits: ExhibitList,
     pub metrics: Metrics,
     health: Cached<Arc<Health>>,
@@ -73,6 +75,7 @@ impl Gateway {
         client: Client,
         replica: Arc<Replica>,
         archive: Option<Archive>,
+        has_timestamp_authority: bool,
         exhibits: ExhibitList,
         scheme: &'static str,
     ) -> Self {
@@ -82,6 +85,7 @@ impl Gateway {
             client,
             replica,
             archive,
+            has_timestamp_authority,
             exhibits,
             metrics: Metrics::default(),
             health: Cached::default(),

@@ -14,7 +14,7 @@ use crate::{
 impl Registry {
     /// Checks `record`'s signature and its signer's authority. Every condition is monotonic in
     /// the set of records, so a revoked operator's record passes and is merely not effective.
-    pub(super) fn authorize_record(&self, record: &Record) -> Result<()> {
+    pub fn authorize_record(&self, record: &Record) -> Result<()> {
         let id = || hex::encode(record.id());
         let reject = |cause| Err(Error::UnauthorizedRecord { id: id(), cause });
         let defer = |dependency| {

@@ -226,21 +226,26 @@ export function SilentPanel({ route: { sort = "sensor" } }: { route: Route }) {
     </a>
   ));
   const resource = useResource(["silent"], (signal) =>
-    fetchJson<{ items: SilentSensor[] }>("silent-sensors", {}, signal),
+    fetchJson<Record<"items" | "unknown_items", SilentSensor[]>>("silent-sensors", {}, signal),
   );
   const fileName = () => `silent-sensors-${new Date().toISOString().slice(0, 10)}.csv`;
   return (
     <section>
       <PanelHeading subject="Silent sensors" />
-      <p class="muted">
-        Their readings are overdue, or none has ever arrived. Sensors of a cell that does not answer are not listed.
-      </p>
+      <p class="muted">Their readings are overdue, or none has ever arrived.</p>
       <div class="toolbar">
         <Download label="Download CSV" path="silent-sensors" describe={() => [{ format: "csv" }, fileName()]} />
       </div>
       <Loaded resource={resource}>
-        {({ items }) => (
+        {({ items, unknown_items: unknownItems }) => (
           <>
+            {unknownItems.length > 0 && (
+              <p class="notice" role="alert">
+                {formatCount(unknownItems.length, "further sensor")} may be silent, in cells without a quorum. The file
+                has them with the state “unknown”:{" "}
+                <InlineList items={unknownItems} render={({ sensor }) => <DeviceLink kind="sensor" id={sensor} />} />
+              </p>
+            )}
             <p>
               {formatCount(items.length, "sensor")}
               {items.length > MAX_SILENT_ROWS && `; the table has the first ${MAX_SILENT_ROWS}, and the file has all`}.

@@ -46,6 +46,27 @@ function DeviceLine({ sensor, site }: { sensor: Sensor; site?: string }) {
   );
 }
 
+/** Says who has signed each rating and annotation of the plotted range, and why. */
+function SeriesRecords({ traces }: { traces: Trace[] }) {
+  const records = new Map(traces.flatMap(({ plot }) => plot.records.map((record) => [record.id, record])));
+  if (records.size === 0) return null;
+  return (
+    <ul id="series-records" class="log scroll" tabIndex={0} aria-label="Ratings and annotations">
+      {[...records.values()].map(({ id, kind, value, variable, from, to, reason, signed_at, signed_by }) => (
+        <li key={id}>
+          <strong>{[kind.replaceAll("_", " "), value].join(" ").trim()}</strong> for {variable} from{" "}
+          <Time time={from} />
+          {to && [" to ", <Time time={to} />]}
+          <p>{reason}</p>
+          <p class="muted">
+            Signed <Time time={signed_at} /> by {signed_by ?? "an unknown key"}. Id <code>{id}</code>
+          </p>
+        </li>
+      ))}
+    </ul>
+  );
+}
+
 /** Says how the plotted values differ from what the sensors measured. */
 function Adjustments({ traces, sensors }: { traces: Trace[]; sensors: Sensor[] }) {
   const ratings = [...new Set(traces.flatMap(({ plot }) => plot.ratings))];
@@ -197,6 +218,7 @@ function DevicePlot({ site, sensors, variable, route, getPresentRange }: PlotPro
             <Chart traces={group} allTraces={traces} range={range} route={route} />
           ))}
           <Adjustments traces={traces} sensors={measuring} />
+          <SeriesRecords traces={traces} />
           <PlotSummary traces={traces} />
         </div>
       )}

@@ -14,7 +14,7 @@ use pastnet_client::ClientError;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Registry;
 use pastnet_exhibit::{
-    ExhibitEntry, ExhibitRequest, TotalsOptions, UnmigratedRegistry, export_exhibit,
+    ExhibitEntry, ExhibitRequest, TokenSource, TotalsOptions, UnmigratedRegistry, export_exhibit,
     export_listed_records, export_records, resolve_time_zone,
 };
 use pastnet_verify::Header;
@@ -210,7 +210,10 @@ pub async fn get_exhibit(
         let directory = temporary_directory.path().join("exhibit");
         let export = export_exhibit(
             &gateway.client,
-            gateway.archive.as_ref(),
+            (gateway.archive.as_ref()).map(|archive| TokenSource {
+                archive,
+                is_required: gateway.has_timestamp_authority,
+            }),
             &exhibit,
             &directory,
         );

@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::response::IntoResponse;
 use pastnet_client::rows::{Format, escape_csv, format_timestamp};
 use pastnet_health::Health;
-use pastnet_protocol::SensorId;
+use pastnet_protocol::{CellId, SensorId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -50,6 +50,8 @@ struct SilentSensorList<'a> {
     /// The sensors that `items` cannot have, because no station of their cell serves.
     unknown_sensor_count: usize,
     items: Vec<SilentSensor<'a>>,
+    /// Those sensors, any of which can be silent. Their `last_reading` is `null`.
+    unknown_items: Vec<SilentSensor<'a>>,
 }
 
 pub(super) async fn refresh_health(gateway: &Gateway) -> Arc<Health> {
@@ -70,7 +72,7 @@ pub async fn get_health(State(gateway): State<Arc<Gateway>>, parameters: Paramet
 /// The sensors whose readings are overdue or have never arrived
 #[utoipa::path(
     get, path = "/api/v1/silent-sensors", params(ListParameters),
-    responses((status = OK, description = "The sensors of the served cells that answer.", content((SilentSensorList = "application/json"), ("text/csv")))),
+    responses((status = OK, description = "The sensors of the served cells. In CSV, `state` is `silent`, or `unknown` if the cell has no quorum.", content((SilentSensorList = "application/json"), ("text/csv")))),
 )]
 pub async fn list_silent_sensors(
     State(gateway): State<Arc<Gateway>>,
@@ -80,27 +82,33 @@ pub async fn list_silent_sensors(
     parameters.reject_unknown()?;
     let health = refresh_health(&gateway).await;
     let registry = gateway.client.get_registry();
-    let items = health
-        .list_unreported_sensors()
-        .filter_map(|(id, last_reading_ms)| {
-            let sensor = registry.get_sensor(id)?;
-            Some(SilentSensor {
-                sensor: &sensor.name,
-                site: &sensor.site,
-                latitude: sensor.coordinates.map(|point| point.latitude),
-                longitude: sensor.coordinates.map(|point| point.longitude),
-                last_reading: last_reading_ms.map(format_timestamp),
-            })
-        });
+    let describe_sensor = |(id, last_reading_ms): (SensorId, Option<u64>)| {
+        let sensor = registry.get_sensor(id)?;
+        Some(SilentSensor {
+            sensor: &sensor.name,
+            site: &sensor.site,
+            latitude: sensor.coordinates.map(|point| point.latitude),
+            longitude: sensor.coordinates.map(|point| point.longitude),
+            last_reading: last_reading_ms.map(format_timestamp),
+        })
+    };
+    let items = health.list_unreported_sensors().filter_map(describe_sensor);
+    let unknown_items = (health.cells.iter().filter(|cell| cell.serving_count == 0))
+        .flat_map(|cell| registry.list_cell_sensors(CellId(cell.id)))
+        .filter(|(id, _)| !registry.is_sensor_retired(*id))
+        .filter_map(|(id, _)| describe_sensor((id, None)));
     if !matches!(format, Some(ListFormat::Csv)) {
         return Ok(Json(SilentSensorList {
             unknown_sensor_count: health.unknown_sensor_count,
             items: items.collect(),
+            unknown_items: unknown_items.collect(),
         })
         .into_response());
     }
-    let mut text = "sensor,site,latitude,longitude,last_reading\n".to_owned();
-    for item in items {
+    let mut text = "sensor,site,latitude,longitude,last_reading,state\n".to_owned();
+    let rows =
+        (items.map(|item| (item, "silent"))).chain(unknown_items.map(|item| (item, "unknown")));
+    for (item, state) in rows {
         let [sensor, site] = [item.sensor, item.site].map(escape_csv);
         let [latitude, longitude] = [item.latitude, item.longitude].map(|degrees| {
             degrees
@@ -108,7 +116,7 @@ pub async fn list_silent_sensors(
                 .unwrap_or_default()
         });
         let last_reading = item.last_reading.unwrap_or_default();
-        text += &format!("{sensor},{site},{latitude},{longitude},{last_reading}\n");
+        text += &format!("{sensor},{site},{latitude},{longitude},{last_reading},{state}\n");
     }
     Ok((get_content_type(Format::Csv), text).into_response())
 }

@@ -12,6 +12,7 @@ mod map;
 mod plot;
 mod readings;
 pub mod selection;
+mod series_records;
 mod sites;
 mod summaries;
 mod totals;

@@ -17,6 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::exhibit::{TimeZoneParameter, take_time_zone};
 use super::listings::Variable;
 use super::selection::{SensorParameter, resolve_one_sensor};
+use super::series_records::{SeriesRecord, describe_series_records};
 use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
@@ -144,6 +145,8 @@ struct PlotBody {
     qualifier_counts: BTreeMap<String, u64>,
     /// The ids of the ratings that derive the variable in the range.
     ratings: Vec<String>,
+    /// The ratings and annotations of the variable in the range.
+    records: Vec<SeriesRecord>,
     /// By `corrected_value`, the extreme certified readings of each verdict in each time bucket.
     points: Vec<PlotPoint>,
     /// The last readings, latest first.
@@ -218,6 +221,7 @@ pub async fn get_plot(
             .unwrap_or_default();
         ApiError::not_found(format!("the sensor does not measure {variable}{site}"))
     })?;
+    let records = describe_series_records(&catalog.registry, &sensor_series, &spans, &range_ms);
     let mut plot = Plot {
         evaluators: Vec::from_iter(
             spans
@@ -269,6 +273,7 @@ pub async fn get_plot(
             missing_count: plot.missing_count,
             qualifier_counts: plot.qualifiers.iter().cloned().collect(),
             ratings,
+            records,
             points: points.iter().map(describe_point).collect(),
             latest: plot.latest.iter().map(describe_point).collect(),
             gaps,

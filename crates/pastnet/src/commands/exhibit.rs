@@ -11,8 +11,8 @@ use pastnet_deployment::Deployment;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Registry;
 use pastnet_exhibit::{
-    ExhibitEntry, ExhibitRequest, TotalsOptions, export_archived_exhibit, export_exhibit,
-    resolve_time_zone,
+    ExhibitEntry, ExhibitRequest, TokenSource, TotalsOptions, export_archived_exhibit,
+    export_exhibit, resolve_time_zone,
 };
 use pastnet_protocol::SensorId;
 use pastnet_verify::totals::{Interval, TotalKind, VolumeUnit};
@@ -148,8 +148,12 @@ impl Arguments {
         let archive = location
             .map(|location| Archive::open(&location, deployment.get_root_fingerprint()))
             .transpose()?;
-        let findings =
-            runtime.block_on(export_exhibit(client, archive.as_ref(), &request, output))?;
+        let is_required = self.tokens_from.is_some();
+        let tokens = (archive.as_ref()).map(|archive| TokenSource {
+            archive,
+            is_required,
+        });
+        let findings = runtime.block_on(export_exhibit(client, tokens, &request, output))?;
         Ok((request, findings))
     }
 

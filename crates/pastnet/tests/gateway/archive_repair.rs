@@ -136,6 +136,44 @@ fn damaged_records_seals_and_checkpoints_are_replaced() {
 }
 
 #[test]
+fn checkpoint_that_only_readers_refuse_is_replaced_and_counted() {
+    let (cluster, root, row_count) = start_archived_cluster();
+    stop_gateway(&cluster, common::Signal::KILL);
+    let (deployment, cell) = (cluster.open_deployment(), CellId(0));
+    let location = cluster.get_path("deployment/gateway/archive");
+    let archive = Archive::open(
+        location.to_str().unwrap(),
+        deployment.get_root_fingerprint(),
+    )
+    .unwrap();
+    let sensor = deployment
+        .load_registry()
+        .unwrap()
+        .find_sensor("a")
+        .unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        for id in archive.list_checkpoints(cell, 0..u64::MAX).await.unwrap() {
+            // No signature covers the ranges of a page.
+            let mut checkpoint = archive.read_checkpoint(cell, &id).await.unwrap();
+            (checkpoint
+                .pages
+                .iter_mut()
+                .flat_map(|page| &mut page.ranges))
+            .for_each(|range| range.sensor = sensor);
+            archive
+                .save_checkpoint(cell, &id, &checkpoint)
+                .await
+                .unwrap();
+        }
+    });
+    assert!(verify_archived_exhibit(&cluster, &root).is_err());
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    assert_eq!(wait_until_archived(&cluster, &root), row_count);
+    let metrics = fetch_ok(&cluster, "/metrics").body;
+    assert!(metrics.contains("archive_damaged_objects_total{kind=\"checkpoint\"}"));
+}
+
+#[test]
 fn time_of_a_lost_checkpoint_is_covered_again() {
     let (cluster, root, _) = start_archived_cluster();
     cluster.run_fleet("4s");

@@ -69,3 +69,24 @@ fn gateway_of_one_cell_states_nothing_about_another() {
     let problems = &fetch_json("health")["problems"];
     assert_eq!(problems["record_unpublished"], Value::Null);
 }
+
+#[test]
+fn silent_sensor_list_has_the_sensors_of_a_cell_without_a_quorum() {
+    let cluster = Cluster::initialize(7, 2, &[]);
+    let _gateway = start_gateway(&cluster, "archive = 'none'");
+    let text = fetch_ok(&cluster, "/api/v1/silent-sensors?format=csv").body;
+    let states = text.lines().map(|line| {
+        (
+            line.split(',').next().unwrap(),
+            line.rsplit(',').next().unwrap(),
+        )
+    });
+    assert_eq!(
+        Vec::from_iter(states),
+        [
+            ("sensor", "state"),
+            ("sensor-0", "unknown"),
+            ("sensor-1", "unknown")
+        ]
+    );
+}

@@ -118,6 +118,18 @@ fn every_endpoint_has_the_derived_variable_and_the_annotations() {
 
     let plot = fetch_json("/api/v1/plot?sensor=a&variable=discharge");
     assert_eq!(plot["ratings"], json!([rating]));
+    let records = select_members(&plot["records"], "kind value variable reason signed_by");
+    for expected in [
+        json!(["offset", "0.5", "stage", "survey", "operator"]),
+        json!(["exclude", null, "discharge", "survey", "operator"]),
+    ] {
+        assert!(records.as_array().unwrap().contains(&expected), "{records}");
+    }
+    let earlier = fetch_json(&format!("/api/v1/plot?sensor=a&variable=stage&to={third}"));
+    assert_eq!(
+        select_members(&earlier["records"], "kind"),
+        json!([["offset"]])
+    );
     assert_eq!(
         plot["qualifier_counts"],
         json!({"offset": 1, "excluded;ice": 1, "outside_rating": 1})

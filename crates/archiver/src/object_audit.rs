@@ -1,0 +1,107 @@
+//! Audits records and checkpoints by running the readers' own code on them.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+
+use anyhow::{Context, Result, ensure};
+use pastnet_archive::{Checkpoint, CheckpointId, SensorReader};
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_evidence::{Registry, SignatureVerifier};
+use pastnet_protocol::CellId;
+use pastnet_verify::evaluate_page;
+use pastnet_verify::format::EvidencePage;
+use tokio::task::block_in_place;
+
+use crate::checkpoints::has_void_summary;
+use crate::{Archiver, FULL_PASS_INTERVAL_MS};
+
+/// Bounds the memory of one reader: its sensors times the seals that it holds.
+const MAX_LOADED_EXCERPTS: usize = 8192;
+
+impl Archiver {
+    /// Once in [`FULL_PASS_INTERVAL_MS`], overwrites each damaged record with an intact copy, and returns
+    /// their number. While one that readers need has no such copy, this fails in every pass.
+    pub(crate) async fn audit_records(&self) -> Result<usize> {
+        let now_ms = get_wall_time_ms();
+        if now_ms < self.records_audited_ms.load(Ordering::Relaxed) + FULL_PASS_INTERVAL_MS {
+            return Ok(0);
+        }
+        let mut registry = Registry::clone(&self.client.get_registry());
+        let (mut repaired_count, mut lost) = (0, Vec::new());
+        for record in self.archive.check_records(&mut registry).await? {
+            self.report_damage("record", format_args!("{record}"));
+            if self.archive.repair_record(&record, &registry).await? {
+                repaired_count += 1;
+            } else if !record.is_redundant(&registry) {
+                lost.push(record.to_string());
+            }
+        }
+        ensure!(
+            lost.is_empty(),
+            "no intact copy is known: {}",
+            lost.join("; ")
+        );
+        self.records_audited_ms.store(now_ms, Ordering::Relaxed);
+        Ok(repaired_count)
+    }
+
+    /// Evaluates every sensor of `checkpoint` as `exhibit --archive` and `total --archive` do, and returns
+    /// the first error. Fails if an object cannot be read, which a new checkpoint would not repair.
+    pub(crate) async fn find_reader_refusal(
+        &self,
+        cell: CellId,
+        id: CheckpointId,
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<anyhow::Error>> {
+        let registry = self.client.get_registry();
+        // Void summaries get a newer checkpoint beside them, and a recovery can make them valid again.
+        if has_void_summary(&registry, cell, &checkpoint.pages) {
+            return Ok(None);
+        }
+        let ranges = checkpoint.pages.iter().flat_map(|page| &page.ranges);
+        let sensors = Vec::from_iter(BTreeSet::from_iter(ranges.map(|range| range.sensor)));
+        let seal_count = self
+            .archive
+            .list_segments(cell, id.get_range_ms())
+            .await?
+            .len();
+        let group_size =
+            (MAX_LOADED_EXCERPTS / seal_count.max(1)).max(SensorReader::MAX_SENSOR_COUNT);
+        let mut verifier = SignatureVerifier::default();
+        for sensors in sensors.chunks(group_size) {
+            let mut reader = SensorReader::open_checkpoints(
+                &self.archive,
+                cell,
+                sensors,
+                id.get_range_ms(),
+                vec![id],
+            )
+            .await?;
+            while let Some(evidence) = reader.read_next().await? {
+                let page = EvidencePage {
+                    range: evidence.range,
+                    summaries: evidence.summaries,
+                    excerpts: evidence.excerpts.into_iter().map(Into::into).collect(),
+                };
+                let result = block_in_place(|| evaluate_page(&registry, &mut verifier, page));
+                let context = || {
+                    format!(
+                        "the evidence of sensor {} is invalid",
+                        evidence.range.sensor
+                    )
+                };
+                if let Err(refusal) = result.with_context(context) {
+                    // A replacement would hide this checkpoint for good, also once a lost seal is back.
+                    ensure!(
+                        (registry.list_recoveries(cell))
+                            .all(|recovery| recovery.at_ms < id.as_of_ms),
+                        "readers refuse the checkpoint of {:?} ms, which the recovered cell cannot repeat: {refusal:#}",
+                        id.get_range_ms()
+                    );
+                    return Ok(Some(refusal));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
