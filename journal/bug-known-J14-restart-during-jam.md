@@ -1,29 +1,28 @@
-# A restart during a jam gives `clock_unknown` readings (open)
+# A restart during a jam gave `clock_unknown` readings
 
-**Found by** an independent tester (a model instance), on real processes.
+**Found by** an independent tester (a model instance), on real processes. In a jam of 10 minutes with a restart, 105 of 218 acked readings were `unverifiable,clock_unknown` for good.
 
-**Symptom.** In a jam of 10 minutes with a restart, 105 of 218 acked readings were `unverifiable,clock_unknown` for good.
+**Cause.** A reset loses the time, and only the cell can prove it. After 8 minutes the sensor samples with a lower bound as its timestamp. The verdict discarded that bound, and the
+upper one that the receipt proves.
 
-**Cause.** A reset loses the time, and only the cell can prove it. After 8 minutes the sensor samples with a lower bound as its timestamp.
+**Fix.** Such a reading verifies with that interval as its clock error, up to 35 minutes, which is the largest error that a sensor can state itself. It changes no sensor and no frame.
+An end of service is judged at the upper end. A wide interval is treated like a late receipt, so the arguments for finality carry over: more evidence can only narrow it.
 
-**Why these readings cannot verify.** A verified reading has tags under the time key of its own period. After a reset of unknown length the sensor does not know that period, so it has these choices:
-
-| Choice | Result |
+| Option | Result |
 |---|---|
-| Tag at once, under the lower bound's key | The timestamp may be wrong by the whole downtime. This is the present behaviour, and `clock_unknown` is its true verdict |
-| Keep the values and the keys, and tag after the ack | A thief who opens the sensor during the jam rewrites its buffered readings, which the brief forbids |
-| Tag at once, and after the ack issue each value again under its true timestamp | The time chains have passed the lower bound plus the elapsed time, so after a short downtime the keys of those periods are erased. Keeping them gives a thief the keys of periods already left, which breaks I3, and he can then issue any values |
-| Take no sample | The case passes, because the values no longer exist. That loses more |
+| Keep the values and the keys, and tag after the ack | A thief who opens the sensor during the jam rewrites its buffer |
+| Issue each value again under its true timestamp | The keys of those periods are erased |
+| Narrow the interval by a later block, or by a reported clock step | A thief chooses both, and so moves genuine values in time |
+| Take no sample | Loses more |
+| The interval from the timestamp to the receipt | Chosen |
 
-No rule of a sensor that only tags does better. Two runs that differ only in the downtime give it the same state and the same inputs until the jam ends, so it makes the same tags in both, for the same
-timestamp. That is false in one of the runs, and nothing bounds the difference. Only evidence that is made after the jam can tell the runs apart.
+**Wrong guesses.**
 
-Released firmware never reports the step by which an ack moved its clock, and its next timestamp is on a new grid, so nothing at the stations can recover the time.
+- The first analysis asked only what a sensor can tag, and concluded that nothing could be done.
+- That the timestamp is an exact lower bound. It continues the estimate from before the restart, which can be ahead by its clock error: 26 s after 72 hours without an ack.
+  A reading that arrives promptly would then claim an error of a few seconds. The error is therefore at least 65,536 ms, which covers a week.
 
-**What is left to try.** New firmware could tag a further block that states the step and the indices to which it applies. A reader could then derive a time for those readings. That needs a new payload form,
-a new verdict rule in both verifiers, and a rule for totals. It was not built: such a reading would be verified for a timestamp that its tags do not cover, and a thief who opens the sensor
-during the jam could choose the step, and so move genuine values in time. It also cannot help after a second reset before the ack.
+**What stays.** The downtime counts towards the interval, as does the rest of the jam. Beyond 35 minutes a reading is still `clock_unknown`: two runs that differ only in the
+downtime give the sensor the same state, so nothing that it tags can tell them apart.
 
-[The shorter wait on LoRa](bug-sensors-12-lora-wait-for-the-time.md) is fixed.
-
-**Test.** `tests/known_bugs/known/restart_during_jam.py`, expected to fail.
+**Tests.** `restart-during-jam.toml`, `unknown_clock_is_verified_only_once_q_slots_list_a_narrow_interval`, and the exhibits `unknown-clock` and `unknown-clock-version-4` for both verifiers.

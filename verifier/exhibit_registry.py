@@ -629,11 +629,15 @@ class Registry:
         limits = self.list_stored("delivery_limit", sensor >> 20)[::-1]
         return ends, [(stored_ms, record.value) for stored_ms, record in limits]
 
+    def is_retired(self, sensor: int, time_ms: int, received_s: int) -> bool:
+        ends, _ = self.list_deadlines(sensor)
+        return any(stored_ms <= received_s * 1000 and at_ms <= time_ms for stored_ms, at_ms in ends)
+
     def classify(self, sensor: int, timestamp_ms: int, received_s: int) -> Timeliness:
-        received_ms, (ends, limits) = received_s * 1000, self.list_deadlines(sensor)
+        received_ms, (_, limits) = received_s * 1000, self.list_deadlines(sensor)
         if max(timestamp_ms, received_ms + 999) >= self.compromise_times[sensor]:
             return Timeliness.COMPROMISED
-        if any(stored_ms <= received_ms and at_ms <= timestamp_ms for stored_ms, at_ms in ends):
+        if self.is_retired(sensor, timestamp_ms, received_s):
             return Timeliness.RETIRED
         while in_force := [item for item in limits if item[0] <= received_ms]:
             stored_ms, limit = in_force[0]

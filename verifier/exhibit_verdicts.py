@@ -26,6 +26,9 @@ FORKED = (1 << 32) - 1
 MAX_LISTING_EXCESS_S = 10
 MAX_TESTIMONY_LEAF_BYTES = 16 << 10
 END_OF_TIMESTAMPS_MS = 10_000 << 32
+RECEIPT_MARGIN_MS = 11_000
+MIN_PROVED_ERROR_MS = 1 << 16
+MAX_PROVED_ERROR_MS = 35 * 60_000
 
 
 class Excerpt(NamedTuple):
@@ -55,6 +58,20 @@ class Verdict(NamedTuple):
     verdict: str
     reason: str
     received_s: int
+
+
+def compute_proved_error_ms(reading: Reading, received_s: int) -> int | None:
+    """Returns the clock error that a receipt gives a reading with an unknown clock, if any."""
+    width_ms = received_s * 1000 + RECEIPT_MARGIN_MS - reading.timestamp_ms
+    return max(width_ms, MIN_PROVED_ERROR_MS) if width_ms <= MAX_PROVED_ERROR_MS else None
+
+
+def compute_clock_error_ms(reading: Reading, verdict: Verdict) -> int | None:
+    """Returns the value of the column clock_error_ms."""
+    own_error_ms = get_clock_error_ms(reading.payload)
+    if own_error_ms is None and verdict.verdict == "verified":
+        return compute_proved_error_ms(reading, verdict.received_s)
+    return own_error_ms
 
 
 class Quorum:
@@ -295,10 +312,24 @@ class Evaluation:
         require(is_supported, f"{reading} is listed with a later time than its proofs have")
 
     def classify(self, reading: Reading, received_s: int) -> Timeliness:
-        if self.version > 1:
-            return self.registry.classify(self.page.sensor, reading.timestamp_ms, received_s)
-        is_late = received_s * 1000 >= self.registry.compromise_times[self.page.sensor]
-        return Timeliness.COMPROMISED if is_late else Timeliness.TIMELY
+        registry, sensor = self.registry, self.page.sensor
+        if self.version == 1:
+            is_late = received_s * 1000 >= registry.compromise_times[sensor]
+            return Timeliness.COMPROMISED if is_late else Timeliness.TIMELY
+        timeliness = registry.classify(sensor, reading.timestamp_ms, received_s)
+        if self.version < 6 or get_clock_error_ms(reading.payload) is not None:
+            return timeliness
+        if registry.is_retired(sensor, received_s * 1000 + RECEIPT_MARGIN_MS, received_s):
+            return max(timeliness, Timeliness.RETIRED)
+        is_wide = compute_proved_error_ms(reading, received_s) is None
+        return max(timeliness, Timeliness.LATE if is_wide else Timeliness.TIMELY)
+
+    def lacks_time(self, reading: Reading, proven_s: int) -> bool:
+        """Returns whether neither the sensor nor the receipt bounds the time of reading."""
+        if get_clock_error_ms(reading.payload) is not None:
+            return False
+        is_wide = proven_s < NEVER and compute_proved_error_ms(reading, proven_s) is None
+        return is_wide or self.version < 6 or parse_values(reading.payload) is None
 
     def list_times(self, reading: Reading) -> list[int]:
         return [item.unsealed[reading] for item in self.listings if reading in item.unsealed]
@@ -320,7 +351,7 @@ class Evaluation:
         table = [
             (reading.timestamp_ms >= compromise_ms, "tainted", "after_compromise"),
             (timeliness == Timeliness.COMPROMISED, "unverifiable", "received_after_compromise"),
-            (get_clock_error_ms(reading.payload) is None, "unverifiable", "clock_unknown"),
+            (self.lacks_time(reading, proven_s), "unverifiable", "clock_unknown"),
             (proofs and trusted_s == NEVER, "unverifiable", "notaries_compromised"),
             (timeliness == Timeliness.LATE, "unverifiable", "late"),
             (timeliness == Timeliness.RETIRED, "unverifiable", "retired"),

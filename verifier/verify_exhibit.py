@@ -35,7 +35,6 @@ from exhibit_encoding import (
     Reading,
     escape_text,
     format_time,
-    get_clock_error_ms,
     get_integer,
     get_range,
     hash_parts,
@@ -48,6 +47,7 @@ from exhibit_registry import (
     Record,
     Registry,
     Span,
+    list_changes,
     parse_records,
 )
 from exhibit_renewal import CERTIFICATION_DELAY_MS, Renewals, Renewed
@@ -58,7 +58,7 @@ from exhibit_totals import (
     SiteTotals,
     format_totals_header,
 )
-from exhibit_verdicts import Evaluation, Page, Quorum, Verdict
+from exhibit_verdicts import Evaluation, Page, Quorum, Verdict, compute_clock_error_ms
 
 MAX_BYTES = 256 << 20  # Of a line of evidence, and of any other file but readings.csv.
 FILES = ["evidence.jsonl", "exhibit.json", "readings.csv", "registry.txt", "report.html"]
@@ -101,7 +101,7 @@ def format_rows(span: Span, reading: Reading, verdict: Verdict, version: int) ->
             f"{format_time(reading.timestamp_ms)},{escape_text(channel.name)},"
             f"{value if version == 1 or is_certified else ''},"
             f"{escape_text(channel.unit)},{verdict.verdict},{verdict.reason},{received_at},"
-            f"{get_clock_error_ms(reading.payload) or ''}{suffix}\n"
+            f"{compute_clock_error_ms(reading, verdict) or ''}{suffix}\n"
         )
 
 
@@ -217,6 +217,8 @@ class Exhibit:
         has_later_rules = self.registry.is_migrated or any(
             limit.get("keeps_overdue") for limit in limits
         )
+        changes = (item for it in self.records for item in list_changes(it.kind, it.value))
+        has_later_rules |= any(change["inheritance"] for change in changes)
         require(self.version > 2 or not has_later_rules, "the exhibit version predates a record")
         has_series = any(record.kind == "series" for record in self.records)
         require(self.version > 3 or not has_series, "the exhibit version predates a series record")

@@ -44,7 +44,8 @@ pub use leaf::{
 pub use merkle::{MerkleTree, compute_proof_root, hash_leaf};
 pub use reader_store::ReaderStore;
 pub use receive_time::{
-    Deadlines, Proof, ReceiveTime, SignedTime, SlotTimes, Timeliness, compute_quorum_time_s,
+    Deadlines, Proof, ReceiveTime, SignedTime, SlotTimes, Timeliness, compute_proved_error_ms,
+    compute_quorum_time_s,
 };
 pub use record::*;
 pub use registry::{

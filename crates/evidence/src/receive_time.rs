@@ -1,11 +1,31 @@
 //! The receive time that testimony proves, and what it means for a reading. Readers, verifiers and
 //! notaries all use these functions.
 
-use pastnet_protocol::{MAX_SLOTS, Quorum, SensorId, StationId};
+use pastnet_protocol::{MAX_SLOTS, Quorum, ReadingRef, SensorId, StationId, get_clock_error_ms};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{DeliveryLimit, Registry, SlotId};
+
+/// The most by which the clock of a notary that vouches can be behind.
+const MAX_STATION_CLOCK_ERROR_MS: u64 = 10_000;
+/// The timestamp of an unknown clock continues the sensor's last estimate. That can be ahead by
+/// its clock error, which stays below this during a week without an ack.
+const MIN_PROVED_ERROR_MS: u64 = 65_536;
+/// The widest interval with which the reading of an unknown clock is verified.
+const MAX_PROVED_ERROR_MS: u64 = 35 * 60_000;
+
+/// Returns the latest time at which a reading that was received in the second `received_s` can have been taken.
+fn compute_latest_time_ms(received_s: u32) -> u64 {
+    (u64::from(received_s) + 1) * 1000 + MAX_STATION_CLOCK_ERROR_MS
+}
+
+/// Returns the clock error of a reading with an unknown clock, whose `timestamp_ms` is a lower bound
+/// of its time and whose receipt is an upper one. Returns `None` if they are too far apart.
+pub fn compute_proved_error_ms(timestamp_ms: u64, received_s: u32) -> Option<u64> {
+    let width_ms = compute_latest_time_ms(received_s).saturating_sub(timestamp_ms);
+    (width_ms <= MAX_PROVED_ERROR_MS).then_some(width_ms.max(MIN_PROVED_ERROR_MS))
+}
 
 /// Returns the `rank`-th smallest of `values`, counted from 1, if there are that many.
 pub(crate) fn get_nth_smallest<T: Ord + Copy>(
@@ -152,7 +172,7 @@ impl ReceiveTime {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Timeliness {
     Timely,
-    /// The reading arrived after the maximum delivery delay.
+    /// The reading arrived after the maximum delivery delay, or too late to bound its unknown clock.
     Late,
     /// The reading is dated after its sensor's end of service.
     Retired,
@@ -197,25 +217,47 @@ impl Deadlines {
         self.compromise_time_ms
     }
 
-    /// Classifies a reading with `timestamp_ms` that was received during the second `received_s`.
+    /// Classifies `reading`, which was received during the second `received_s`.
+    #[inline]
+    pub fn classify_reading(&self, reading: ReadingRef<'_>, received_s: u32) -> Timeliness {
+        let timeliness = self.classify(reading.timestamp_ms, received_s);
+        if get_clock_error_ms(reading.payload).is_some() {
+            return timeliness;
+        }
+        timeliness.max(
+            match compute_proved_error_ms(reading.timestamp_ms, received_s) {
+                _ if self.is_retired(compute_latest_time_ms(received_s), received_s) => {
+                    Timeliness::Retired
+                }
+                None => Timeliness::Late,
+                Some(_) => Timeliness::Timely,
+            },
+        )
+    }
+
+    /// Classifies a reading with a known clock and `timestamp_ms` that was received during the second `received_s`.
     #[inline]
     pub fn classify(&self, timestamp_ms: u64, received_s: u32) -> Timeliness {
         let (first_ms, last_ms) = (
             u64::from(received_s) * 1000,
             u64::from(received_s) * 1000 + 999,
         );
-        let was_stored = |(_, stored_ms): &&(u64, u64)| *stored_ms <= first_ms;
         if (self.compromise_time_ms).is_some_and(|time_ms| timestamp_ms.max(last_ms) >= time_ms) {
             Timeliness::Compromised
-        } else if (self.service_ends.iter().filter(was_stored))
-            .any(|(end_ms, _)| timestamp_ms >= *end_ms)
-        {
+        } else if self.is_retired(timestamp_ms, received_s) {
             Timeliness::Retired
         } else if self.is_late(timestamp_ms, first_ms) {
             Timeliness::Late
         } else {
             Timeliness::Timely
         }
+    }
+
+    #[inline]
+    fn is_retired(&self, time_ms: u64, received_s: u32) -> bool {
+        let received_ms = u64::from(received_s) * 1000;
+        (self.service_ends.iter())
+            .any(|(end_ms, stored_ms)| *stored_ms <= received_ms && time_ms >= *end_ms)
     }
 
     #[inline]

@@ -2,11 +2,14 @@
 
 use std::fmt;
 
-use pastnet_protocol::{Quorum, SensorId, StationId, get_clock_error_ms};
+use pastnet_protocol::{Payload, Quorum, ReadingRef, SensorId, StationId, get_clock_error_ms};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Deadlines, Exposure, Proof, Reading, ReceiveTime, Registry, SignedTime, Timeliness};
+use crate::{
+    Deadlines, Exposure, Proof, Reading, ReceiveTime, Registry, SignedTime, Timeliness,
+    compute_proved_error_ms,
+};
 
 /// A verdict together with its reason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,7 +21,7 @@ pub enum Verdict {
     ReceivedAfterCompromise,
     /// Unverifiable: the index or the order of timestamps contradicts a certified reading.
     Conflict,
-    /// Unverifiable: the sensor had no bound on its clock.
+    /// Unverifiable: the sensor had no bound on its clock, and the receipt gives none that is narrow enough.
     ClockUnknown,
     /// Unverifiable: the reading arrived after the maximum delivery delay.
     Late,
@@ -123,6 +126,16 @@ pub struct ReadingFacts {
     pub listing_stations: SmallVec<[StationId; 8]>,
 }
 
+impl ReadingFacts {
+    pub(crate) fn as_reading_ref(&self) -> ReadingRef<'_> {
+        ReadingRef {
+            index: self.index,
+            timestamp_ms: self.timestamp_ms,
+            payload: &self.payload,
+        }
+    }
+}
+
 /// The records that apply to all readings of one sensor.
 #[derive(Clone, Debug)]
 pub struct VerdictContext {
@@ -179,8 +192,8 @@ impl VerdictContext {
     }
 
     #[inline]
-    pub(crate) fn classify(&self, timestamp_ms: u64, received_s: u32) -> Timeliness {
-        self.deadlines.classify(timestamp_ms, received_s)
+    pub(crate) fn classify(&self, reading: ReadingRef<'_>, received_s: u32) -> Timeliness {
+        self.deadlines.classify_reading(reading, received_s)
     }
 
     #[inline]
@@ -200,12 +213,17 @@ impl VerdictContext {
         let proven_s = trusted_s.or(facts.proven_s);
         let stable_s =
             (proven_s.zip(facts.listed_s)).map(|(proven_s, listed_s)| proven_s.max(listed_s));
-        let classify = |received_s| self.classify(facts.timestamp_ms, received_s);
+        let classify = |received_s| self.classify(facts.as_reading_ref(), received_s);
+        let is_wide = |time_s| compute_proved_error_ms(facts.timestamp_ms, time_s).is_none();
+        let lacks_time = || {
+            get_clock_error_ms(&facts.payload).is_none()
+                && (proven_s.is_some_and(is_wide) || Payload::decode(&facts.payload).is_err())
+        };
         let verdict = match proven_s.map(classify) {
             _ if self.is_tainted(facts.timestamp_ms) => Verdict::AfterCompromise,
             Some(Timeliness::Compromised) => Verdict::ReceivedAfterCompromise,
             _ if facts.is_refuted => Verdict::Conflict,
-            _ if get_clock_error_ms(&facts.payload).is_none() => Verdict::ClockUnknown,
+            _ if lacks_time() => Verdict::ClockUnknown,
             Some(_) if trusted_s.is_none() => Verdict::NotariesCompromised,
             Some(Timeliness::Late) => Verdict::Late,
             Some(Timeliness::Retired) => Verdict::Retired,

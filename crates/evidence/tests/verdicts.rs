@@ -1065,3 +1065,32 @@ fn nothing_is_inherited_from_a_declared_station() {
     cell.declare_stations(5..6, START_MS, None);
     assert!(list_generations(&cell).is_empty());
 }
+
+#[test]
+fn unknown_clock_is_verified_only_once_q_slots_list_a_narrow_interval() {
+    use pastnet_protocol::{ClockError, Payload};
+    let receive_after = |delay_s| TestReading {
+        payload: Payload::encode(ClockError::UNKNOWN, 0, &[None])
+            .unwrap()
+            .to_vec(),
+        ..create_delayed_reading(0, delay_s)
+    };
+    let ([narrow, wide], cell) = (
+        [2089, 2090].map(|delay_s| [receive_after(delay_s)]),
+        &*TEST_CELL,
+    );
+    let wide_testimony = cell.sign_testimony(0..5, &wide);
+    assert_eq!(
+        compute_verdicts(cell, &wide, &wide_testimony),
+        [ClockUnknown]
+    );
+    let testimony = [wide_testimony, cell.sign_testimony(4..7, &narrow)].concat();
+    let evaluation = evaluate_listed(cell, &vec![wide.to_vec(); 5], &testimony);
+    assert_eq!(list_verdicts(&evaluation), [AwaitingWitnesses]);
+    assert!(!evaluation.write_back.is_empty());
+    let reading = &evaluate_listed(cell, &vec![narrow.to_vec(); 5], &testimony).readings[0];
+    assert_eq!(
+        (reading.verdict, reading.get_clock_error_ms()),
+        (Verified, Some(2_100_000))
+    );
+}

@@ -358,3 +358,47 @@ fn publish_informs_a_relay_that_was_off_while_the_only_cell_was_recovered() {
         (records.iter().flatten()).any(|record| record.get_body().get_slot_changes().len() == 7)
     });
 }
+
+/// Kills the first `lost_count` members while the sensors run, and checks the readings that they take
+/// until the recovery starts.
+fn assert_outage_readings_verify(lost_count: usize) {
+    let cluster = Cluster::start(7, 3, &["--sample-period=1s", "--testimony-interval=500ms"]);
+    let _fleet = cluster.spawn_fleet("10m");
+    wait_until("an ack for every sensor", || {
+        let acked = cluster.read_history().acked;
+        BTreeSet::from_iter(acked.iter().map(|key| &key.0)).len() == 3
+    });
+    let lost = Vec::from_iter((0..lost_count).map(|number| format!("station-{number}")));
+    lost.iter().for_each(|name| cluster.kill_station(name));
+    // A window that began earlier can have blocks that only the lost members held.
+    let taken_count = cluster.read_history().taken.len();
+    wait_until("whole windows", || {
+        cluster.read_history().taken.len() >= taken_count + 45
+    });
+    let earlier = cluster.read_history().taken;
+    wait_until("readings of the outage", || {
+        cluster.read_history().taken.len() >= earlier.len() + 15
+    });
+    let mut outage = cluster.read_history();
+    outage.taken.retain(|key, _| !earlier.contains_key(key));
+    let mut recovery = vec![
+        "recover-cell",
+        "--reason=wildfire",
+        "--yes",
+        "--last-running=2020-01-01T00:00:00Z",
+        "--lost",
+    ];
+    recovery.extend(lost.iter().map(String::as_str));
+    cluster.run_ok(&recovery);
+    cluster.assert_all_verified(&outage);
+}
+
+#[test]
+fn readings_of_an_outage_verify_after_three_members_are_lost() {
+    assert_outage_readings_verify(3);
+}
+
+#[test]
+fn readings_of_an_outage_verify_after_all_members_are_lost() {
+    assert_outage_readings_verify(7);
+}

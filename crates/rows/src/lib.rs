@@ -391,7 +391,7 @@ impl RowFilter {
             let Ok(payload) = Payload::decode(&reading.payload) else {
                 continue;
             };
-            let clock_error_ms = payload.clock_error().to_ms();
+            let clock_error_ms = reading.get_clock_error_ms();
             for (channel_index, value) in payload.values().enumerate() {
                 if channel_index == channels.len() {
                     let labels = get_labels(channel_index)?;

@@ -15,6 +15,7 @@ use pastnet_protocol::CellId;
 use crate::anchors::Anchors;
 use crate::findings::ChangeCause;
 use crate::format::EvidencePage;
+use crate::legacy::unknown_clock;
 use crate::legacy::verdicts::{self, Rules};
 use crate::renewal::Renewals;
 
@@ -28,8 +29,8 @@ pub(crate) struct PageChecker<'a> {
     pub timestamp_roots: Option<&'a TrustedRoots>,
     /// The verdict rules of an exhibit of format 1 or 2.
     pub frozen_rules: Option<Rules>,
-    /// False for an exhibit of format 4 or earlier.
-    pub uses_quorum_time: bool,
+    /// The exhibit's format.
+    pub version: u32,
 }
 
 /// The result of a page that passed every check.
@@ -69,7 +70,7 @@ pub fn evaluate_page(
         renewals: None,
         timestamp_roots: None,
         frozen_rules: None,
-        uses_quorum_time: true,
+        version: crate::format::VERSION,
     };
     let page = checker.check_page(verifier, page)?;
     Ok((page.readings, page.as_of_ms))
@@ -96,11 +97,12 @@ impl PageChecker<'_> {
         .collect::<Result<_>>()?;
         let excerpts: Vec<&VerifiedExcerpt> = excerpts.iter().collect();
 
-        let evaluation = match self.frozen_rules {
+        let mut evaluation = match self.frozen_rules {
             Some(rules) => verdicts::evaluate_sensor(rules, registry, range, &listings, &excerpts),
-            None if self.uses_quorum_time => evaluate_sensor(registry, range, &listings, &excerpts),
+            None if self.version > 4 => evaluate_sensor(registry, range, &listings, &excerpts),
             None => evaluate_sensor_of_format_4(registry, range, &listings, &excerpts),
         };
+        unknown_clock::restore_verdicts(self.version, &mut evaluation.readings);
         if let Some(slot) = evaluation.undelivered_slots.first() {
             bail!(
                 "evidence is missing: the summary of slot {slot} lists a seal or certificate that the page lacks"
@@ -122,7 +124,7 @@ impl PageChecker<'_> {
             (ChangeCause::NewerRecords, self.newer_registry),
         ];
         let reevaluate = |(cause, registry): (ChangeCause, Option<&Registry>)| {
-            let evaluation = match self.frozen_rules {
+            let mut evaluation = match self.frozen_rules {
                 Some(_) => verdicts::reevaluate_sensor(
                     Rules::Version2,
                     registry?,
@@ -130,14 +132,9 @@ impl PageChecker<'_> {
                     &listings,
                     &excerpts,
                 ),
-                None => reevaluate_sensor(
-                    registry?,
-                    range,
-                    &listings,
-                    &excerpts,
-                    self.uses_quorum_time,
-                ),
+                None => reevaluate_sensor(registry?, range, &listings, &excerpts, self.version > 4),
             };
+            unknown_clock::restore_verdicts(self.version, &mut evaluation.readings);
             Some((cause, evaluation.readings))
         };
         let periods = excerpts

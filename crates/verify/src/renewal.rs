@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Reading, Registry, SignatureVerifier, Verdict};
+use pastnet_evidence::{Reading, Registry, SignatureVerifier, Verdict, compute_proved_error_ms};
 use pastnet_protocol::SensorId;
 
 use crate::findings::{CERTIFICATION_DELAY_MS, ChangeCause, count_values};
@@ -65,13 +65,21 @@ fn is_stated(page: &CheckedPage, current: &Reading, window_length: u8) -> bool {
         && (current.received_at_s).is_some_and(|time_s| {
             u64::from(time_s) * 1000 + CERTIFICATION_DELAY_MS <= page.as_of_ms
         });
+    // Only an exhibit up to version 5 has this verdict for so narrow an interval.
+    let has_earlier_rule = |stated: &Reading| {
+        stated.verdict == Verdict::ClockUnknown
+            && (stated.received_at_s).is_some_and(|time_s| {
+                compute_proved_error_ms(stated.timestamp_ms, time_s).is_some()
+            })
+    };
     current.is_omitted
         || count_values(current) == 0
         || !(page.range.from_ms..page.as_of_ms.min(page.range.to_ms))
             .contains(&current.timestamp_ms)
         || is_received_later(page, current, window_length)
-        || get_reading(&page.readings, current)
-            .is_some_and(|stated| stated.verdict == Verdict::Verified || !was_due)
+        || get_reading(&page.readings, current).is_some_and(|stated| {
+            stated.verdict == Verdict::Verified || !was_due || has_earlier_rule(stated)
+        })
 }
 
 impl Renewals {

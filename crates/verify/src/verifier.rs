@@ -93,11 +93,14 @@ impl Exhibit {
             );
         }
         // The maker chooses the version, and the frozen rules ignore what these records restrict.
+        let mut tenures =
+            (registry.list_cells().into_iter()).flat_map(|it| registry.list_tenures(it));
         let has_later_rules = registry.is_migrated()
+            || tenures.any(|tenure| tenure.inheritance.is_some())
             || (registry.list_delivery_limits()).any(|(_, limit)| limit.keeps_overdue);
         ensure!(
             header.version > 2 || !has_later_rules,
-            "exhibit version {} predates a migration or a keeps_overdue limit in {REGISTRY_FILE}",
+            "exhibit version {} predates a migration, an inherited secret or a keeps_overdue limit in {REGISTRY_FILE}",
             header.version
         );
         let is_series = |record: &Record| matches!(record.get_body(), RecordBody::Series(_));
@@ -179,7 +182,7 @@ impl Exhibit {
             newer_registry,
             renewals,
             timestamp_roots,
-            uses_quorum_time: header.version > 4,
+            version: header.version,
             frozen_rules: match header.version {
                 1 => Some(Rules::Version1),
                 2 => Some(Rules::Version2),

@@ -8,14 +8,14 @@ mod delivery;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use pastnet_protocol::{ReadingRef, StationId};
+use pastnet_protocol::{ReadingRef, StationId, get_clock_error_ms};
 use smallvec::SmallVec;
 
 use crate::read::{Listing, SensorRange};
 use crate::receive_time::{get_earlier, get_nth_smallest};
 use crate::{
     ExcerptRef, ReadingFacts, Registry, SlotId, SlotSet, Timeliness, Verdict, VerdictContext,
-    VerifiedExcerpt, WITNESS_MISMATCH, is_certified,
+    VerifiedExcerpt, WITNESS_MISMATCH, compute_proved_error_ms, is_certified,
 };
 use claims::{Claim, ClaimSource, Claims};
 use conflicts::{OrderedReading, find_conflicts};
@@ -55,11 +55,18 @@ impl Reading {
 
     /// Returns whether the reading is anchored, and only a new record can change its verdict.
     pub fn is_final(&self) -> bool {
-        self.is_anchored
-            && matches!(
-                self.verdict,
-                Verdict::Verified | Verdict::AfterCompromise | Verdict::ClockUnknown
-            )
+        self.is_anchored && matches!(self.verdict, Verdict::Verified | Verdict::AfterCompromise)
+    }
+
+    /// Returns the sensor's own bound on its clock error, or else the one that verifies the reading.
+    #[inline]
+    pub fn get_clock_error_ms(&self) -> Option<u64> {
+        get_clock_error_ms(&self.payload).or_else(|| {
+            let received_s = self
+                .received_at_s
+                .filter(|_| self.verdict == Verdict::Verified)?;
+            compute_proved_error_ms(self.timestamp_ms, received_s)
+        })
     }
 
     /// Returns the index of `reading` in `readings`, which is an [`Evaluation`]'s.
@@ -299,7 +306,7 @@ impl<'a> Evaluator<'a> {
         match (verdict, facts.listed_s) {
             (_, None) if self.is_provisional(group) => Some(select_slots(&|_| true)),
             (Verdict::AwaitingWitnesses, _) => Some(select_slots(&|time_s| {
-                context.classify(facts.timestamp_ms, time_s) == Timeliness::Timely
+                context.classify(facts.as_reading_ref(), time_s) == Timeliness::Timely
             })),
             // After the retention, slots take only a certificate that changes the timeliness.
             (Verdict::Verified, Some(listed_s))
@@ -320,10 +327,10 @@ impl<'a> Evaluator<'a> {
     /// Returns whether the reading of `group` is unverifiable by a receive time that the next quorum may lack.
     #[inline]
     fn is_provisional(&self, group: &[Claim<'_>]) -> bool {
-        let (context, timestamp_ms) = (&self.context, group[0].reading.timestamp_ms);
+        let (context, reading) = (&self.context, group[0].reading);
         (self.claims.get_proven_s(group))
-            .is_some_and(|proven_s| context.classify(timestamp_ms, proven_s) != Timeliness::Timely)
-            && !context.is_tainted(timestamp_ms)
+            .is_some_and(|proven_s| context.classify(reading, proven_s) != Timeliness::Timely)
+            && !context.is_tainted(reading.timestamp_ms)
             && self.get_listed_s(group).is_none()
     }
 

@@ -4,9 +4,9 @@ use std::path::Path;
 
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{
-    FieldValue, KEY_PERIOD_MS, Parameters, RecordBody, Recovery, Replacement, RootFingerprint,
-    RootList, Sensor, SensorBatch, UNCERTIFIED, Variable, WITNESS_MISMATCH, encode_records,
-    get_key_period,
+    Device, EndOfService, FieldValue, Inheritance, KEY_PERIOD_MS, Parameters, RecordBody, Recovery,
+    Replacement, RootFingerprint, RootList, Sensor, SensorBatch, SlotChange, UNCERTIFIED, Variable,
+    WITNESS_MISMATCH, encode_records, get_key_period,
 };
 use pastnet_protocol::{ClockError, Decimal, Payload};
 
@@ -154,8 +154,25 @@ fn add_conclusive_cases(cases: &mut CaseWriter<'_>) {
     );
     add_case(
         "every-verdict",
-        "4 verified, 1 tainted, 4 unverifiable, 4 pending",
+        "5 verified, 1 tainted, 3 unverifiable, 4 pending",
         &write_every_verdict,
+    );
+    add_case(
+        "unknown-clock",
+        "3 verified, 0 tainted, 2 unverifiable, 1 pending",
+        &|directory, history| _ = write_unknown_clock(directory, history),
+    );
+    add_case(
+        "unknown-clock-version-4",
+        "0 verified, 0 tainted, 6 unverifiable",
+        &|directory, history| {
+            convert_to_version_4(directory, write_unknown_clock(directory, history))
+        },
+    );
+    add_case(
+        "inherited-secrets",
+        "3 verified, 0 tainted, 2 unverifiable",
+        &write_inherited_secrets,
     );
     add_case(
         "late-testimony",
@@ -215,6 +232,67 @@ fn write_every_verdict(directory: &Path, History { mut cell, .. }: History) {
     cell.declare_stations(4..7, END_MS + DAY_MS, None);
     cell.declare_sensor(reading(11).timestamp_ms);
     let page = create_page(&cell, 0..u64::MAX, END_MS + DAY_MS, &listing, excerpts);
+    write_exhibit(directory, &cell, vec![page]);
+}
+
+/// The intervals are below the least clock error, above it, the widest that verifies and 1 s wider. The
+/// next ends after an end of service, and the last reading has no certificate.
+fn write_unknown_clock(directory: &Path, History { mut cell, .. }: History) -> RootFingerprint {
+    let payload = Payload::encode(ClockError::UNKNOWN, 0, &[None]).unwrap();
+    let create_reading = |(index, delay_s): (u32, u32)| {
+        let timestamp_ms = START_MS + u64::from(index) * 400_000;
+        TestReading {
+            index,
+            timestamp_ms,
+            payload: payload.to_vec(),
+            received_s: (timestamp_ms / 1000) as u32 + delay_s,
+        }
+    };
+    let sealed = [(0, 1), (1, 100), (2, 2089), (3, 2090), (9, 300)].map(create_reading);
+    let at_ms = sealed[4].timestamp_ms + 200_000;
+    let end = cell.add_operator_record(RecordBody::EndOfService(EndOfService {
+        device: Device::Sensor(SENSOR),
+        at_ms,
+        reason: "replaced".to_owned(),
+    }));
+    cell.activate_record(&end, at_ms);
+    let excerpts = vec![cell.sign_seal(0..5, &sealed)];
+    let uncertified = create_reading((10, 0)).with_received_s(UNCERTIFIED);
+    let listing = create_listing(&[uncertified], &excerpts);
+    let page = create_page(&cell, 0..u64::MAX, END_MS, &listing, excerpts);
+    write_exhibit(directory, &cell, vec![page]);
+    cell.registry.fingerprint()
+}
+
+/// Stations 7 and 8 have inherited the secrets of the declared 5 and 6, and station 0 is declared too.
+fn write_inherited_secrets(directory: &Path, History { mut cell, .. }: History) {
+    let get_timestamp_ms = |index| TestReading::new(index).timestamp_ms;
+    for slot in [5, 6] {
+        let change = SlotChange {
+            inheritance: Some(Inheritance {
+                from_ms: get_timestamp_ms(10),
+                until_ms: get_timestamp_ms(30),
+                delay_ms: 60_000,
+            }),
+            ..cell.create_change(slot, u16::from(slot) + 2, get_timestamp_ms(20), &[])
+        };
+        cell.add_root_record(RecordBody::Replacement(Replacement {
+            cell: CELL,
+            change,
+            reason: "burned".to_owned(),
+        }));
+    }
+    cell.declare_stations(0..1, START_MS, None);
+    cell.declare_stations(5..7, START_MS, None);
+    let create_reading = |(index, delay_s): (u32, u32)| {
+        TestReading::new(index).with_received_s((get_timestamp_ms(index) / 1000) as u32 + delay_s)
+    };
+    let sealed = [(15, 1), (24, 59), (25, 60), (30, 60)].map(create_reading);
+    let certified = [(12, 60)].map(create_reading);
+    let mut excerpts = vec![cell.sign_seal([0, 1, 2, 7, 8], &sealed)];
+    let listing = create_listing(&certified, &excerpts);
+    excerpts.extend(cell.sign_testimony([1, 2, 3, 7, 8], &certified));
+    let page = create_page(&cell, 0..u64::MAX, END_MS, &listing, excerpts);
     write_exhibit(directory, &cell, vec![page]);
 }
 

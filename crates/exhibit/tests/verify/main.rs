@@ -73,9 +73,18 @@ fn every_case_gets_its_expected_result() {
         .skip(1)
         .map(|row| row.split(',').nth(8).unwrap())
         .collect();
-    let expected = ",,conflict,clock_unknown,,,awaiting_witnesses,witness_mismatch,awaiting_witnesses,\
+    let expected = ",,conflict,,,,awaiting_witnesses,witness_mismatch,awaiting_witnesses,\
         notaries_compromised,received_after_compromise,awaiting_witnesses,after_compromise";
     assert_eq!(reasons.join(","), expected);
+
+    let rows = read_text(&directory.join("unknown-clock"), "readings.csv");
+    let fields = rows
+        .lines()
+        .skip(1)
+        .map(|row| Vec::from_iter(row.split(',')));
+    let errors = Vec::from_iter(fields.map(|fields| [fields[8], fields[10]].concat()));
+    let expected = "65536,111000,2100000,clock_unknown,retired,awaiting_witnesses";
+    assert_eq!(errors.join(","), expected);
 
     let report = read_text(&directory.join("declared-by-cell"), "report.html");
     assert!(report.contains("is in doubt before its declared compromise"));

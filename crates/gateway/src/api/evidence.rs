@@ -8,7 +8,7 @@ use pastnet_client::get_station_name;
 use pastnet_client::rows::{ChannelLabels, SensorSeries, format_timestamp};
 use pastnet_client::{ClientError, Page, Query};
 use pastnet_evidence::{Reading, Registry, StatementKind, Verdict, get_period_start_ms};
-use pastnet_protocol::{Payload, SensorId, get_clock_error_ms};
+use pastnet_protocol::{Payload, SensorId};
 use pastnet_replica::{Attestation, RowValues, SpanEvaluator, split_claimed_value};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -216,7 +216,7 @@ fn describe_reading(
         reason: reading.verdict.reason(),
         explanation: explain_verdict(&page.registry, sensor, reading.verdict),
         received_at: reading.received_at_s.map(format_seconds),
-        clock_error_ms: get_clock_error_ms(&reading.payload),
+        clock_error_ms: reading.get_clock_error_ms(),
         vouches: vouches.collect(),
     })
 }
@@ -242,7 +242,7 @@ fn explain_verdict(registry: &Registry, sensor: SensorId, verdict: Verdict) -> S
              arrival before that time, so whoever holds the sensor's keys could have backdated it. It is verified if such a proof turns up."
         ),
         Verdict::Conflict => "A certified reading has the same index, or its index and time contradict this one's. Both cannot be genuine.".into(),
-        Verdict::ClockUnknown => "The sensor had not synchronized its clock when it took this reading, so the timestamp proves nothing.".into(),
+        Verdict::ClockUnknown => "The sensor had not synchronized its clock when it took this reading, and it arrived more than 35 minutes after its timestamp, which is only a lower bound.".into(),
         Verdict::Late => "The reading reached the notaries after the maximum delivery delay. Whoever opened a stopped sensor later could have dated it back.".into(),
         Verdict::Retired => "The reading is dated after this sensor's end of service, and reached the notaries after they had stored that record.".into(),
         Verdict::NotariesCompromised => format!(

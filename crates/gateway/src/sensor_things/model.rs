@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use pastnet_client::rows::{SensorSeries, format_timestamp, intersect_ranges, list_channel_spans};
 use pastnet_evidence::{Reading, Sensor, Variable};
-use pastnet_protocol::{Decimal, SensorId, get_clock_error_ms};
+use pastnet_protocol::{Decimal, SensorId};
 use pastnet_replica::{ReadingKey, RowValues, SpanEvaluator};
 use serde_json::{Value, json};
 
@@ -513,7 +513,7 @@ impl Entity<'_> {
                 "reason": reading.verdict.reason(),
                 "index": reading.index,
                 "received_at": reading.received_at_s.map(|seconds| format_timestamp(u64::from(seconds) * 1000)),
-                "clock_error_ms": get_clock_error_ms(&reading.payload),
+                "clock_error_ms": reading.get_clock_error_ms(),
             }),
             (Self::Datastream(datastream), "name" | "description") => {
                 let sensor = datastream.get_description(catalog);

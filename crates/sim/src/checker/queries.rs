@@ -8,6 +8,9 @@ use super::sensor_log::{MAX_ALARM_DELAY_MS, ReadingKey, SensorLog, TakenReading,
 use super::stability::RecordSet;
 use crate::history::{Query, Row, Rule, Setup, Verdict};
 
+/// The time after the start of its receipt's second at which a reading can have been taken.
+const UNKNOWN_CLOCK_MARGIN_MS: u64 = 11_000;
+
 /// The period of a sensor's time chain.
 const KEY_PERIOD_MS: u64 = 10_000;
 /// The period of a station's signing key.
@@ -470,6 +473,12 @@ impl QueryCheck<'_> {
                 row.received_at_ms.is_some() && self.may_be_compromised(get_latest_time_ms(row))
             }
             "late" => self.is_late(row),
+            // An unknown clock is judged at the latest time that its receipt allows.
+            "retired" if row.clock_error_ms.is_none() => {
+                let received_ms = row.received_at_ms.unwrap_or(0);
+                let latest_ms = received_ms + UNKNOWN_CLOCK_MARGIN_MS;
+                (self.service_ends.iter()).any(|end| end.covers_reading(latest_ms, received_ms))
+            }
             "retired" => self.list_ends(row).next().is_some(),
             "clock_unknown" => row.clock_error_ms.is_none(),
             "notaries_compromised" => self.cell_compromise_ms.is_some(),

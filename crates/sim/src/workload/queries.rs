@@ -216,6 +216,6 @@ fn convert_reading(reading: &Reading) -> Option<Row> {
         received_at_ms: reading
             .received_at_s
             .map(|seconds| u64::from(seconds) * 1000),
-        clock_error_ms: pastnet_protocol::get_clock_error_ms(&reading.payload),
+        clock_error_ms: reading.get_clock_error_ms(),
     })
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry, Sensor, Verdict};
-use pastnet_protocol::{SensorId, get_clock_error_ms};
+use pastnet_protocol::SensorId;
 use pastnet_rows::{intersect_ranges, list_descriptions};
 use rangemap::RangeSet;
 use serde::Serialize;
@@ -240,7 +240,7 @@ impl<'a> SensorAccumulator<'a> {
                     received_by_ms.map(|time_ms| time_ms.saturating_sub(reading.timestamp_ms));
                 findings.max_delivery_delay_ms = findings.max_delivery_delay_ms.max(delay_ms);
                 findings.max_clock_error_ms =
-                    (findings.max_clock_error_ms).max(get_clock_error_ms(&reading.payload));
+                    (findings.max_clock_error_ms).max(reading.get_clock_error_ms());
                 let time_ms = reading.timestamp_ms;
                 if (self.last_verified_ms.replace(time_ms))
                     .is_some_and(|last_ms| time_ms.saturating_sub(last_ms) < min_interval_ms)

@@ -2,5 +2,6 @@
 //! changes only to follow the types that it uses. The exhibits in `crates/exhibit/tests/golden` pin it.
 
 pub(crate) mod totals;
+pub(crate) mod unknown_clock;
 pub(crate) mod verdicts;
 pub(crate) mod version1;
