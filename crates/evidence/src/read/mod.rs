@@ -2,6 +2,7 @@
 //! by the transport. A message is a version byte followed by its postcard encoding.
 
 mod bundle;
+mod changes;
 mod columns;
 mod excerpt_list;
 mod leaf_columns;
@@ -16,6 +17,9 @@ use pastnet_protocol::{CellId, Quorum, SensorId};
 use serde::{Deserialize, Serialize};
 
 pub use bundle::EvidenceBundle;
+pub use changes::{
+    Change, ChangeCursor, ChangeKind, ChangeReport, MAX_REPORTED_CHANGES, merge_changes,
+};
 pub use excerpt_list::ExcerptList;
 pub use leaf_columns::LeafColumns;
 pub use session::*;

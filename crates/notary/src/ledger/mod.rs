@@ -3,6 +3,7 @@
 //! The ledger performs no IO. Its owner logs each change and rebuilds it from the log at start-up.
 //! Each module of [`series`] holds one algorithm, with the methods of [`Ledger`] that run it.
 
+mod change_log;
 mod closed;
 mod cursors;
 mod quota;
@@ -15,6 +16,7 @@ mod series;
 use pastnet_evidence::{Registry, SlotId, SlotSet};
 use pastnet_protocol::{CellId, Quorum, SensorId, SlotSecret, WindowLayout, get_clock_error_ms};
 
+pub use self::change_log::ChangeLog;
 pub use self::closed::ClosedRange;
 use self::quota::Quotas;
 use self::reputation::Reputation;
@@ -105,6 +107,13 @@ pub(crate) struct CellState {
     changed_series: Vec<u32>,
     unsigned: UnsignedVouches,
     alarms: AlarmQueues,
+    change_log: ChangeLog,
+    /// Numbers of the sensors whose uncertified readings the next batch of changes must compare.
+    touched_series: Vec<u32>,
+    /// The expiry of the earlier timestamps is in `change_log`.
+    logged_expiry_ms: u64,
+    /// True once a seal was stored with over `k` declared stations, so that its signers can decide a verdict.
+    needs_proofs: bool,
 }
 
 /// The unsealed readings of one cell, as one slot knows them. An unknown sensor changes nothing.
@@ -130,6 +139,10 @@ impl Ledger {
             changed_series: Vec::new(),
             unsigned: UnsignedVouches::default(),
             alarms: AlarmQueues::default(),
+            change_log: ChangeLog::default(),
+            touched_series: Vec::new(),
+            logged_expiry_ms: 0,
+            needs_proofs: false,
         };
         let series = Vec::new();
         let mut ledger = Self { series, state };

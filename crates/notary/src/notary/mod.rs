@@ -132,6 +132,7 @@ impl Notary {
         let context = &notary.create_context(station, station.now);
         let io = &mut SlotIo::new(context, &mut notary.store, &mut notary.actions);
         replay::restore_state(io, &*station.data, &*station.keys.file_system, &locations)?;
+        (io.store.ledger_mut().change_log_mut()).start_incarnation(incarnation);
         notary.sync.start(io);
         notary.broadcast_heartbeat(context, true);
         Ok(Some(notary))

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use pastnet_evidence::read::{
-    Announcement, Listing, ListingRef, MAX_SESSION_BYTES, MAX_SESSION_RANGES, MirroredRange,
-    Refusal, SensorRange, SummaryMirror, SummaryPoll, SummaryUpdate, TestimonyId, UpdateWriter,
-    merge_listed_leaves,
+    Announcement, ChangeCursor, Listing, ListingRef, MAX_SESSION_BYTES, MAX_SESSION_RANGES,
+    MirroredRange, Refusal, SensorRange, SummaryMirror, SummaryPoll, SummaryUpdate, TestimonyId,
+    UpdateWriter, merge_listed_leaves,
 };
 use pastnet_evidence::{Hash, Scope, hash_leaf, list_leaf_entries};
 use pastnet_storage::{Leaf, SegmentScan};
@@ -50,6 +50,8 @@ struct Session {
     added_from_ms: u64,
     /// The number of the first testimony that has been neither sent nor announced.
     next_number: u32,
+    /// The position in the change log at the previous update.
+    cursor: Option<ChangeCursor>,
 }
 
 /// What the segments hold of one range. They are read again only after a segment is added.
@@ -62,6 +64,8 @@ struct StoredLeaves {
     /// A leaf of the sealed readings that stay listed one by one, which spares the follower their seal.
     relisted: Vec<u8>,
     uncertified: Vec<Leaf>,
+    /// The start of the range at the previous update.
+    listed_from_ms: Option<u64>,
 }
 
 impl StoredLeaves {
@@ -202,9 +206,11 @@ impl Sessions {
     /// ends the session.
     pub fn handle_poll(
         &mut self,
-        io: &SlotIo<'_>,
+        io: &mut SlotIo<'_>,
         poll: &SummaryPoll,
     ) -> Result<SummaryUpdate, Refusal> {
+        io.store.ledger_mut().close_change_batch();
+        let io = &*io;
         let SlotIo { context, store, .. } = io;
         let now_ms = context.now.monotonic_ms;
         let added_from_ms = (store.segments().take_earliest_added_time_ms()).unwrap_or(u64::MAX);
@@ -222,6 +228,13 @@ impl Sessions {
             .apply_range_changes(context.membership.cell, &poll.ranges)
             .map_err(|error| Refusal::Invalid(error.to_string()))?;
         let record_ids = session.list_new_record_ids(context);
+        let change_log = store.ledger().change_log();
+        let cursor = session.cursor.replace(change_log.get_cursor());
+        let changes = (cursor.and_then(|cursor| change_log.find_sequence(cursor)))
+            .map(|sequence| change_log.list_changes(sequence));
+        let sensors = changes.iter().flatten().map(|change| change.range.sensor);
+        let changed_sensors = BTreeSet::from_iter(sensors);
+        let is_unchanged = changes.is_some() && session.added_from_ms == u64::MAX;
         let mut lister = RangeLister {
             io,
             scan: None,
@@ -230,7 +243,23 @@ impl Sessions {
             session_bytes: [0; 2],
         };
         let (mirror, next_number) = (&mut session.mirror, &mut session.next_number);
-        let mut writer = mirror.start_update(|range, listed| lister.list_range(range, listed));
+        let mut writer = mirror.start_update(|range, listed| {
+            let requested = range.get_requested_range();
+            let is_kept = is_unchanged
+                && range.get_covered_range() == requested
+                && requested.to_ms == u64::MAX
+                && range.state.listed_from_ms == Some(requested.from_ms)
+                && !changed_sensors.contains(&requested.sensor);
+            range.state.listed_from_ms = Some(requested.from_ms);
+            match is_kept {
+                true => {
+                    lister.session_bytes[0] +=
+                        range.state.get_size_bytes() + listed.get_size_bytes();
+                    (requested.to_ms, listed.to_listing())
+                }
+                false => lister.list_range(range, listed),
+            }
+        });
         let announcements = add_testimony(io, poll, next_number, &mut writer);
         let update = writer.finish(
             &context.registry.fingerprint(),

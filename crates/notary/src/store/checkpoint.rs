@@ -70,6 +70,7 @@ pub fn write_checkpoint(io: &mut SlotIo<'_>) -> Result<()> {
     let logged_ids = store.evidence.list_ids(0).map(|(_, id)| id);
     (store.statements).save(get_key_period(io.context.trusted_time_ms), logged_ids)?;
     let file_number = store.log.rotate()?;
+    store.append_change_mark();
     for number in 0..store.ledger.list_series().len() {
         limit_checkpoint_buffer(store)?;
         let series = store.ledger.list_series()[number].view_all_rows();
@@ -125,6 +126,8 @@ pub fn write_checkpoint(io: &mut SlotIo<'_>) -> Result<()> {
     if let Some(seal) = store.last_seal {
         store.record_last_seal(seal);
     }
+    let snapshot = store.ledger.change_log().clone();
+    store.append_record(&LogRecord::ChangeLog(snapshot.into()));
     store.log.remove_files_before(file_number)?;
     store.ledger.reset_repetitions();
     (store.logged_seal_count, store.checkpoint_bytes) = (0, store.log.size_bytes());

@@ -206,7 +206,15 @@ impl Store {
 
     /// Buffers `record` until the next commit.
     pub fn append_record(&mut self, record: &LogRecord<'_>) -> Location {
+        self.append_change_mark();
         self.compressor.append(&mut self.log, &record.encode())
+    }
+
+    /// A mark waits for the next record, so that polls alone cause no write.
+    fn append_change_mark(&mut self) {
+        if let Some(mark) = self.ledger.change_log_mut().take_unlogged_mark() {
+            (self.compressor).append(&mut self.log, &LogRecord::ChangeMark(mark).encode());
+        }
     }
 
     /// Returns true if every record is durable and covered by the mark.

@@ -1,16 +1,19 @@
 //! The records of a slot's log.
 
 use pastnet_evidence::encoding::{decode_versioned, encode_value, encode_versioned};
+use pastnet_evidence::read::ChangeCursor;
 use pastnet_protocol::{SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{ClosedRange, Observation, Row, Rules, Source};
+use crate::ledger::{ChangeLog, ClosedRange, Observation, Row, Rules, Source};
 use crate::message::{Block, Evidence, EvidenceId};
 use crate::packed::push_item;
 
 const LOG_RECORD_VERSION: u8 = 1;
 /// The version of the kinds from [`LogRecord::SealedRuns`] on. Version 2 is a compressed record.
 const EXTENDED_RECORD_VERSION: u8 = 3;
+/// The version of the kinds from [`LogRecord::ChangeMark`] on.
+const CHANGE_RECORD_VERSION: u8 = 4;
 
 /// One version byte, then the value in postcard encoding. Replaying a record twice changes nothing.
 #[derive(Serialize, Deserialize)]
@@ -52,6 +55,10 @@ pub enum LogRecord<'a> {
     SealedRuns(SensorId, Vec<ClosedRange>),
     /// A proven fork, or a checkpoint of that or of a tamper reading.
     Observation(Observation),
+    /// The end of a batch of the change log.
+    ChangeMark(ChangeCursor),
+    /// The checkpoint of the change log, which follows that of the rows.
+    ChangeLog(Box<ChangeLog>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,6 +111,7 @@ impl<'a> LogRecord<'a> {
     fn get_version(&self) -> u8 {
         match self {
             Self::SealedRuns(..) | Self::Observation(_) => EXTENDED_RECORD_VERSION,
+            Self::ChangeMark(_) | Self::ChangeLog(_) => CHANGE_RECORD_VERSION,
             _ => LOG_RECORD_VERSION,
         }
     }
@@ -111,6 +119,7 @@ impl<'a> LogRecord<'a> {
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
         decode_versioned(LOG_RECORD_VERSION, bytes)
             .or_else(|| decode_versioned(EXTENDED_RECORD_VERSION, bytes))
+            .or_else(|| decode_versioned(CHANGE_RECORD_VERSION, bytes))
     }
 }
 

@@ -61,6 +61,9 @@ pub fn restore_state(
     }
     (tenures.iter()).try_for_each(|tenure| mark_retirement_checked(data, cell, tenure))?;
     adopt_segments(io.store)?;
+    if !io.store.ledger.change_log().has_marks() && !io.store.is_stale {
+        seals::log_uncertified_seals(io)?;
+    }
     io.store.fence.open_markers(markers, io.store.is_stale)
 }
 
@@ -132,6 +135,8 @@ fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location)
         LogRecord::Forked(sensor) => ledger.mark_forked(sensor),
         LogRecord::SealedRuns(sensor, runs) => ledger.restore_sealed_runs(sensor, &runs),
         LogRecord::Observation(observation) => _ = ledger.record_observation(observation),
+        LogRecord::ChangeMark(mark) => ledger.restore_change_mark(mark),
+        LogRecord::ChangeLog(snapshot) => ledger.restore_change_log(*snapshot),
         LogRecord::Seal(bytes) => match decode_value(bytes) {
             Some(SealRecord::Storing(id)) => {
                 io.store.logged_seal_count += 1;

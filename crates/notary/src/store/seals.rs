@@ -158,6 +158,26 @@ pub(super) fn apply_stored_seal(io: &mut SlotIo<'_>, id: &SegmentId) -> Result<u
     Ok(reading_count)
 }
 
+/// Starts the change log of a disk from before release 0.6 with the uncertified seals, whose readings a
+/// follower may lack.
+pub(super) fn log_uncertified_seals(io: &mut SlotIo<'_>) -> Result<()> {
+    let Store {
+        ledger, segments, ..
+    } = &mut *io.store;
+    for id in (segments.list(0, u64::MAX, None, usize::MAX)?.iter()).filter(|id| !id.is_signed) {
+        // A damaged one is logged when a peer supplies it.
+        let leaves = segments.read_segment(id, |reader| reader.read_all_leaves());
+        for leaf in leaves
+            .iter()
+            .flatten()
+            .flat_map(|leaf| LeafRef::parse(leaf))
+        {
+            ledger.mark_in_uncertified_seal(&leaf);
+        }
+    }
+    Ok(())
+}
+
 /// Prunes from memory what the `leaves` of a stored seal replace. Returns the number of certificates.
 fn apply_leaves(io: &mut SlotIo<'_>, is_certified: bool, leaves: impl Leaves) -> usize {
     let (registry, ledger) = (io.context.registry, &mut io.store.ledger);

@@ -167,6 +167,9 @@ impl Series {
                 first
             }
         };
+        if self.rows[row_offset].is_unsupported_testimony() {
+            self.log_added_reading(state, block.timestamp_ms);
+        }
         let row = &mut self.rows[row_offset];
         state.quotas.transfer(row, block.source, &mut self.usage);
     }

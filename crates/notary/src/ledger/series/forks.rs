@@ -134,6 +134,7 @@ impl Series {
         }));
         // A window at closed indices may repeat expired readings, so it needs `has_conflict`.
         self.has_forked |= has_conflict || rows.iter().all(|(row, _)| !self.is_closed(row.index));
+        self.touch(state);
         let guess_count = guess_count.max(self.guesses.max_matched_count);
         let guess_bits = guess_count
             .checked_next_power_of_two()

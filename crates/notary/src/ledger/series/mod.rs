@@ -2,6 +2,7 @@
 
 pub mod admission;
 mod anomalies;
+mod changes;
 pub mod compact;
 pub mod forks;
 pub mod inheritance;
@@ -74,6 +75,7 @@ pub struct Series {
     /// The index and `received_s` of each vouch that the next testimony will carry.
     unsigned_vouches: Vec<(u32, u32)>,
     pub sample_period_ms: u64,
+    changes: changes::ChangeState,
     /// The `last_reading_ms` at which rows are packed next.
     packing_due_ms: u64,
     /// Packed rows, in ascending order.
@@ -320,6 +322,7 @@ impl Series {
         self.last_index = self.last_index.max(rows.last().map(|row| row.index));
         let mut marked_index = None;
         for row in rows.iter() {
+            self.log_added_reading(state, row.timestamp_ms);
             if marked_index < Some(row.index) {
                 marked_index = self.mark_changed(state, row.index);
             }

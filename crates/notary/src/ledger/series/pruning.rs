@@ -2,6 +2,7 @@
 
 use pastnet_evidence::CompromiseCause::Tamper;
 use pastnet_evidence::LeafRef;
+use pastnet_evidence::read::ChangeKind;
 use pastnet_protocol::{Quorum, is_tamper_payload};
 
 use super::anomalies::is_closing_payload;
@@ -25,6 +26,7 @@ impl Ledger {
             let is_raised = |row: &&Row| series.is_awaiting_withdrawal(row, quorum);
             kept_count += series.rows().iter().filter(is_raised).count();
         }
+        self.state.needs_proofs = true;
         self.state.raised_quota = MAX_RAISED_CERTIFICATES.saturating_sub(kept_count);
     }
 
@@ -49,6 +51,7 @@ impl Ledger {
     }
 
     pub fn remove_expired(&mut self, expiry_ms: u64) {
+        self.log_expired_rows(expiry_ms);
         (self.series.iter_mut())
             .for_each(|series| series.remove_expired(&mut self.state, expiry_ms));
         self.assert_totals();
@@ -110,7 +113,12 @@ impl Series {
                         self.insert_reading(state, row_offset, reading);
                         row_offset
                     }
-                    Err(_) => continue,
+                    Err(_) => {
+                        if previously_closed.find(reading.index).is_none() {
+                            self.log_added_reading(state, reading.timestamp_ms);
+                        }
+                        continue;
+                    }
                 };
                 next_row_offset = row_offset + 1;
                 let row = &mut self.rows[row_offset];
@@ -130,6 +138,13 @@ impl Series {
                 state.counters.sealed_readings += 1;
                 release_row(state, row, &mut self.usage);
                 row.mark_sealed();
+                if time.is_none() {
+                    self.log_added_reading(state, reading.timestamp_ms);
+                } else if previously_closed.find(reading.index).is_some() {
+                    self.log_reading(state, ChangeKind::Revised, reading.timestamp_ms);
+                } else if trusted_s != Some(sealed_s) || state.needs_proofs {
+                    self.log_revised_reading(state, reading.index, reading.timestamp_ms);
+                }
                 self.raise_binding_bounds(reading.index, reading.timestamp_ms);
             }
         }
@@ -208,6 +223,7 @@ impl Series {
                 is_reading_removed = is_removed(self, row);
             }
             if is_reading_removed {
+                self.log_removed_row(state, row);
                 release_row(state, row, &mut usage);
             }
             !is_reading_removed

@@ -7,6 +7,7 @@ use std::ops::Range;
 use pastnet_evidence::CompromiseCause::Tamper;
 use pastnet_evidence::{Exposure, LeafRef, SlotId};
 use pastnet_protocol::{SensorId, is_tamper_payload};
+use smallvec::SmallVec;
 
 use super::Series;
 use super::prefetch::{RowAccess, prefetch_later_row};
@@ -233,6 +234,7 @@ impl Series {
         let (mut first_index, mut last_index, mut binding) = (u32::MAX, 0, (0, 0));
         let (rows, mut earliest_ms) = (self.rows.as_mut_slice(), u64::MAX);
         let mut tamper_reading = None;
+        let mut changed_rows = SmallVec::<[(u32, u64, bool); 16]>::new();
         for entry in entries {
             prefetch_later_row(rows, entry.row_offset as usize);
             let row = &mut rows[entry.row_offset as usize];
@@ -268,6 +270,8 @@ impl Series {
                 }
                 state.counters.open_own_entries += u64::from(self.closed.find(row.index).is_none());
             }
+            let was_hidden = row.is_unsupported_testimony();
+            let previous_time = row.get_receive_time(quorum);
             row.add_testimony(slot, times_s, is_trusted);
             row.flags |= vouch_flag;
             if row.has(flag::USES_QUOTA) && (is_own || slot_count > usize::from(quorum.k)) {
@@ -277,7 +281,16 @@ impl Series {
             earliest_ms = earliest_ms.min(row.timestamp_ms);
             new_count += usize::from(is_new);
             let is_newly_certified = is_new && slot_count == quorum_size;
+            // Testimony that is no earlier than a wholly trusted certificate cannot lower its time.
+            let is_revised = previous_time.is_some_and(|previous| {
+                (times_s[0] < previous.signed_s || previous.trusted_s != Some(previous.signed_s))
+                    && row.get_receive_time(quorum) != previous_time
+            });
+            if is_newly_certified || is_revised || was_hidden && !row.is_unsupported_testimony() {
+                changed_rows.push((row.index, row.timestamp_ms, is_revised));
+            }
             if is_newly_certified {
+                self.changes.add_certified_index(row.index);
                 if is_tamper_payload(row.reading().payload) {
                     tamper_reading = Some((row.index, row.timestamp_ms));
                 }
@@ -287,6 +300,9 @@ impl Series {
             if is_newly_certified || vouch_flag != 0 {
                 binding = (row.index, row.timestamp_ms.max(binding.1));
             }
+        }
+        for (index, timestamp_ms, is_revised) in changed_rows {
+            self.log_testified_reading(state, (index, timestamp_ms), is_revised);
         }
         (state.quotas).add_open_vouches(open_vouch_delta, &mut self.usage);
         self.raise_binding_bounds(binding.0, binding.1);

@@ -96,11 +96,18 @@ impl Ledger {
 
     /// Records a leaf of an uncertified seal that is on this station's disk.
     pub fn mark_in_uncertified_seal(&mut self, leaf: &LeafRef<'_>) {
-        self.update_series(leaf.sensor(), |series, _| {
+        self.update_series(leaf.sensor(), |series, state| {
+            series.touch(state);
             for (reading, marker) in leaf.iter() {
                 series.has_forked |= marker == FORK_MARKER;
-                if let Ok(row_offset) = series.find_reading(reading) {
-                    series.rows[row_offset].flags |= flag::IN_UNCERTIFIED_SEAL;
+                let row =
+                    (series.find_reading(reading).ok()).map(|offset| &mut series.rows[offset]);
+                let was_listed = row.is_some_and(|row| {
+                    row.flags |= flag::IN_UNCERTIFIED_SEAL;
+                    !row.is_unsupported_testimony()
+                });
+                if !was_listed {
+                    series.log_stored_reading(state, reading.index, reading.timestamp_ms);
                 }
             }
         });

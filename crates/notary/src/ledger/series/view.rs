@@ -9,7 +9,7 @@ use pastnet_protocol::{BlockRef, Quorum, ReadingRef, SensorId};
 
 use super::{OpenWindow, Series};
 use crate::ledger::row::{Row, flag};
-use crate::ledger::{Ledger, SignerScope};
+use crate::ledger::{Ledger, Rules, SignerScope};
 
 /// The size of an excerpt without its readings, roughly.
 const EXCERPT_OVERHEAD_BYTES: usize = 400;
@@ -104,17 +104,8 @@ impl Ledger {
         let mut leaf = LeafWriter::new(range.sensor);
         if let Some(view) = self.view_range(range) {
             for row in view.list_unsealed_rows(range) {
-                let listed_s = match row.get_certified_time(self.rules().quorum) {
-                    Some(received_s) => received_s,
-                    // Until its rekeying, a sensor uses the keys of this slot's predecessor.
-                    None if !view.has_forked
-                        && row.timestamp_ms >= view.key_proof.get_start_ms(self.rules())
-                        && view.has_mismatch(row.index, self.rules().slot) =>
-                    {
-                        WITNESS_MISMATCH
-                    }
-                    None => view.get_marker(),
-                };
+                let listed_s = (row.get_certified_time(self.rules().quorum))
+                    .unwrap_or_else(|| view.get_row_marker(row, self.rules()));
                 leaf.push(row.reading(), listed_s);
             }
         }
@@ -205,6 +196,18 @@ impl Ledger {
 }
 
 impl Series {
+    /// Returns the marker with which the uncertified `row` is listed.
+    pub(super) fn get_row_marker(&self, row: &Row, rules: &Rules) -> u32 {
+        // Until its rekeying, a sensor uses the keys of this slot's predecessor.
+        let is_mismatch = !self.has_forked
+            && row.timestamp_ms >= self.key_proof.get_start_ms(rules)
+            && self.has_mismatch(row.index, rules.slot);
+        match is_mismatch {
+            true => WITNESS_MISMATCH,
+            false => self.get_marker(),
+        }
+    }
+
     /// Returns true if this slot has checked the window of `index` against its witness, without a match.
     /// A deferred witness, and the one after it, can only be checked with the whole double window.
     pub(super) fn has_mismatch(&self, index: u32, slot: SlotId) -> bool {

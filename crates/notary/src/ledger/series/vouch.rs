@@ -103,6 +103,7 @@ impl Series {
         window.awaits_testimony = outcome == VouchOutcome::AwaitingTestimony;
         window.is_changed = outcome == VouchOutcome::Deferred;
         if !window.is_changed {
+            self.touch(state);
             self.detect_forks(state, window);
         }
         outcome != VouchOutcome::Closed
