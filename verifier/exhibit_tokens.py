@@ -167,7 +167,7 @@ def check_policies(policies: x509.CertificatePolicies) -> None:
 
 
 def check_certificate(certificate: x509.Certificate, time: datetime, depth: int) -> None:
-    """Checks a certificate that has depth others below it in the chain, apart from its signature."""
+    """Checks a certificate with depth others below it in the chain, apart from its signature."""
     is_current = certificate.not_valid_before_utc <= time <= certificate.not_valid_after_utc
     require(is_current, "a certificate is not valid at the token's time")
     require(certificate.signature_hash_algorithm in DIGESTS.values(), "a digest is not supported")

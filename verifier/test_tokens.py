@@ -53,7 +53,9 @@ class TokenTest(unittest.TestCase):
         checker, digests = create_checker("rsa-root.pem"), [bytes([index] * 32) for index in (0, 1)]
         leaves = [hash_parts(b"\0", digest) for digest in digests]
         token = checker.verify_token(read_token(DATA / "rsa.tsr"))
-        checker.verify_token = {b"der": token._replace(imprint=hash_parts(b"\1", *leaves))}.__getitem__
+        checker.verify_token = {
+            b"der": token._replace(imprint=hash_parts(b"\1", *leaves))
+        }.__getitem__
         encoded = bytes([2, 0, 0, 0, 1, 0, 0, 0, 2, 1]) + leaves[0] + b"der"
         results = [checker.find_token(encoded, digest) is not None for digest in digests]
         self.assertEqual(results, [False, True])

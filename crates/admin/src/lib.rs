@@ -13,6 +13,7 @@ mod publication;
 mod rekeys;
 mod replacement;
 mod restore;
+mod revocation_preview;
 mod series;
 mod session;
 mod settings;
@@ -25,6 +26,7 @@ pub use replacement::{
     NewStation, OperatorEnvironment, Procedure, RecoveryOptions, ReplacementOptions,
 };
 pub use restore::RestoreReport;
+pub use revocation_preview::SensorImpact;
 pub use session::Session;
 pub use time_confirmation::ConfirmationReport;
 pub use update::{Correction, Difference, Update};

@@ -87,18 +87,21 @@ pub fn sign_records(
         .collect::<Result<_, _>>()?)
 }
 
+/// Returns how long a preview may count readings.
+pub fn get_preview_timeout(is_confirmed: bool) -> Duration {
+    match is_confirmed {
+        true => CONFIRMED_PREVIEW_TIMEOUT,
+        false => INTERACTIVE_PREVIEW_TIMEOUT,
+    }
+}
+
 /// Previews the effect of `records`, which are declarations or withdrawals, and asks for confirmation.
 pub fn confirm_records(
     connection: &Connection,
     records: &[Record],
     is_confirmed: bool,
 ) -> Result<()> {
-    let timeout = if is_confirmed {
-        CONFIRMED_PREVIEW_TIMEOUT
-    } else {
-        INTERACTIVE_PREVIEW_TIMEOUT
-    };
-    print_preview(connection, records, timeout);
+    print_preview(connection, records, get_preview_timeout(is_confirmed));
     print_affected_exhibits(connection, records);
     require_confirmation("Sign and send it?", is_confirmed)
 }

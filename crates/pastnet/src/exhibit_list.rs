@@ -8,6 +8,10 @@ use pastnet_exhibit::{ExhibitEntry, ExhibitList};
 use crate::connection::Connection;
 use crate::declaration::describe_names;
 
+/// Follows every list of exhibits. No record names an exhibit, so no list can be complete.
+pub const PARTIAL_LIST_NOTICE: &str = "This list is partial: it has only the exhibits made with this \
+    deployment directory or its gateway, and none from another machine or from an archive alone.";
+
 pub fn open_exhibit_list(deployment: &Deployment) -> ExhibitList {
     ExhibitList::new(
         deployment.get_directory(),
@@ -69,10 +73,14 @@ pub fn print_exhibits(deployment: &Deployment, is_affected: impl Fn(&ExhibitEntr
         Err(error) => return tracing::warn!("the affected exhibits are unknown: {error:#}"),
     };
     entries.retain(is_affected);
-    if !entries.is_empty() {
-        eprintln!("Affected exhibits; send each recipient the output of `pastnet records ID`:");
+    match entries.is_empty() {
+        true => eprintln!("No listed exhibit is affected."),
+        false => {
+            eprintln!("Affected exhibits; send each recipient the output of `pastnet records ID`:")
+        }
     }
     for entry in &entries {
         eprintln!("  {}", describe_exhibit(entry));
     }
+    eprintln!("{PARTIAL_LIST_NOTICE}");
 }

@@ -30,6 +30,11 @@ pub(super) type SensorHistories = HashMap<SensorId, SensorHistory>;
 
 impl SensorHistory {
     pub fn derive(registry: &Registry, sensor: SensorId) -> Option<Self> {
+        Self::derive_from(registry, sensor, registry.get_original_sensor(sensor)?)
+    }
+
+    /// Applies the amendments of `sensor` to `original`.
+    pub fn derive_from(registry: &Registry, sensor: SensorId, original: &Sensor) -> Option<Self> {
         let mut amendments = Vec::new();
         for record in registry
             .list_amendments(sensor)
@@ -44,7 +49,7 @@ impl SensorHistory {
         }
         amendments.sort_by_key(|(stored_ms, record, _)| (*stored_ms, record.get_precedence()));
         let mut history = Self {
-            versions: vec![(0, registry.get_original_sensor(sensor)?.clone())],
+            versions: vec![(0, original.clone())],
             changes: Vec::new(),
         };
         for (stored_ms, record, amendment) in amendments {

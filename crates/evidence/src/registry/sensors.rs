@@ -1,11 +1,14 @@
 //! What the records say about sensors: their descriptions over time, their sites, their service and their compromise.
 
+mod void_devices;
+
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use pastnet_protocol::{CellId, SensorId};
 
+use self::void_devices::VoidDefinitions;
 use super::index::Topic;
 use super::sensor_history::{SensorHistories, SensorHistory};
 use super::sensor_table::{Authority, SensorIndex};
@@ -17,6 +20,9 @@ use crate::{CompromiseProof, Device, EndOfService, Hash, Record, RecordBody, Sen
 pub(super) struct SensorViews {
     index: OnceLock<SensorIndex>,
     histories: OnceLock<SensorHistories>,
+    void_definitions: OnceLock<VoidDefinitions>,
+    /// See [`Registry::restore_void_device`].
+    restored: Option<(SensorId, Sensor)>,
 }
 
 impl Registry {
@@ -81,6 +87,11 @@ impl Registry {
     /// Returns the definition of `sensor` before any amendment, or `None` if it has none or
     /// contradictory ones.
     pub fn get_original_sensor(&self, sensor: SensorId) -> Option<&Sensor> {
+        if let Some((id, definition)) = &self.sensor_views.restored
+            && *id == sensor
+        {
+            return Some(definition);
+        }
         self.sensor_tables
             .get(&sensor.cell())?
             .get_sensor(sensor.number() as usize)
@@ -257,6 +268,9 @@ impl Registry {
     /// their device lists name for it, unless the root key has cancelled them. In an exhibit the
     /// latter can lack a definition.
     pub fn list_site_devices(&self, site: &str) -> Vec<SensorId> {
+        if let Some((id, _)) = self.sensor_views.restored {
+            return vec![id];
+        }
         let mut devices = BTreeSet::new();
         for sensor in self.list_site_sensors(site) {
             devices.insert(sensor);

@@ -21,7 +21,7 @@ use pastnet_verify::{Findings, Header};
 use crate::archive_location::find_gateway_archive;
 use crate::arguments::{DeploymentArgument, TimeRangeArguments};
 use crate::connection::{Connection, add_refresh_error, list_named_sensors};
-use crate::exhibit_list::{describe_exhibit, open_exhibit_list};
+use crate::exhibit_list::{PARTIAL_LIST_NOTICE, describe_exhibit, open_exhibit_list};
 use crate::site_arguments::{ArchiveArguments, SiteArguments};
 
 const EXAMPLES: &str = "\
@@ -181,6 +181,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         for entry in open_list()?.list_entries()? {
             writeln!(io::stdout(), "{}", describe_exhibit(&entry))?;
         }
+        eprintln!("{PARTIAL_LIST_NOTICE}");
         return Ok(ExitCode::SUCCESS);
     };
     let (request, findings) = match &arguments.source.archive {

@@ -1,16 +1,20 @@
 //! `pastnet key`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstream::println;
 use anyhow::Context;
-use pastnet_admin::{KeyRole, Session, list_keys};
+use pastnet_admin::{KeyRole, SensorImpact, Session, list_keys};
+use pastnet_client::rows::format_timestamp;
 use pastnet_deployment::Deployment;
 use pastnet_evidence::{Record, Registry};
 
 use crate::arguments::{DeploymentArgument, TypedTime, parse_reason, resolve_time};
 use crate::confirmation::require_confirmation;
+use crate::declaration::get_preview_timeout;
+use crate::exhibit_list::print_exhibits;
 use crate::record_id::{format_short_id, has_id_prefix, parse_id_prefix};
 use crate::series_record::describe_entry;
 
@@ -76,7 +80,8 @@ enum Action {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
+    let deployment = Deployment::open(&arguments.deployment.directory)?;
+    let session = Session::open(&deployment)?;
     match arguments.action {
         Action::Issue { role, name, output } => {
             let role = match role {
@@ -122,6 +127,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 let is_retained = is_retained(record) && registry.is_record_effective(record);
                 eprintln!("{}", describe_outcome(record, is_retained));
             }
+            let timeout = get_preview_timeout(yes);
+            print_impacts(
+                &deployment,
+                &session.preview_revocation(&key, is_retained, timeout)?,
+            );
             require_confirmation(&format!("Revoke the key {name} permanently?"), yes)?;
             if !yes {
                 unreachable_cells = session.refresh_reachable_cells()?;
@@ -166,9 +176,57 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Names the sites, readings and exhibits that a revocation changes.
+fn print_impacts(deployment: &Deployment, impacts: &[SensorImpact]) {
+    if impacts.is_empty() {
+        return eprintln!("The revocation changes no site, reading or exhibit.");
+    }
+    eprintln!("The revocation changes these sites and readings:");
+    for impact in impacts {
+        let SensorImpact {
+            sites,
+            name,
+            range_ms,
+            ..
+        } = impact;
+        let start = match range_ms.start {
+            0 => "the beginning".to_owned(),
+            start_ms => format_timestamp(start_ms),
+        };
+        let end = match range_ms.end {
+            u64::MAX => "on".to_owned(),
+            end_ms => format!("to {}", format_timestamp(end_ms)),
+        };
+        let sites = Vec::from_iter(sites.iter().map(|site| format!("{site:?}")));
+        eprintln!(
+            "  site {}, sensor {name:?}, {}{} readings from {start} {end}: {}",
+            sites.join(" and "),
+            if impact.is_count_complete {
+                ""
+            } else {
+                "at least "
+            },
+            impact.reading_count,
+            impact.causes.join("; ")
+        );
+    }
+    let by_sensor = BTreeMap::from_iter(impacts.iter().map(|impact| (impact.sensor, impact)));
+    print_exhibits(deployment, |entry| {
+        entry.sensors.iter().any(|sensor| {
+            by_sensor.get(&sensor.id).is_some_and(|impact| {
+                // A reading from before a compromise time can have been received after it.
+                let end_ms = sensor
+                    .complete_until_ms
+                    .max(sensor.last_certified_ms.map_or(0, |it| it + 1));
+                impact.range_ms.start < end_ms && sensor.from_ms < impact.range_ms.end
+            })
+        })
+    });
+}
+
 fn describe_outcome(record: &Record, is_retained: bool) -> String {
     let outcome = if is_retained { "stays" } else { "void" };
-    let date = pastnet_client::rows::format_timestamp(record.get_issued_at_ms());
+    let date = format_timestamp(record.get_issued_at_ms());
     let description = match record.get_series_entry() {
         Some(entry) => describe_entry(entry),
         None => record.get_body().get_kind().to_owned(),

@@ -1,0 +1,136 @@
+//! The devices whose definitions a revocation has voided. Their readings count nowhere, and every
+//! total and exhibit of their sites names them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use pastnet_protocol::SensorId;
+
+use super::super::index::Topic;
+use super::super::sensor_history::SensorHistory;
+use super::SensorViews;
+use crate::{Record, RecordBody, Registry, Sensor};
+
+/// An undefined sensor that a void record defines.
+#[derive(Debug)]
+pub(super) struct VoidDefinition {
+    record: Record,
+    original: Sensor,
+    /// The name of each of its sites, by the site's id.
+    site_names: BTreeMap<String, String>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct VoidDefinitions {
+    by_sensor: BTreeMap<SensorId, VoidDefinition>,
+    by_site_id: BTreeMap<String, Vec<SensorId>>,
+}
+
+impl VoidDefinitions {
+    fn derive(registry: &Registry) -> Self {
+        let mut records = Vec::new();
+        for (cell, table) in &registry.sensor_tables {
+            let void = (table.list_records().iter()).filter(|it| !registry.is_record_effective(it));
+            records.extend(void.map(|it| (registry.get_stored_time_ms(it, *cell).is_none(), it)));
+        }
+        // A thief can backdate a further definition, but no cell attests one that another contradicts.
+        records.sort_by_key(|(is_unattested, record)| (*is_unattested, record.get_precedence()));
+        let mut definitions = Self::default();
+        for (_, record) in records {
+            let RecordBody::Sensors(batch) = record.get_body() else {
+                continue;
+            };
+            for (id, entry) in (batch.first_sensor.0..).map(SensorId).zip(&batch.sensors) {
+                if let Some(original) = entry
+                    && registry.get_original_sensor(id).is_none()
+                    && !definitions.by_sensor.contains_key(&id)
+                {
+                    definitions.add_definition(registry, id, record, original);
+                }
+            }
+        }
+        definitions
+    }
+
+    fn add_definition(
+        &mut self,
+        registry: &Registry,
+        id: SensorId,
+        record: &Record,
+        original: &Sensor,
+    ) {
+        let history = SensorHistory::derive_from(registry, id, original);
+        let versions = history.into_iter().flat_map(|history| history.versions);
+        let site_names =
+            BTreeMap::from_iter(versions.map(|(_, it)| (it.get_site_id().to_owned(), it.site)));
+        for site_id in site_names.keys() {
+            (self.by_site_id.entry(site_id.clone()).or_default()).push(id);
+        }
+        let definition = VoidDefinition {
+            record: record.clone(),
+            original: original.clone(),
+            site_names,
+        };
+        self.by_sensor.insert(id, definition);
+    }
+}
+
+impl Registry {
+    fn get_void_definitions(&self) -> &VoidDefinitions {
+        (self.sensor_views.void_definitions).get_or_init(|| VoidDefinitions::derive(self))
+    }
+
+    /// Returns the void record that defines `sensor`, with its entry, unless `sensor` is defined.
+    pub fn get_void_definition(&self, sensor: SensorId) -> Option<(&Record, &Sensor)> {
+        let definition = self.get_void_definitions().by_sensor.get(&sensor)?;
+        Some((&definition.record, &definition.original))
+    }
+
+    /// Returns the undefined sensors that a void definition or a device list, effective or not, puts at
+    /// `site`. Each has the name that its own description gives that site, if there is one.
+    pub fn list_void_site_devices(&self, site: &str) -> BTreeMap<SensorId, Option<&str>> {
+        let (mut devices, mut site_ids) = (BTreeMap::new(), BTreeSet::new());
+        for sensor in self.list_site_sensors(site) {
+            let versions = self.list_sensor_versions(sensor).map(|(_, it)| it);
+            site_ids.extend(
+                versions
+                    .filter(|it| it.site == site)
+                    .map(Sensor::get_site_id),
+            );
+            let records = self.index.list_records(Topic::SiteList(sensor)).iter();
+            let lists = records.flat_map(|record| match record.get_body() {
+                RecordBody::Sites(list) => list.sites.as_slice(),
+                _ => &[],
+            });
+            let listed = (lists.filter(|list| list.name == site && list.devices.contains(&sensor)))
+                .flat_map(|list| &list.devices);
+            devices.extend(
+                (listed.filter(|id| self.get_sensor(**id).is_none())).map(|id| (*id, None)),
+            );
+        }
+        let definitions = self.get_void_definitions();
+        for site_id in site_ids {
+            for id in definitions.by_site_id.get(site_id).into_iter().flatten() {
+                devices.insert(
+                    *id,
+                    Some(definitions.by_sensor[id].site_names[site_id].as_str()),
+                );
+            }
+        }
+        devices
+    }
+
+    /// Returns a registry in which `sensor` has its void definition, and is the only device of every
+    /// site. An insertion undoes that.
+    pub fn restore_void_device(&self, sensor: SensorId) -> Option<Self> {
+        let (_, original) = self.get_void_definition(sensor)?;
+        let views = SensorViews {
+            restored: Some((sensor, original.clone())),
+            ..SensorViews::default()
+        };
+        Some(Self {
+            sensor_views: Arc::new(views),
+            ..self.clone()
+        })
+    }
+}
