@@ -22,6 +22,9 @@ Both had one cause: the audit had its own idea of a valid object.
 The first idea was to fall back from a damaged checkpoint to any older one. That is wrong: the older one can predate late readings, so a refusal would become a smaller total.
 Only a checkpoint of the same seal and range counts. Likewise a record's copy counts only while its endorsers do.
 
+The checksum was first fatal for readers. That made one flipped bit void every page of a checkpoint, where it had voided one, and a lost cell cannot repeat them.
+Readers now take a page from such a checkpoint if its signatures hold, and fail only where it has none for the sensor. The audit replaces it either way.
+
 Readers load 32 objects ahead, and failed for a damaged one that they never used. They now keep the error until the object is needed.
 
 A replacement hides its checkpoint for good. So the audit does not replace one whose summaries are void, which a recovery can make valid again, nor one with valid signatures from before a recovery.

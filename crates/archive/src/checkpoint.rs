@@ -12,6 +12,10 @@ use crate::store::MAX_OBJECT_BYTES;
 const VERSION: u8 = 1;
 /// The summaries of a page are nearly equal, so the window must span several of them.
 const COMPRESSION_LEVEL: i32 = 9;
+/// The index in a file of zstd's `Frame_Header_Descriptor`, and its `Content_Checksum_Flag`; see RFC 8878.
+const DESCRIPTOR_INDEX: usize = 5;
+const CHECKSUM_FLAG: u8 = 4;
+const CHECKSUM_BYTES: usize = 4;
 
 /// The pages of a quorum read, without the seal excerpts, which the archived segments supply.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +55,16 @@ impl Checkpoint {
         encoder.include_checksum(true)?;
         encoder.write_all(&content)?;
         Ok(encoder.finish()?)
+    }
+
+    /// Like [`Self::decode`], but ignores the checksum. What a signature covers is still evidence, whereas
+    /// the absence of a sensor or a time is not.
+    pub(crate) fn salvage(mut bytes: Vec<u8>) -> Option<Self> {
+        let descriptor = bytes
+            .get_mut(DESCRIPTOR_INDEX)
+            .filter(|byte| **byte & CHECKSUM_FLAG != 0)?;
+        *descriptor ^= CHECKSUM_FLAG;
+        Self::decode(&bytes[..bytes.len() - CHECKSUM_BYTES]).ok()
     }
 
     /// Parses a checkpoint file, without checking its signatures.

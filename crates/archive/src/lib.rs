@@ -134,10 +134,27 @@ impl Archive {
         self.store.read_object(&id.format_path(cell)).await
     }
 
-    /// Returns a checkpoint, without checking its signatures.
+    /// Returns a checkpoint, without checking its signatures or its checksum.
     pub async fn read_checkpoint(&self, cell: CellId, id: &CheckpointId) -> Result<Checkpoint> {
-        Checkpoint::decode(&self.read_checkpoint_file(cell, id).await?)
+        Ok(self.salvage_checkpoint(cell, id).await?.0)
+    }
+
+    /// Like [`Self::read_checkpoint`], and also returns the error of a wrong checksum.
+    async fn salvage_checkpoint(
+        &self,
+        cell: CellId,
+        id: &CheckpointId,
+    ) -> Result<(Checkpoint, Option<anyhow::Error>)> {
+        let bytes = self.read_checkpoint_file(cell, id).await?;
+        match Checkpoint::decode(&bytes)
             .with_context(|| format!("cannot decode {}", id.format_path(cell)))
+        {
+            Ok(checkpoint) => Ok((checkpoint, None)),
+            Err(error) => match Checkpoint::salvage(bytes) {
+                Some(checkpoint) => Ok((checkpoint, Some(error))),
+                None => Err(error),
+            },
+        }
     }
 
     /// Returns the checkpoints of `cell` that were taken for certificates which no seal can replace.

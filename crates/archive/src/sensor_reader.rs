@@ -33,10 +33,24 @@ pub struct SensorEvidence {
 type Parts<T> = BTreeMap<SensorId, Vec<T>>;
 
 /// The result of reading one object. Objects are read ahead, so a failure counts only once one is needed.
-type Loaded<T> = Result<Parts<T>>;
+struct Loaded<T> {
+    /// Incomplete or empty if there is an error.
+    parts: Parts<T>,
+    error: Option<anyhow::Error>,
+}
 
-fn require_loaded<T>(loaded: &Loaded<T>) -> Result<&Parts<T>> {
-    loaded.as_ref().map_err(|error| anyhow!("{error:#}"))
+impl<T> Loaded<T> {
+    fn new(result: Result<(Parts<T>, Option<anyhow::Error>)>) -> Self {
+        let (parts, error) = result.unwrap_or_else(|error| (Parts::new(), Some(error)));
+        Self { parts, error }
+    }
+
+    fn require_intact(&self) -> Result<&Parts<T>> {
+        match &self.error {
+            None => Ok(&self.parts),
+            Some(error) => Err(anyhow!("{error:#}")),
+        }
+    }
 }
 
 /// Yields, for each sensor and each part of a time range, the evidence of the newest checkpoint that
@@ -200,13 +214,7 @@ impl SensorReader {
         time_ms: u64,
     ) -> Result<(Option<SensorEvidence>, u64)> {
         let (mut found, mut end_ms, mut as_of_ms) = (None, self.to_ms, 0);
-        // The newest checkpoint that cannot be read. Only another one of its seal can take its place,
-        // since an older one can lack late readings.
-        let mut damaged: Option<&CheckpointId> = None;
-        for id in &self.current_checkpoints {
-            if damaged.is_some_and(|damaged| !damaged.has_same_seal(id)) {
-                break;
-            }
+        for (index, id) in self.current_checkpoints.iter().enumerate() {
             if !self.loaded_checkpoints.contains_key(id) {
                 let upcoming = (self.upcoming_checkpoints.iter())
                     .take(BATCH_SIZE - 1)
@@ -216,17 +224,21 @@ impl SensorReader {
                     .await;
                 self.loaded_checkpoints.extend(batch);
             }
-            let Ok(parts) = &self.loaded_checkpoints[id] else {
-                damaged = Some(id);
+            let loaded = &self.loaded_checkpoints[id];
+            let next = self.current_checkpoints.get(index + 1);
+            if loaded.error.is_some() && next.is_some_and(|next| next.has_same_seal(id)) {
                 continue;
-            };
-            damaged = None;
-            for part in parts.get(&sensor).into_iter().flatten() {
+            }
+            for part in loaded.parts.get(&sensor).into_iter().flatten() {
                 if part.range.contains(time_ms) {
                     (found, end_ms) = (Some(part.clone()), end_ms.min(part.range.to_ms));
                 } else if part.range.from_ms > time_ms {
                     end_ms = end_ms.min(part.range.from_ms);
                 }
+            }
+            // The damage may have removed this time, and an older checkpoint can lack late readings.
+            if found.is_none() {
+                loaded.require_intact()?;
             }
             let recovery_count = self.count_recoveries(time_ms, id);
             let has_alternative = (self.current_checkpoints.last())
@@ -237,9 +249,6 @@ impl SensorReader {
                 as_of_ms = if recovery_count == 0 { id.as_of_ms } else { 0 };
                 break;
             }
-        }
-        if let Some(id) = damaged {
-            require_loaded(&self.loaded_checkpoints[id])?;
         }
         let newer = (self.upcoming_checkpoints.iter())
             .take_while(|id| id.first_ms < end_ms)
@@ -257,11 +266,10 @@ impl SensorReader {
             let (archive, cell, sensors) =
                 (self.archive.clone(), self.cell, Arc::clone(&self.sensors));
             tasks.spawn(async move {
-                let checkpoint = archive.read_checkpoint(cell, &id).await;
-                (
-                    id,
-                    checkpoint.map(|checkpoint| extract_sensors(checkpoint, &sensors)),
-                )
+                let result = archive.salvage_checkpoint(cell, &id).await;
+                let result = result
+                    .map(|(checkpoint, error)| (extract_sensors(checkpoint, &sensors), error));
+                (id, Loaded::new(result))
             });
         }
         tasks.join_all().await
@@ -272,7 +280,10 @@ impl SensorReader {
         for id in ids {
             let (archive, cell, sensors) =
                 (self.archive.clone(), self.cell, Arc::clone(&self.sensors));
-            tasks.spawn(async move { (id, read_seal(&archive, cell, &id, &sensors).await) });
+            tasks.spawn(async move {
+                let result = read_seal(&archive, cell, &id, &sensors).await;
+                (id, Loaded::new(result.map(|parts| (parts, None))))
+            });
         }
         tasks.join_all().await
     }
@@ -304,7 +315,9 @@ impl SensorReader {
             }
         }
         for id in &needed_ids {
-            let parts = require_loaded(&self.loaded_seals[id])?.get(&evidence.range.sensor);
+            let parts = self.loaded_seals[id]
+                .require_intact()?
+                .get(&evidence.range.sensor);
             evidence
                 .excerpts
                 .extend(parts.into_iter().flatten().cloned());

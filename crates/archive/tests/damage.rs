@@ -8,6 +8,7 @@ use pastnet_archive::{Archive, Checkpoint, CheckpointId, CheckpointPage, SensorR
 use pastnet_evidence::RootFingerprint;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::test_support::{CELL, SENSOR};
+use pastnet_protocol::SensorId;
 use tempfile::TempDir;
 
 const ROOT: RootFingerprint = RootFingerprint([0; 32]);
@@ -102,4 +103,19 @@ async fn damaged_checkpoint_needs_a_newer_one_or_one_of_its_seal() {
             "{seal_number} {as_of_ms}"
         );
     }
+}
+
+#[tokio::test]
+async fn checkpoint_with_a_wrong_checksum_proves_what_it_has_and_no_absence() {
+    let test = TestArchive::new();
+    let (_, path) = test.add_checkpoint(0..100, 1, 100).await;
+    let mut bytes = fs::read(&path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_eq!(test.read_end_ms().await.unwrap(), 100);
+    let absent = [SensorId::new(CELL, SENSOR.number() + 1)];
+    let mut reader = SensorReader::open(&test.archive, CELL, &absent, 0..100)
+        .await
+        .unwrap();
+    assert!(reader.read_next().await.is_err());
 }
