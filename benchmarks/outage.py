@@ -27,9 +27,10 @@ def build_command(subcommand: str, *arguments: str) -> list[str]:
     return [BINARY, subcommand, "--deployment", DEPLOYMENT, *arguments]
 
 
-def start_process(subcommand: str, name: str) -> subprocess.Popen[bytes]:
+def start_station(name: str) -> subprocess.Popen[bytes]:
+    command = [f"{BINARY}-station", "--directory", f"{DEPLOYMENT}/stations/{name}"]
     with (Path(DEPLOYMENT) / f"{name}.log").open("ab") as log:
-        return subprocess.Popen(build_command(subcommand, "--id", name), stdout=log, stderr=log)
+        return subprocess.Popen(command, stdout=log, stderr=log)
 
 
 def read_peak_memory_mb(process: subprocess.Popen[bytes]) -> int:
@@ -56,14 +57,12 @@ def drain_spools(stations: dict[str, subprocess.Popen[bytes]], late_s: int) -> N
             return
         if len(stations) < len(STATION_NAMES):
             if elapsed_s >= late_s:
-                stations.update(
-                    {name: start_process("station", name) for name in STATION_NAMES[5:]}
-                )
+                stations.update({name: start_station(name) for name in STATION_NAMES[5:]})
         elif not has_restarted:
             has_restarted = True
             stations["station-0"].kill()
             stations["station-0"].wait()
-            stations["station-0"] = start_process("station", "station-0")
+            stations["station-0"] = start_station("station-0")
 
 
 def count_verdicts() -> Counter[str]:
@@ -76,7 +75,7 @@ def count_verdicts() -> Counter[str]:
 
 
 def main() -> None:
-    stations = {name: start_process("station", name) for name in STATION_NAMES[:5]}
+    stations = {name: start_station(name) for name in STATION_NAMES[:5]}
     try:
         drain_spools(stations, int(sys.argv[3]) if len(sys.argv) > 3 else 0)
         time.sleep(POLL_INTERVAL_S)

@@ -58,6 +58,8 @@ const SPOOL_COMMIT_DELAY_MS: u64 = 250;
 /// A sensor with a backlog asks for an ack with every fresh frame. These wait this long to share a packet.
 const FORWARD_DELAY_MS: u64 = 300;
 const DRAIN_DELAY_MS: u64 = 50;
+/// The time for other inputs while the spool loads frames, or skips those that are saved.
+const DRAIN_YIELD_MS: u64 = 10;
 const RETRY_DELAY_S: u32 = 5;
 
 /// What the relay reads and sends during one input.
@@ -554,7 +556,7 @@ impl Relay {
             }
         }
         if has_more {
-            self.drain_ms = now_ms + DRAIN_DELAY_MS;
+            self.drain_ms = now_ms + DRAIN_YIELD_MS;
         }
     }
 

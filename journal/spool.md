@@ -1,0 +1,53 @@
+# A spool for three days
+
+## The problem
+
+A relay's spool held 500,000 frames, each with an entry in memory. At the brief's load the first one was full after 108 minutes, and an outage of six hours skipped 13% of the samples. Three days need
+20 million frames at the busiest relay, so 100 MB allow 5 bytes a frame. The spool also stored each block once, and so gave receipts for [frames that it had not stored](bug-copy9-2-corrupt-frame-displaces-intact.md).
+
+## The layout
+
+| Option | Why it was or was not taken |
+|---|---|
+| A file for each sensor | A sync for each receipt instead of one for all, and junk chooses the number of files |
+| Runs sorted by sensor, merged in the drain | Every frame is written twice, a flush blocks the event loop, and no file is free before the drain's end |
+| One log, with a cursor for each cell | A cell that stays down keeps every file, and the other cells' garbage in them |
+| A log for each cell, of which only the oldest 524,288 frames are indexed. Chosen | One write for each frame, space comes back every 8 MiB, and the records are those of the old spool |
+
+We first meant to deliver each sensor's whole backlog together, for long leaves. That fails on holes. A relay misses some frames that another has taken, and each hole leaves about three readings without a
+certificate until the other relay reaches that sensor, half a drain later. With a loss of 5% that would be over a million holes, and the ledger has room for about 130,000. So frames leave in groups of at most
+1,024 for each sensor. A relay that lags finds its group certified and skips it, which keeps the relays together without a message.
+
+A deferred frame used to follow all untried ones. In a drain of twelve hours that is another long hole, so it now follows its group.
+
+## Storing every frame
+
+Without the comparison of blocks, a sensor's retransmissions are stored too, and would be saved again. They are therefore delivered after the next group, when most are certified.
+
+| What counts as a repetition | Backlog of `backhaul-outage-45m`, with a limit of 600 s |
+|---|---|
+| The same first index, and no more bytes | 694 s. After the outage a sensor repeats its buffer in long frames, which all counted as new |
+| The same first index. Chosen | Within the limit, on two seeds |
+
+## Shares
+
+A relay does not know how many sensors it will hear, and cannot tell junk from frames.
+
+| Option | Why it was or was not taken |
+|---|---|
+| Equal shares for the sensors heard | 100,000 junk frames with different numbers shrink every share to nothing |
+| A sensor may hold a sixteenth of the free space | Needs no count, and serves uneven rates. But one junk number takes 6% from the others |
+| The same, without counting the largest holder. Chosen | One junk number takes a reserve that nobody else could use |
+
+Deployed firmware evicts its oldest block once that has a receipt, and takes one sample for it. So the relay's rate of receipts is the sensor's rate of samples, and rationing them thins it. In
+`outage-full-spools` the longest gap is 8 minutes; without receipts the samples would stop for the rest of the outage.
+
+`status` first reported a problem below 72 hours. A `replay` or a benchmark would have raised it on any disk, so it only shows the figure.
+
+## Holes that stay open
+
+While a relay is away, the holes that only it can fill stay open, and their neighbours use the quotas for candidates and for open vouches. At those limits a notary refused the very blocks that would
+fill the holes, and fresh ones too. Raising the limits does not help: a hole keeps about 13 rows, and three days can have 340,000 holes. An origin therefore defers spooled frames that advance the backlog of a
+sensor with holes, from two thirds of a quota on, and always takes those that fill one. A relay postpones such a sensor after a deferred probe, so that the others pass.
+
+The cost is that those frames wait for the other relay. If it never returns, they wait until the holes expire, which is after the delivery limit.
