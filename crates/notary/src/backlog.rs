@@ -17,6 +17,8 @@ const MAX_LIST_BYTES: usize = 512 << 10;
 /// What a notary holds of the blocks of a spooled frame. A frame has the least state of its blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum BlockState {
+    /// The block is missing, and must wait until the holes before it are filled.
+    Halted,
     Missing,
     /// The block was stored earlier and has no certificate. It may only lack its neighbours.
     Uncertified,

@@ -8,7 +8,7 @@ use super::row::{Row, Source, flag};
 /// Candidates per origin and sensor that are admitted whatever the origin's total.
 const RESERVED_PER_SENSOR: u32 = 32;
 /// Candidates per origin and sensor beyond which frames are refused.
-const MAX_PER_SENSOR: u32 = 1024;
+pub const MAX_PER_SENSOR: u32 = 1024;
 /// Candidates per origin beyond which only the reserved quota remains.
 const MAX_PER_ORIGIN: u32 = 32_768;
 /// Candidates per peer from repair. An honest peer may pass on the forged blocks of several origins.
@@ -32,7 +32,26 @@ pub struct SensorUsage {
     repair: [u32; MAX_SLOTS],
 }
 
+/// The rows beside holes, by the quota that they use.
+#[derive(Clone, Copy, Default)]
+pub struct StrandedRows {
+    pub vouches: u32,
+    /// Those of one origin.
+    pub candidates: u32,
+}
+
+impl StrandedRows {
+    /// Returns how many whole quarters they take of the cell's quota of which they take the most.
+    pub fn count_quarters(self) -> u32 {
+        (self.vouches / (MAX_OPEN_VOUCHES / 4)).max(self.candidates / (MAX_PER_ORIGIN / 4))
+    }
+}
+
 impl SensorUsage {
+    pub fn count_candidates(&self, origin: SlotId) -> u32 {
+        self.origin[origin]
+    }
+
     /// Derives the counts from `rows`.
     pub fn count_rows(rows: &[Row], quorum: Quorum) -> Self {
         let (mut quotas, mut usage) = (Quotas::default(), Self::default());
@@ -76,15 +95,12 @@ impl Quotas {
             && usage.repair[slot] < MAX_PER_REPAIR_PEER_AND_SENSOR / divisor
     }
 
-    /// Returns true if two thirds are used of a quota that the holes in a backlog from `origin` take.
-    pub fn is_nearly_exhausted(&self, origin: SlotId, usage: &SensorUsage) -> bool {
-        [
-            (usage.origin[origin], MAX_PER_SENSOR),
-            (self.origin[origin], MAX_PER_ORIGIN),
-            (self.open_vouches, MAX_OPEN_VOUCHES),
-        ]
-        .iter()
-        .any(|(count, limit)| *count >= limit / 3 * 2)
+    /// Returns an upper bound of the rows that holes have stranded, with the candidates of `origin`.
+    pub fn get_used_rows(&self, origin: SlotId) -> StrandedRows {
+        StrandedRows {
+            vouches: self.open_vouches,
+            candidates: self.origin[origin],
+        }
     }
 
     /// Returns true if this notary may vouch for one more window of the sensor. No sensor takes more

@@ -1,5 +1,6 @@
 //! The save path: an origin batches frames, every slot stores them, and the origin acks at `q` shares.
 
+mod backlog_gate;
 mod congestion;
 mod gaps;
 mod intake;

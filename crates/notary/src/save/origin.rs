@@ -293,14 +293,8 @@ impl Origin {
         let (number, initial_count, mut is_deferred) =
             (self.next.number, self.next.frame_count, false);
         let ledger = io.ledger;
-        let runs = frames.chunk_by(|left, right| left.sensor() == right.sensor());
-        let frames = runs.flat_map(|run| {
-            let is_halted = ledger.has_too_many_holes(run[0].sensor(), context.now.wall_ms);
-            run.iter().map(move |frame| (frame, is_halted))
-        });
-        for (frame, is_halted) in frames {
-            let is_in_hole = |index| ledger.is_in_hole(frame.sensor(), index);
-            if is_halted && !frame.first_index().is_none_or(is_in_hole) {
+        for frame in frames {
+            if !io.saver.backlog_gate.admits_frame(ledger, frame) {
                 is_deferred = true;
                 continue;
             }

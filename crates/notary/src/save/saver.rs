@@ -8,6 +8,7 @@ use pastnet_protocol::{
 };
 use pastnet_storage::Leaf;
 
+use super::backlog_gate::BacklogGate;
 use super::pacing::Pacing;
 use super::rekey::Rekeys;
 use super::streamed::StreamedBlocks;
@@ -52,6 +53,7 @@ struct HeldShares {
 pub struct Saver {
     pub rekeys: Rekeys,
     pub pacing: Pacing,
+    pub backlog_gate: BacklogGate,
     held_shares: Vec<HeldShares>,
     pub streamed_blocks: StreamedBlocks,
     lookup_bytes: [usize; MAX_SLOTS + 1],
@@ -265,6 +267,10 @@ impl Saver {
         now: Now,
     ) -> Option<BlockState> {
         let (ledger, sensor) = (store.ledger(), frame.sensor());
+        self.backlog_gate.update_sensors(ledger, now.wall_ms);
+        if !self.backlog_gate.admits_frame(ledger, frame) {
+            return Some(BlockState::Halted);
+        }
         let series = ledger.get_series(sensor);
         let Some(series) = series.filter(|series| self.decode_frame(frame, series.layout(), 0))
         else {

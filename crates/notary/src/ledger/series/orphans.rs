@@ -4,14 +4,17 @@
 use pastnet_protocol::{ReadingRef, SensorId};
 
 use crate::backlog::BACKLOG_AGE_MS;
-use crate::ledger::{Ledger, Row, Source};
+use crate::ledger::quota::{MAX_PER_SENSOR, StrandedRows};
+use crate::ledger::{Ledger, Row, Series, Source, flag};
 
 /// A sensor whose next reading is this many sample periods late counts as silent.
 const SILENCE_PERIODS: u64 = 2;
 /// A row that has no certificate after this time lies beside a hole.
 const STRANDED_AFTER_S: u64 = 15;
-/// The stranded rows that a sensor may have whatever the use of the quotas.
-const RESERVED_STRANDED_ROWS: usize = 64;
+/// The stranded rows that a sensor may have while the cell has not too many.
+const RESERVED_STRANDED_ROWS: u32 = 32;
+/// A sensor with more stranded vouches is halted by itself, and may be stolen, so it halts no other.
+const MAX_COUNTED_SENSOR_VOUCHES: u32 = 2048;
 /// Three quarters of the limits of [`super::admission`].
 const MAX_BACKLOG_ROWS: usize = 1_500_000;
 const MAX_BACKLOG_CLOSED_RANGES: usize = 3072;
@@ -29,25 +32,51 @@ pub enum OrphanAction {
 }
 
 impl Ledger {
-    /// Returns true if the backlog of `sensor` has left so many holes that it must not advance.
+    /// Returns, in ascending order, the sensors whose backlogs must not advance because of their holes.
     ///
     /// The rows beside a hole stay in memory until a relay delivers the missing block, which may be days
-    /// later. At the ledger's limits that block would be refused too, as would fresh ones.
-    pub fn has_too_many_holes(&self, sensor: SensorId, wall_ms: u64) -> bool {
-        let (Some(series), rules) = (self.get_series(sensor), self.rules()) else {
-            return false;
+    /// later. At the ledger's limits that block would be refused too, as would fresh ones. So the sensors
+    /// with holes halt at half of a quota, and all sensors at three quarters.
+    pub fn list_halted_sensors(&self, wall_ms: u64) -> Vec<SensorId> {
+        let (rules, quotas) = (self.rules(), &self.state.quotas);
+        let is_old = |row: &&Row| u64::from(row.stored_s) + STRANDED_AFTER_S <= wall_ms / 1000;
+        // No other station can add such rows without the sensor's keys.
+        let count_stranded_rows = |series: &Series| {
+            let mut counts = StrandedRows::default();
+            for row in series.rows.iter().filter(is_old) {
+                counts.vouches += u32::from(row.is_open_vouch(rules.quorum));
+                counts.candidates += u32::from(
+                    row.has(flag::USES_QUOTA) && row.source == Source::Origin(rules.slot),
+                );
+            }
+            counts
         };
-        // No other station can add such a row without the sensor's keys.
-        let is_stranded = |row: &&Row| {
-            (row.is_open_vouch(rules.quorum)
-                || (row.source == Source::Origin(rules.slot) && !row.is_settled(rules.quorum)))
-                && u64::from(row.stored_s) + STRANDED_AFTER_S <= wall_ms / 1000
+        let is_cell_full = self.row_count() >= MAX_BACKLOG_ROWS;
+        let is_cell_used = is_cell_full || quotas.get_used_rows(rules.slot).count_quarters() >= 2;
+        let counts = Vec::from_iter(self.series.iter().map(|series| {
+            match is_cell_used || series.usage.count_candidates(rules.slot) >= MAX_PER_SENSOR / 2 {
+                true => count_stranded_rows(series),
+                false => StrandedRows::default(),
+            }
+        }));
+        let count_quarters = |max_vouches| {
+            let counted = counts.iter().filter(|counts| counts.vouches <= max_vouches);
+            let total = StrandedRows {
+                vouches: counted.clone().map(|counts| counts.vouches).sum(),
+                candidates: counted.map(|counts| counts.candidates).sum(),
+            };
+            total.count_quarters()
         };
-        let is_near_limit = self.row_count() >= MAX_BACKLOG_ROWS
-            || (self.state.quotas).is_nearly_exhausted(rules.slot, &series.usage);
-        let mut stranded_rows = series.rows.iter().filter(is_stranded);
-        series.closed_ranges().len() >= MAX_BACKLOG_CLOSED_RANGES
-            || (is_near_limit && stranded_rows.nth(RESERVED_STRANDED_ROWS).is_some())
+        let halts_some = is_cell_full || count_quarters(u32::MAX) >= 2;
+        let halts_all = count_quarters(MAX_COUNTED_SENSOR_VOUCHES) >= 3;
+        let is_halted = |(series, counts): &(&Series, &StrandedRows)| {
+            halts_all
+                || (halts_some && counts.vouches + counts.candidates > RESERVED_STRANDED_ROWS)
+                || counts.candidates >= MAX_PER_SENSOR / 2
+                || series.closed_ranges().len() >= MAX_BACKLOG_CLOSED_RANGES
+        };
+        let halted = self.series.iter().zip(&counts).filter(is_halted);
+        Vec::from_iter(halted.map(|(series, _)| series.sensor))
     }
 
     /// Returns true if a block of `sensor` at `index` does not advance its backlog.

@@ -243,7 +243,7 @@ impl Spool {
             let may_wait = entry.retry_s == 0 && state == BlockState::Uncertified;
             if state == BlockState::Certified {
                 self.remove_frame(entry);
-            } else if state == BlockState::Stored || may_wait {
+            } else if matches!(state, BlockState::Stored | BlockState::Halted) || may_wait {
                 self.requeue_frame(origin, entry, now_s + CERTIFICATE_WAIT_S);
             } else {
                 let (entries, frames) = lists.entry(origin).or_default();

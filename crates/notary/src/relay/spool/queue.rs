@@ -19,11 +19,14 @@ const FILE_BYTES: u64 = 8 << 20;
 /// The bytes of the log that one call of [`CellQueue::load_frames`] reads.
 const LOAD_BYTES: usize = 256 << 10;
 /// A group ends at this many frames of one sensor, or at half of the index.
-const MAX_GROUP_SENSOR_FRAMES: u16 = 1024;
+const MAX_GROUP_SENSOR_FRAMES: u16 = 512;
 /// The log may hold this many bytes of settled frames, and three for each byte of an indexed frame.
 const MAX_GARBAGE_BYTES: u64 = 4 << 20;
-/// How long the frames of one origin may fill the index while those of another wait behind them.
+/// How long the index may be full of frames of which none is settled, while others wait behind them.
 const MAX_STALL_S: u32 = 60;
+/// The pause between two files that are then moved, and that once every frame has been moved in vain.
+const MOVE_INTERVAL_S: u32 = 5;
+const ROTATION_INTERVAL_S: u32 = 2 * 3600;
 /// A frame is recognized as a repetition for one to two times this many frames.
 const MAX_REMEMBERED_FRAMES: usize = 1 << 17;
 
@@ -167,8 +170,11 @@ pub struct CellQueue {
     unloaded: Option<Location>,
     /// By origin, the frames from `unloaded` on.
     unloaded_counts: [u64; MAX_SLOTS],
-    /// The monotonic second since which the index has been full and lacked an origin's next frame.
-    stalled_since_s: Option<u32>,
+    /// The monotonic second at which the oldest file is moved, if the index is then still full and lacks
+    /// an origin's next frame, and no frame has been settled.
+    move_s: Option<u32>,
+    /// The frames that were moved since one was settled.
+    moved_count: u64,
 }
 
 impl CellQueue {
@@ -195,7 +201,8 @@ impl CellQueue {
             },
             unloaded,
             unloaded_counts,
-            stalled_since_s: None,
+            move_s: None,
+            moved_count: 0,
         })
     }
 
@@ -306,8 +313,13 @@ impl CellQueue {
         self.index.queues[origin].delay_frame(entry, retry_s);
     }
 
-    /// Forgets an `entry` that is in flight.
+    /// Forgets an `entry` that is in flight and settled.
     pub fn remove_frame(&mut self, entry: SpooledFrame) {
+        (self.move_s, self.moved_count) = (None, 0);
+        self.release_entry(entry);
+    }
+
+    fn release_entry(&mut self, entry: SpooledFrame) {
         let (index, byte_count) = (&mut self.index, entry.location.get_disk_bytes());
         let file = index.files.entry(entry.location.file_number()).or_default();
         file.frame_count -= 1;
@@ -334,11 +346,8 @@ impl CellQueue {
         let is_stalled = is_cell_reachable
             && 2 * self.index.frame_count >= shared.max_frame_count
             && (self.index.queues.iter().zip(&self.unloaded_counts)).any(lacks_frames);
-        self.stalled_since_s = is_stalled.then(|| self.stalled_since_s.unwrap_or(now_s));
-        let has_stall_expired = (self
-            .stalled_since_s
-            .take_if(|since_s| now_s - *since_s >= MAX_STALL_S))
-        .is_some();
+        let has_stall_expired =
+            is_stalled && now_s >= *self.move_s.get_or_insert(now_s + MAX_STALL_S);
         let end_number = self.unloaded.map_or(u32::MAX, |start| start.file_number());
         let files = &self.index.files;
         let live_bytes: u64 = files.values().map(|file| file.live_bytes).sum();
@@ -350,6 +359,12 @@ impl CellQueue {
         if has_stall_expired || garbage_bytes > 3 * live_bytes + MAX_GARBAGE_BYTES {
             dropped = self.move_oldest_frames(shared)?;
             self.remove_settled_files()?;
+        }
+        if has_stall_expired {
+            self.move_s = Some(now_s + MOVE_INTERVAL_S);
+            if self.moved_count >= self.count_frames() {
+                (self.move_s, self.moved_count) = (Some(now_s + ROTATION_INTERVAL_S), 0);
+            }
         }
         Ok(dropped)
     }
@@ -374,9 +389,10 @@ impl CellQueue {
         let mut entries =
             Vec::from_iter(queues.flat_map(|queue| queue.extract_frames(file_number)));
         entries.sort_unstable_by_key(|entry| entry.location);
+        self.moved_count += entries.len() as u64;
         entries.retain(|entry| {
             let bytes = self.read_frame(*entry);
-            self.remove_frame(*entry);
+            self.release_entry(*entry);
             (Frame::parse(&bytes).map(|frame| self.append(shared, &frame, entry.retry_s))).is_err()
         });
         self.commit()?;
