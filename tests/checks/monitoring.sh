@@ -43,7 +43,7 @@ for unit in deploy/*.service; do
     copy=$work_directory/$(basename "${unit/@/@station-0}")
     sed -E "s|/usr(/local)?/bin/pastnet|$PASTNET|" "$unit" > "$copy"
     # systemd-analyze only warns about an unknown setting.
-    if systemd-analyze verify "$copy" 2>&1 | grep pastnet; then exit 1; fi
+    if { systemd-analyze verify "$copy" 2>&1 || true; } | grep pastnet; then exit 1; fi
 done
 # The gateway writes to an archive outside its state directory, and asks the kernel for each client's user.
 grep -qx 'ProtectSystem=full' deploy/pastnet-gateway.service
