@@ -26,7 +26,10 @@ MAX_LEASE_MS = 30_000
 TAKEN_EVENT_DELAY_MS = 2_000
 # `received_at` is rounded down to a second.
 RECEIPT_SLACK_MS = CLOCK_TOLERANCE_MS + 1_000
-PROVISIONAL_REASONS = ("late", "retired", "expired", "received_after_compromise")
+PROVISIONAL_REASONS = ("late", "retired", "expired", "received_after_compromise", "clock_unknown")
+# An unknown clock is at most this long after the start of its receipt's second.
+RECEIPT_MARGIN_MS = 11_000
+MAX_PROVED_ERROR_MS = 35 * 60_000
 
 
 def list_window_indices(index: int, sensor: SensorHistory) -> range:
@@ -89,9 +92,16 @@ def may_be_compromised(time_ms: int, answer: Answer, sensor: SensorHistory) -> b
     )
 
 
+def get_latest_ms(row: Row) -> int:
+    """Returns the timestamp, or for a certified row without a clock error the bound of its receipt."""
+    if row.clock_error_ms is None and row.received_at_ms is not None:
+        return row.received_at_ms + RECEIPT_MARGIN_MS
+    return row.reading.timestamp_ms
+
+
 def is_retired(row: Row, end: Declaration) -> bool:
     """Returns whether `row` is dated after the end of service and arrived after that was stored."""
-    is_after_end = row.reading.timestamp_ms >= end.compromise_ms
+    is_after_end = get_latest_ms(row) >= end.compromise_ms
     return is_after_end and (row.received_at_ms or 0) >= end.stored_ms
 
 
@@ -234,15 +244,8 @@ class Checker:
         ranked = sorted(answer.rows, key=lambda row: row.received_at_ms is not None)
         for reading, row in {row.reading: row for row in ranked}.items():
             verdict, end_ms = verdicts.get(reading, ("pending", 0))
-            # Timely evidence can overturn the other reasons. `reading` lacks the clock error, so
-            # this can be a forged copy; `time_bounds` forbids `verified` for the row itself.
-            may_be_copy = (
-                sensor.copies_from_ms <= answer.end_ms
-                and row.reason == "clock_unknown"
-                and (row.received_at_ms, row.clock_error_ms) == (None, None)
-            )
-            is_provisional = may_be_copy or row.reason in PROVISIONAL_REASONS
-            new_verdict = "pending" if is_provisional else row.verdict
+            # Timely evidence can overturn these reasons.
+            new_verdict = "pending" if row.reason in PROVISIONAL_REASONS else row.verdict
             is_opposite = "verified" in (verdict, new_verdict) and "pending" not in (
                 verdict,
                 new_verdict,
@@ -294,7 +297,8 @@ class Checker:
         expiry_ms = row.reading.timestamp_ms + self.history.witness_retention_ms
         has_cause = {
             "conflict": is_conflict,
-            "clock_unknown": row.clock_error_ms is None,
+            "clock_unknown": row.clock_error_ms is None
+            and get_latest_ms(row) > row.reading.timestamp_ms + MAX_PROVED_ERROR_MS,
             "expired": expiry_ms <= answer.end_ms + CLOCK_TOLERANCE_MS,
             "notaries_compromised": self.is_cell_declared(answer, sensor),
             "received_after_compromise": row.received_at_ms is not None

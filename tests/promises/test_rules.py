@@ -1,6 +1,5 @@
 """Tests of rules that `mutations.py` cannot reach."""
 
-import math
 import unittest
 
 from history import Answer, Declaration, History, Reading, Row, SensorHistory
@@ -54,18 +53,15 @@ class DeclaredStationsTest(unittest.TestCase):
 
 
 class UnknownClockTest(unittest.TestCase):
-    def test_reading_never_verifies_but_its_original_may(self) -> None:
-        for copies_from_ms, received_at_ms, clock_error_ms, expected in [
-            (0, None, 1000, set()),
-            (0, None, None, {"time_bounds"}),
-            (0, 119_000, 1000, {"one_verdict"}),
-            (135_000, None, 1000, {"one_verdict"}),
-            (math.inf, None, 1000, {"one_verdict"}),
+    def test_verdict_needs_a_wide_interval_and_verified_needs_a_clock_error(self) -> None:
+        for reason, received_at_ms, expected in [
+            ("clock_unknown", 2_190_000, set()),
+            ("clock_unknown", 2_189_000, {"soundness"}),
+            ("clock_unknown", None, {"soundness"}),
+            ("", 119_000, {"time_bounds"}),
         ]:
-            answers = [create_answer(130, "clock_unknown", 119), create_answer(140, "", 119)]
-            answers[0].rows[0] = Row(READING, "unverifiable", "clock_unknown", received_at_ms, None)
-            answers[1].rows[0] = Row(READING, "verified", "", 119_000, clock_error_ms)
-            sensor = SensorHistory({READING: 100_000}, copies_from_ms=copies_from_ms)
-            history = History({"sensor": sensor}, answers.copy, [])
+            answer = create_answer(3000, reason, 119)
+            answer.rows[0] = Row(READING, answer.rows[0].verdict, reason, received_at_ms, None)
+            history = History({"sensor": SensorHistory({READING: 100_000})}, [answer].copy, [])
             rules = set(check_history(history).violations) - {"liveness"}
-            self.assertEqual(rules, expected, (copies_from_ms, received_at_ms, clock_error_ms))
+            self.assertEqual(rules, expected, (reason, received_at_ms))

@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 
-use pastnet_evidence::{KEY_PERIOD_MS, Parameters, SlotId, Subject};
+use pastnet_evidence::{KEY_PERIOD_MS, Parameters, SlotId, Subject, Verdict};
 use pastnet_protocol::{Decimal, StationId};
 use pastnet_storage::FileSystem;
 use pastnet_storage::key_files::get_slot_file_name;
 
+use crate::captured::SENSOR;
 use crate::cell::{CELL, SENSOR_COUNT, STATION_COUNT, TestCell};
+use crate::known_issues::{read_sensor, send_forged_reading};
 use crate::rekey::{recover_cell, replace_oldest_member};
 use crate::verdicts::create_declaration;
 use crate::{INTERVAL_MS, start_cell};
@@ -63,6 +65,18 @@ fn count_recovered_readings(
     sealed.filter(|(_, index)| indices.contains(index)).count()
 }
 
+/// Declares the first `count` stations captured from now, at all later ones.
+fn declare_first_members(cell: &mut TestCell, count: usize) {
+    for station in (0..count as u16).map(StationId) {
+        let subject = Subject::Station {
+            station,
+            last_proven_period: None,
+        };
+        let request = create_declaration(cell, subject, cell.now_ms);
+        (count..cell.stations.len()).for_each(|index| drop(cell.send_request(index, &request)));
+    }
+}
+
 #[test]
 fn readings_of_the_outage_are_certified_after_three_to_seven_members_are_lost() {
     for lost_count in [3, 5, STATION_COUNT] {
@@ -81,20 +95,43 @@ fn readings_of_the_outage_are_certified_after_three_to_seven_members_are_lost() 
 fn successors_stop_using_the_secrets_of_declared_stations() {
     let mut cell = start_cell();
     cell.run_for(INTERVAL_MS);
-    let declare_lost_members = |cell: &mut TestCell| {
-        for station in (0..3).map(StationId) {
-            let subject = Subject::Station {
-                station,
-                last_proven_period: None,
-            };
-            let request = create_declaration(cell, subject, cell.now_ms);
-            (3..cell.stations.len()).for_each(|index| drop(cell.send_request(index, &request)));
-        }
-    };
+    let declare_lost_members = |cell: &mut TestCell| declare_first_members(cell, 3);
     assert_eq!(
         count_recovered_readings(&mut cell, 0..3, declare_lost_members),
         0
     );
+}
+
+#[test]
+fn forgery_needs_five_found_disks_and_ends_with_their_declaration_also_after_the_seal() {
+    for (found_count, expected) in [
+        (4, [Verdict::AwaitingWitnesses; 2]),
+        (5, [Verdict::Verified, Verdict::NotariesCompromised]),
+    ] {
+        let mut cell = start_cell();
+        cell.sensors.clear();
+        let (issuer, registry) = (&cell.provisioned.issuer, &cell.provisioned.registry);
+        let (secrets, _) = issuer.derive_cell_secrets(registry, CELL).unwrap();
+        let mut keys = Vec::from_iter(secrets.iter().map(|it| it.derive_slot_keys(SENSOR, 0)));
+        // The finder keeps the other slots' link keys, which only let its frame in.
+        for (slot, keys) in keys.iter_mut().enumerate() {
+            keys.index_chain[0] ^= u8::from(cell.find_holder(slot) >= found_count);
+        }
+        (0..found_count).for_each(|index| cell.stations[index].node = None);
+        recover_cell(&mut cell, 0..found_count);
+        (STATION_COUNT..cell.stations.len()).for_each(|index| cell.restart(index));
+        cell.run_for(INTERVAL_MS);
+        send_forged_reading(&mut cell, SENSOR, &keys, 0);
+        cell.run_for(12 * INTERVAL_MS);
+        let sealed_count = cell.read_segments(STATION_COUNT, true).len();
+        assert_eq!(sealed_count, usize::from(found_count == 5));
+        let read_verdict =
+            |cell: &mut TestCell| read_sensor(cell, [5, 6, 7, 8, 9]).readings[0].verdict;
+        let undeclared_verdict = read_verdict(&mut cell);
+        declare_first_members(&mut cell, found_count);
+        cell.run_for(INTERVAL_MS);
+        assert_eq!([undeclared_verdict, read_verdict(&mut cell)], expected);
+    }
 }
 
 #[test]

@@ -82,7 +82,7 @@ fn evaluate_summaries(cell: &mut TestCell, summaries: &[Summary], sources: &[usi
 }
 
 /// Reads all of [`SENSOR`] from the stations `quorum`.
-fn read_sensor(cell: &mut TestCell, quorum: [usize; 5]) -> Evaluation {
+pub fn read_sensor(cell: &mut TestCell, quorum: [usize; 5]) -> Evaluation {
     let summaries = quorum.map(|index| request_summary(cell, index, 0));
     evaluate_summaries(cell, &summaries, &quorum)
 }
@@ -119,7 +119,7 @@ fn steal_slot_keys(cell: &TestCell, sensor: &Sensor) -> Vec<SlotKeys> {
 
 /// Sends a reading of `sensor` at `index` and the present time. The witness of a slot whose `keys` are
 /// past `index` is 0.
-fn send_forged_reading(cell: &mut TestCell, sensor: SensorId, keys: &[SlotKeys], index: u32) {
+pub fn send_forged_reading(cell: &mut TestCell, sensor: SensorId, keys: &[SlotKeys], index: u32) {
     let reading = ReadingRef {
         index,
         timestamp_ms: cell.now_ms,

@@ -79,10 +79,8 @@ impl Checker {
                     facts.sensor,
                     facts.cell
                 );
-                self.sensors.insert(
-                    facts.sensor.clone(),
-                    SensorLog::new(facts.clone(), setup.witness_retention_ms),
-                );
+                self.sensors
+                    .insert(facts.sensor.clone(), SensorLog::new(facts.clone(), setup));
             }
             Event::Taken(reading) => {
                 if let Err(detail) = self.get_log(&reading.sensor)?.record_taken(reading) {
@@ -117,7 +115,13 @@ impl Checker {
             Event::Skipped { sensor, at_ms } => self.get_log(sensor)?.skipped_ms.push(*at_ms),
             Event::Deferred { sensor, index, .. } => self.get_log(sensor)?.record_deferral(*index),
             Event::Evicted { sensor, index, .. } => self.get_log(sensor)?.record_eviction(*index),
-            Event::Rekeyed { sensor, .. } => self.get_log(sensor)?.has_stale_keys = false,
+            Event::Rekeyed { sensor, at_ms } => {
+                let log = self.get_log(sensor)?;
+                log.has_stale_keys = false;
+                if let Some([_, rekeyed_ms]) = &mut log.recovery_times_ms {
+                    *rekeyed_ms = (*at_ms).min(*rekeyed_ms);
+                }
+            }
             Event::Destroyed { sensor, .. } => self.get_log(sensor)?.is_destroyed = true,
             Event::Stolen {
                 sensor,
@@ -137,6 +141,9 @@ impl Checker {
                 if let (Subject::Sensor(sensor), None) = (subject, stored_ms) {
                     (self.get_log(sensor)?.first_declaration)
                         .get_or_insert((*compromise_ms, *at_ms));
+                }
+                if let Subject::Station(_) = subject {
+                    (self.sensors.values_mut()).for_each(|log| log.has_declared_station = true);
                 }
                 self.declarations.start_declaration(
                     id,
@@ -197,11 +204,11 @@ impl Checker {
                 self.radio.at_ms = traffic.at_ms;
             }
             Event::Usage(usage) => self.usage.push(*usage),
-            Event::Recovered { cell, .. } => {
-                self.sensors
-                    .values_mut()
-                    .filter(|log| log.facts.cell == *cell)
-                    .for_each(|log| (log.rekeyed_ms, log.has_stale_keys) = (Some(u64::MAX), true));
+            Event::Recovered { cell, at_ms } => {
+                for log in (self.sensors.values_mut()).filter(|log| log.facts.cell == *cell) {
+                    (log.rekeyed_ms, log.has_stale_keys) = (Some(u64::MAX), true);
+                    log.recovery_times_ms.get_or_insert([*at_ms, u64::MAX]);
+                }
             }
             Event::QuorumAssured {
                 cell,

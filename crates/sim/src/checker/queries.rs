@@ -10,7 +10,8 @@ use crate::history::{Query, Row, Rule, Setup, Verdict};
 
 /// The time after the start of its receipt's second at which a reading can have been taken.
 const UNKNOWN_CLOCK_MARGIN_MS: u64 = 11_000;
-
+/// The widest interval with which the reading of an unknown clock verifies.
+const MAX_PROVED_ERROR_MS: u64 = 35 * 60_000;
 /// The period of a sensor's time chain.
 const KEY_PERIOD_MS: u64 = 10_000;
 /// The period of a station's signing key.
@@ -254,12 +255,11 @@ impl QueryCheck<'_> {
             self.check_taint(key, row);
         }
         self.check_received_limit(key, row);
-        let allows_copies = self.has_fault_started(self.log.facts.copies_from_ms);
         let verdicts = &mut self.log.verdicts;
         if let Some(records) = &self.records
             && self.query.is_complete
             && self.cell_compromise_ms.is_none()
-            && let Some(problem) = verdicts.add_row(self.query, records, key, row, allows_copies)
+            && let Some(problem) = verdicts.add_row(self.query, records, key, row)
         {
             self.report_reading(Rule::Stability, key, &problem);
         }
@@ -480,7 +480,12 @@ impl QueryCheck<'_> {
                 (self.service_ends.iter()).any(|end| end.covers_reading(latest_ms, received_ms))
             }
             "retired" => self.list_ends(row).next().is_some(),
-            "clock_unknown" => row.clock_error_ms.is_none(),
+            "clock_unknown" => {
+                let is_wide = |received_ms| {
+                    received_ms + UNKNOWN_CLOCK_MARGIN_MS > row.timestamp_ms + MAX_PROVED_ERROR_MS
+                };
+                row.clock_error_ms.is_none() && row.received_at_ms.is_some_and(is_wide)
+            }
             "notaries_compromised" => self.cell_compromise_ms.is_some(),
             "expired" => {
                 row.timestamp_ms

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 
 use super::latency::Delay;
 use super::stability::VerdictHistory;
-use crate::history::{Query, Reading, Row, SensorFacts, Values, Verdict};
+use crate::history::{Query, Reading, Row, SensorFacts, Setup, Values, Verdict};
 
 /// The number of readings that a sensor buffers at least, whatever its channels and window length.
 const MIN_BUFFERED_READINGS: usize = 12;
@@ -110,6 +110,8 @@ pub(super) struct Theft {
 pub(super) struct SensorLog {
     pub facts: SensorFacts,
     witness_retention_ms: u64,
+    /// Half the length of the range in which an inherited secret counts.
+    inherited_range_ms: u64,
     /// Ascending by index, and non-descending by timestamp.
     pub taken: Vec<TakenReading>,
     /// The time of each forged reading's first transmission.
@@ -124,6 +126,10 @@ pub(super) struct SensorLog {
     pub rekeyed_ms: Option<u64>,
     /// True from a recovery to the next rekey. An ack in between was sent before the recovery.
     pub has_stale_keys: bool,
+    /// The time of the cell's first recovery, and that of the sensor's next rekey or else `u64::MAX`.
+    pub recovery_times_ms: Option<[u64; 2]>,
+    /// Whether a station has been declared, whose successor then has no inherited secret.
+    pub has_declared_station: bool,
     /// The time of each skipped sample.
     pub skipped_ms: Vec<u64>,
     /// The compromise time and the start of an operator's first declaration of the sensor.
@@ -145,10 +151,13 @@ pub(super) struct SensorLog {
 }
 
 impl SensorLog {
-    pub fn new(facts: SensorFacts, witness_retention_ms: u64) -> Self {
+    pub fn new(facts: SensorFacts, setup: &Setup) -> Self {
+        let witness_retention_ms = setup.witness_retention_ms;
         Self {
             facts,
             witness_retention_ms,
+            inherited_range_ms: witness_retention_ms
+                .min(setup.max_delivery_delay_ms.unwrap_or(u64::MAX)),
             taken: Vec::new(),
             forged: BTreeMap::new(),
             verified: Vec::new(),
@@ -157,6 +166,8 @@ impl SensorLog {
             theft: None,
             rekeyed_ms: None,
             has_stale_keys: false,
+            recovery_times_ms: None,
+            has_declared_station: false,
             skipped_ms: Vec::new(),
             first_declaration: None,
             last_withdrawal_ms: None,
@@ -304,7 +315,7 @@ impl SensorLog {
     /// An evicted block without an ack may never arrive if a fault breaks its custody.
     /// A destroyed or isolated sensor delivers neither its buffer nor its closing blocks, a
     /// series that starts above index 0 has incomplete first windows, and a thief can fork windows. After a
-    /// recovery, too few notaries remain for the windows that a sensor opened with its previous keys.
+    /// recovery, a window that a sensor opened with its previous keys needs inherited secrets.
     /// A window that spans `witness_retention` loses its first blocks to expiry.
     pub fn may_lack_verdict(&self, offset: usize, now_ms: u64) -> bool {
         let reach = self.facts.window_length.saturating_sub(1) as usize;
@@ -336,13 +347,25 @@ impl SensorLog {
         });
         let lacks_predecessors = offset < reach && self.taken[0].key.index > 0;
         let first_needed = &self.taken[first_offset];
-        let has_lost_notaries = self
-            .rekeyed_ms
-            .is_some_and(|time_ms| first_needed.taken_ms <= time_ms);
         let last_taken = &self.taken[last_needed.min(self.taken.len() - 1)];
+        let has_lost_notaries = (self.rekeyed_ms)
+            .is_some_and(|time_ms| first_needed.taken_ms <= time_ms)
+            && !self.has_inherited_witnesses(first_needed.taken_ms, last_taken.taken_ms, now_ms);
         let outlasts_retention =
             last_taken.taken_ms.saturating_sub(first_needed.taken_ms) >= self.witness_retention_ms;
         is_truncated || has_hole || lacks_predecessors || has_lost_notaries || outlasts_retention
+    }
+
+    /// Returns whether the successors of a recovery can check all readings from `first_ms` to `last_ms`
+    /// with inherited secrets at `now_ms`. From its rekeying on, a sensor may leave out tags.
+    fn has_inherited_witnesses(&self, first_ms: u64, last_ms: u64, now_ms: u64) -> bool {
+        self.recovery_times_ms
+            .is_some_and(|[recovered_ms, rekeyed_ms]| {
+                let span_ms = now_ms.saturating_sub(first_ms.min(recovered_ms));
+                !self.has_declared_station
+                    && last_ms < rekeyed_ms
+                    && span_ms < self.inherited_range_ms
+            })
     }
 
     /// Returns whether the cell may still be about to declare the sensor at `now_ms`.

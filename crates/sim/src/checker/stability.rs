@@ -18,31 +18,24 @@ pub(super) struct VerdictHistory {
 
 impl VerdictHistory {
     /// Adds `row` of the complete `query`, which saw exactly `records`. Returns the problem if an
-    /// earlier answer rules its verdict out. `allows_copies` if an adversary can forge uncertified rows.
+    /// earlier answer rules its verdict out.
     pub fn add_row(
         &mut self,
         query: &Query,
         records: &RecordSet,
         key: ReadingKey,
         row: &Row,
-        allows_copies: bool,
     ) -> Option<String> {
         if self.records != *records {
             self.verdicts.clear();
             self.records.clone_from(records);
         }
         let earlier = self.verdicts.get(&key).copied();
-        // `key` lacks the clock error, so this row can be a forged copy of another reading.
-        // `Rule::TimeBounds` forbids `verified` for the row itself.
-        let may_be_copy =
-            allows_copies && row.received_at_ms.is_none() && row.clock_error_ms.is_none();
         // Without a declaration, the list of verified readings covers them in less memory. `tainted`
         // follows from the records alone, and timely evidence can overturn the other reasons.
         let is_kept = match row.verdict {
             Verdict::Verified => !records.is_empty(),
-            Verdict::Unverifiable => {
-                row.reason == "conflict" || (row.reason == "clock_unknown" && !may_be_copy)
-            }
+            Verdict::Unverifiable => row.reason == "conflict",
             Verdict::Tainted | Verdict::Pending => false,
         };
         if is_kept && earlier.is_none_or(|(verdict, _)| row.verdict < verdict) {

@@ -595,6 +595,31 @@ fn unacked_reading_may_be_lost_only_by_eviction_from_a_full_buffer_after_a_fault
 }
 
 #[test]
+fn reading_of_an_outage_needs_a_verdict_unless_a_station_is_declared() {
+    for (is_declared, expected) in [(true, &[][..]), (false, &[Rule::Liveness])] {
+        let mut events = Vec::from_iter(is_declared.then(|| Event::Declaring {
+            id: "station".to_owned(),
+            subject: Subject::Station("station-0".to_owned()),
+            compromise_ms: 0,
+            stored_ms: None,
+            at_ms: 104_000,
+        }));
+        events.push(Event::Recovered {
+            cell: 0,
+            at_ms: 105_000,
+        });
+        let readings = [6, 7, 8, 9].map(|index| create_reading(index, 101, "2", 101));
+        events.extend(readings.iter().cloned().map(Event::Taken));
+        let rows = readings.iter().map(|it| create_row(it, Verdict::Pending));
+        let query = Query {
+            is_final: true,
+            ..create_query(140, rows.collect())
+        };
+        assert_rules(events, [Event::Query(query)], expected);
+    }
+}
+
+#[test]
 fn reading_after_a_recovery_needs_a_verdict_once_its_sensor_is_rekeyed_and_acked() {
     for (is_rekeyed, expected) in [(false, &[][..]), (true, &[Rule::Liveness])] {
         let create_ack = |index, at_ms| Event::Acked {
@@ -673,32 +698,39 @@ fn only_a_verdict_about_time_may_become_verified() {
 }
 
 #[test]
-fn reading_with_an_unknown_clock_never_verifies_but_its_original_may() {
-    for (copies_from_ms, received_at_ms, clock_error_ms, expected) in [
-        (Some(0), None, Some(1000), &[][..]),
-        (Some(0), None, None, &[Rule::TimeBounds]),
-        (Some(0), Some(100_000), Some(1000), &[Rule::Stability]),
-        (Some(135_000), None, Some(1000), &[Rule::Stability]),
-        (None, None, Some(1000), &[Rule::Stability]),
+fn unknown_clock_needs_a_wide_interval_and_a_verified_row_needs_a_clock_error() {
+    for (verdict, reason, received_at_ms, expected) in [
+        (
+            Verdict::Unverifiable,
+            "clock_unknown",
+            Some(2_190_000),
+            &[][..],
+        ),
+        (
+            Verdict::Unverifiable,
+            "clock_unknown",
+            Some(2_189_000),
+            &[Rule::Soundness],
+        ),
+        (
+            Verdict::Unverifiable,
+            "clock_unknown",
+            None,
+            &[Rule::Soundness],
+        ),
+        (Verdict::Verified, "", Some(100_000), &[Rule::TimeBounds]),
     ] {
-        let unknown = Row {
-            reason: "clock_unknown".to_owned(),
+        let row = Row {
+            reason: reason.to_owned(),
             received_at_ms,
             clock_error_ms: None,
-            ..create_row(&create_genuine(), Verdict::Unverifiable)
+            ..create_row(&create_genuine(), verdict)
         };
-        let verified = Row {
-            clock_error_ms,
-            ..create_row(&create_genuine(), Verdict::Verified)
-        };
-        let mut checker = start_checker();
-        checker.get_log(SENSOR).unwrap().facts.copies_from_ms = copies_from_ms;
-        for (at_s, row) in [(130, unknown), (140, verified)] {
-            let answer = Event::Query(create_query(at_s, vec![row]));
-            checker.observe_event(&answer).unwrap();
-        }
-        let rules = Vec::from_iter(checker.violations.counts.into_keys());
-        assert_eq!(rules, expected);
+        assert_rules(
+            vec![],
+            [Event::Query(create_query(3000, vec![row]))],
+            expected,
+        );
     }
 }
 
