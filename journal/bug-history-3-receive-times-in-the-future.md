@@ -21,3 +21,7 @@ A captured member that states a late time while two others are down also brings 
 for those periods. A fix needs a statement from outside the cell that its keys are early, which is a new kind of record for both verifiers.
 
 **Cost.** Each seal of that time is overdue, and keeps its testimony.
+
+**Why the rest exceeds the fault budget.** A station evolves its key only on a time that `q - 1` peers confirm, so `q` clocks must share one false time, as under spoofed GPS. The threat model
+assumes that a wrong clock disagrees with a quorum. Fewer wrong clocks erase no key. No reading and no proof is lost meanwhile: the case's checks of verdicts pass, and only the cell's own
+declaration is missing. An operator's declaration needs no endorsement, and still applies.

@@ -37,3 +37,8 @@ The change is therefore undone. It is worth repeating once storage-6 is fixed.
 | Seal just before each period ends, and keep only the testimony of the last minutes | Not built. It needs a new schedule, and seals that keep a part of their testimony |
 
 Readers now [merge the signatures of all copies](bug-known-J20b-merged-signatures.md), so a seal is void only if at most `k` of all its stored signers are undeclared.
+
+## It exceeds the fault budget
+
+A seal has at least `q` signers, so `k` declared stations leave `f`, which is at least the `k + 1` that a trusted proof needs. The loss therefore takes `k + 1` declared stations of one cell, and
+a seal that at most `2k + 1` signed. The promise that `verified` stays excludes that many declarations. `InheritanceModel` checks the bound for a seal with exactly `q` signers.

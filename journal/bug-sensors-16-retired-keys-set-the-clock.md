@@ -30,3 +30,7 @@ no sensor [stays on retired keys](bug-sensors-7-sensor-never-rekeyed.md) for wan
 
 **Cost.** One more request per sensor and replacement. The new slot lacks the witnesses of readings taken before its ack. After a recovery, readings between
 the rekey and that ack or a [time proof](bug-stations2-1-rekey-before-successors-start.md) never verify. The stored state and the frames are unchanged.
+
+**It exceeds the fault budget.** A forged ack needs the link keys of `q` slots, where a cell is built for `k` captured ones. The false time also needs firmware before 0.5.0, or else
+[inherited secrets](inherited-secrets.md): a successor accepts the old tags for one delivery limit unless its predecessor is declared. The holder of those `q` secrets could forge the readings themselves
+in that time. Declaring the retired stations voids both.
