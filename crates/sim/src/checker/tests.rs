@@ -595,33 +595,12 @@ fn unacked_reading_may_be_lost_only_by_eviction_from_a_full_buffer_after_a_fault
 }
 
 #[test]
-fn reading_of_an_outage_needs_a_verdict_unless_a_station_is_declared() {
-    for (is_declared, expected) in [(true, &[][..]), (false, &[Rule::Liveness])] {
-        let mut events = Vec::from_iter(is_declared.then(|| Event::Declaring {
-            id: "station".to_owned(),
-            subject: Subject::Station("station-0".to_owned()),
-            compromise_ms: 0,
-            stored_ms: None,
-            at_ms: 104_000,
-        }));
-        events.push(Event::Recovered {
-            cell: 0,
-            at_ms: 105_000,
-        });
-        let readings = [6, 7, 8, 9].map(|index| create_reading(index, 101, "2", 101));
-        events.extend(readings.iter().cloned().map(Event::Taken));
-        let rows = readings.iter().map(|it| create_row(it, Verdict::Pending));
-        let query = Query {
-            is_final: true,
-            ..create_query(140, rows.collect())
-        };
-        assert_rules(events, [Event::Query(query)], expected);
-    }
-}
-
-#[test]
-fn reading_after_a_recovery_needs_a_verdict_once_its_sensor_is_rekeyed_and_acked() {
-    for (is_rekeyed, expected) in [(false, &[][..]), (true, &[Rule::Liveness])] {
+fn reading_after_a_recovery_needs_a_verdict_with_an_inherited_secret_or_the_new_keys() {
+    for (is_declared, is_rekeyed, expected) in [
+        (true, false, &[][..]),
+        (true, true, &[Rule::Liveness]),
+        (false, false, &[Rule::Liveness]),
+    ] {
         let create_ack = |index, at_ms| Event::Acked {
             requested_at_ms: None,
             sensor: SENSOR.to_owned(),
@@ -632,6 +611,13 @@ fn reading_after_a_recovery_needs_a_verdict_once_its_sensor_is_rekeyed_and_acked
             cell: 0,
             at_ms: 105_000,
         }];
+        events.extend(is_declared.then(|| Event::Declaring {
+            id: "station".to_owned(),
+            subject: Subject::Station("station-0".to_owned()),
+            compromise_ms: 0,
+            stored_ms: None,
+            at_ms: 105_000,
+        }));
         events.extend(is_rekeyed.then(|| Event::Rekeyed {
             sensor: SENSOR.to_owned(),
             at_ms: 106_000,
