@@ -12,11 +12,13 @@ from typing import NamedTuple
 
 from exhibit_counter import (
     DAY_MS,
+    HORIZON_MS,
+    MARGIN_MS,
     REGISTER_SCALE,
-    Counter,
-    CounterReading,
-    MeterChange,
-    compute_margin_ms,
+    Facts,
+    Register,
+    Sample,
+    Step,
 )
 from exhibit_encoding import (
     MAX_TIME_MS,
@@ -32,8 +34,9 @@ from exhibit_encoding import (
     require,
     select_least,
 )
+from exhibit_frozen_counter import Counter, CounterReading, MeterChange, compute_margin_ms
 from exhibit_registry import Registry, Sensor
-from exhibit_series import Channel
+from exhibit_series import Channel, SeriesEntry
 
 TOTAL_COLUMNS = "site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps"
 CUBIC_FOOT = Fraction("0.3048") ** 3
@@ -62,6 +65,8 @@ RATES = {"cfs": "ft3/s", "cusec": "ft3/s", "kcfs": "ft3/s", "cfm": "ft3/min", "c
 RATES |= {"cumec": "m3/s", "lps": "l/s", "lpm": "l/min", "gpm": "gal/min", "gph": "gal/h"}
 RATES |= {"gpd": "gal/d", "mgd": "Mgal/d", "mld": "ML/d", "afd": "acre-ft/d"}
 
+# The start of a period, both totals, the covered time, and total_max and estimated.
+Figures = tuple[int, str, str, int, tuple[str, ...]]
 Intervals = list[tuple[int, int]]  # Each with its start and its excluded end.
 
 
@@ -126,8 +131,13 @@ def format_ratio(ratio: Fraction) -> str:
     return f"{'-' * (millionths < 0)}{abs(millionths) // 10**6}.{abs(millionths) % 10**6:06}"
 
 
+def convert_fixed(number: Number) -> Fraction:
+    return Fraction(number.rescale(REGISTER_SCALE), 10**REGISTER_SCALE)
+
+
 def format_totals_header(version: int) -> str:
     added = ",total_without_annotations,excluded_ms,outside_rating_ms,decreases"
+    added += ",total_max,estimated,exception_count,peak_flow" * (version > 5)
     return f"{TOTAL_COLUMNS}{',partial_ms' * (version > 2)}{added * (version > 3)}\n"
 
 
@@ -138,6 +148,12 @@ def list_attributes(description: Sensor, name: str) -> list[str]:
         for key, value in sorted(description.attributes.items())
         if value and convert_to_lower(key.replace("_", " ")) == name
     ]
+
+
+def has_flag(description: Sensor, name: str) -> bool:
+    return any(
+        convert_to_lower(value) in ("yes", "true") for value in list_attributes(description, name)
+    )
 
 
 def find_modulus(description: Sensor) -> int | None:
@@ -167,11 +183,16 @@ class Period:
     volume: Fraction = Fraction(0)
     # The first and last time and the duration, by the ranks of the counted and ignored device.
     overlaps: dict[tuple[int, int], list[int]] = field(default_factory=dict)
+    counted_ms: int = 0
     covered_ms: int = 0
     partial_ms: int = 0
     excluded_ms: int = 0
     outside_rating_ms: int = 0
     decrease_count: int = 0
+    excess: Fraction | None = Fraction(0)  # By how much the volume can be larger.
+    estimated: Fraction | None = None
+    exception_count: int = 0
+    peak: Fraction | None = None
 
 
 class Device:
@@ -184,9 +205,11 @@ class Device:
         self.installed_at_ms = definition.installed_at_ms
         self.hold_ms = definition.sample_period_ms * 3 // 2
         self.margin_ms = self.hold_ms + DAY_MS * totals.is_counter
-        self.window_ms = self.margin_ms if totals.is_counter and totals.version > 4 else None
+        self.window_ms = self.margin_ms if totals.is_counter and totals.version == 5 else None
         if self.window_ms:
             self.margin_ms = compute_margin_ms(self.window_ms, self.hold_ms)
+        elif totals.has_bounds:
+            self.margin_ms = MARGIN_MS
         self.needed = range(max(0, totals.boundaries[0] - self.margin_ms), totals.boundaries[-1])
         self.complete_until_ms = self.needed.stop
         self.counted: Intervals = []
@@ -197,8 +220,7 @@ class Device:
         self.parallel: Intervals = []
         spans = registry.list_spans(sensor, totals.is_annotated, totals.version == 4)
         for start, end, description, channels in spans:
-            values = list_attributes(description, "parallel meter")
-            if any(convert_to_lower(value) in ("yes", "true") for value in values):
+            if has_flag(description, "parallel meter"):
                 self.parallel.append((start, end))
             for measured in channels if description.site == totals.site else []:
                 self.present.setdefault(measured.name, []).append((start, end))
@@ -232,6 +254,57 @@ class Device:
         self.service: Intervals = []
         if totals.version > 2:
             self.apply_service_records(registry, site_devices)
+        self.samples: list[Sample] = []
+        self.is_finished = False
+        self.evidence: tuple[int, int] | None = None  # The extent of its pages.
+        self.runs = {span.run for span in self.spans if self.is_needed(*span[:2])}
+        self.facts = Facts(self.hold_ms)
+        self.estimates: dict[str, tuple[int, int, Fraction]] = {}  # By record, in cubic metres.
+        service = intersect_intervals(
+            self.service, [span[:2] for span in self.spans if span.run in self.runs]
+        )
+        self.usable = (
+            (service[0][0], min(service[-1][1], registry.compromise_times[sensor]))
+            if service
+            else (0, 0)
+        )
+        is_continuing = has_flag(
+            registry.find_sensor(sensor, self.installed_at_ms), "same register"
+        )
+        self.continued = definition.predecessor if is_continuing else None
+        if totals.has_bounds and totals.is_annotated and self.runs:
+            for item in registry.list_series(sensor):
+                if (item.site, item.variable) == (totals.site, totals.variable):
+                    self.apply_counter_entry(item)
+
+    def apply_counter_entry(self, entry: SeriesEntry) -> None:
+        facts, ends = self.facts, (entry.from_ms, entry.to_ms)
+        match entry.kind, entry.effect:
+            case "meter_change", [Number() as last, Number() as first]:
+                values = last.rescale(REGISTER_SCALE), first.rescale(REGISTER_SCALE)
+                facts.meter_changes.append((entry.from_ms, values))
+            case "meter_change", _:
+                facts.meter_changes.append((entry.from_ms, None))
+            case "offset", _:
+                facts.meter_changes += [(end, None) for end in ends]
+            case "counter", ("reset_schedule", text):
+                facts.schedules.append((*ends, text))
+            case "counter", ("max_flow", (number, unit)):
+                facts.max_flows.append((*ends, convert_fixed(number) * parse_rate(unit)))
+            case "counter", (kind, quantity):
+                facts.resolutions[kind].append(ends)
+                if quantity:
+                    size = VOLUMES[find_spellings(VOLUMES, quantity[1])]
+                    self.estimates[entry.record_id] = (*ends, convert_fixed(quantity[0]) * size)
+
+    def note_page(self, times_ms: range, as_of_ms: int) -> None:
+        """Extends the evidence of a counter with a page whose readings have been added."""
+        is_present = as_of_ms < times_ms.stop
+        is_recent = self.needed.stop <= times_ms.stop > as_of_ms - HORIZON_MS
+        start, end = self.evidence or (times_ms.start, 0)
+        self.evidence = start, NEVER if is_present or is_recent else max(end, times_ms.stop)
+        if times_ms.stop >= self.needed.stop + MARGIN_MS:
+            self.is_finished |= is_present or times_ms.stop >= self.usable[1]
 
     def create_counter(self) -> Counter:
         return Counter(self.meter_changes, self.hold_ms, self.window_ms, self.installed_at_ms)
@@ -293,6 +366,9 @@ class SiteTotals:
         self.registry, self.site, self.version = registry, site, version
         self.request, self.variable, self.is_annotated = request, request["variable"], is_annotated
         self.is_counter: bool = request["kind"] == "counter"
+        self.has_bounds = self.is_counter and version > 5
+        self.uncertain: Intervals = []
+        self.is_counted = self.lacks_readings = False
         self.boundaries = [get_integer(item) for item in request["boundaries_ms"]]
         is_valid = 2 <= len(self.boundaries) <= 10_001 and self.boundaries[-1] <= MAX_TIME_MS
         require(is_valid and self.boundaries == sorted(set(self.boundaries)), "invalid periods")
@@ -355,13 +431,8 @@ class SiteTotals:
         device = self.devices[rank]
         if rank > self.rank:
             self.end_device()
-            self.rank, self.counter = rank, device.create_counter()
-            self.newer = sorted(
-                (start, end, other_rank)
-                for other_rank, other in enumerate(self.devices)
-                for start, end in other.counted
-                if other.meter == device.meter
-            )
+            self.select_device(rank)
+            self.counter = device.create_counter()
         if as_of_ms < times_ms.stop and self.version > 2:
             device.complete_until_ms = min(device.complete_until_ms, max(as_of_ms, times_ms.start))
         for reading in verified:
@@ -371,9 +442,26 @@ class SiteTotals:
                 if span and span.channel.index < len(values):
                     self.add_value(reading.timestamp_ms, span, values[span.channel.index])
 
+        device.note_page(times_ms, as_of_ms)
+
+    def select_device(self, rank: int) -> None:
+        self.rank = rank
+        self.newer = sorted(
+            (start, end, other_rank)
+            for other_rank, other in enumerate(self.devices)
+            for start, end in other.counted
+            if other.meter == self.devices[rank].meter
+        )
+
     def add_value(self, time_ms: int, span: ChannelSpan, measured: Number | None) -> None:
         device, row = self.devices[self.rank], span.channel.evaluate_value(measured)
-        if self.is_counter:
+        if self.has_bounds:
+            if row.corrected and span.run in device.runs and not device.is_finished:
+                value = row.corrected.rescale(REGISTER_SCALE)
+                resolution = 10 ** max(REGISTER_SCALE - row.corrected.scale, 0)
+                source = span.modulus or 0, span.factor, self.rank, span.run, device.facts
+                device.samples.append(Sample(time_ms, value, resolution, *source))
+        elif self.is_counter:
             is_used = device.needed.start <= time_ms < device.needed.stop + device.margin_ms
             if row.corrected and is_used:
                 value = row.corrected.rescale(REGISTER_SCALE)
@@ -410,18 +498,102 @@ class SiteTotals:
             else:
                 rate = Fraction(volume, 10**REGISTER_SCALE * (to_ms - from_ms))
                 self.add_rate(from_ms, to_ms, rate * factors[end.run])
-        for time_ms in self.counter.decrease_times:
-            if self.boundaries[0] <= time_ms < self.boundaries[-1]:
-                self.periods[bisect_right(self.boundaries, time_ms) - 1].decrease_count += 1
+        self.count_decreases(self.counter.decrease_times)
         self.counter = device.create_counter()
 
-    def add_rate(self, start_ms: int, end_ms: int, rate: Fraction | None) -> None:
+    def find_continued(self, rank: int) -> int | None:
+        """Returns the rank of the device whose register that of rank continues."""
+        device = self.devices[rank]
+        from_ms = min(device.needed.start, device.evidence[0] if device.evidence else NEVER)
+        for older_rank, older in list(enumerate(self.devices))[rank + 1 :]:
+            if device.installed_at_ms < from_ms or older.continued == device.continued:
+                break
+            if older.sensor == device.continued:
+                return older_rank
+        return None
+
+    def count_registers(self) -> None:
+        """Counts the steps and the estimates of a counter's devices, once."""
+        if self.is_counted or not self.has_bounds:
+            return
+        self.is_counted = True
+        continued = [self.find_continued(rank) for rank in range(len(self.devices))]
+        for oldest in (rank for rank, item in enumerate(continued) if item is None):
+            ranks = [oldest]
+            while ranks[-1] in continued:
+                ranks.append(continued.index(ranks[-1]))
+            self.count_register([self.devices[rank] for rank in ranks])
+        estimates = {key: item for device in self.devices for key, item in device.estimates.items()}
+        for start, end, volume in estimates.values():
+            for period, ends in zip(self.periods, pairwise(self.boundaries), strict=True):
+                if duration_ms := measure_intervals([(start, end)], *ends):
+                    share = volume * duration_ms / (end - start)
+                    period.estimated = (period.estimated or 0) + share
+
+    def count_register(self, loggers: list[Device]) -> None:
+        """loggers read one register, and the oldest is first."""
+        samples: list[Sample] = []
+        for index, device in enumerate(loggers):
+            later = (item.samples[0].time_ms for item in loggers[index + 1 :] if item.samples)
+            end_ms = select_least(later)
+            samples += [item for item in device.samples if item.time_ms < end_ms]
+        register, from_ms, to_ms = Register(samples), self.boundaries[0], self.boundaries[-1]
+        self.count_decreases(register.decrease_times)
+        exceptions: list[Step] = []
+        for step in register.list_steps():
+            if self.add_step(step) and step.exception not in (None, "estimated"):
+                last = exceptions[-1] if exceptions else None
+                if last and (last.exception, last.b.time_ms) == (step.exception, step.a.time_ms):
+                    exceptions[-1] = last._replace(b=step.b)
+                else:
+                    exceptions.append(step)
+        for step in exceptions:
+            first = max(bisect_right(self.boundaries, step.a.time_ms) - 1, 0)
+            for period in self.periods[first : bisect_left(self.boundaries, step.b.time_ms)]:
+                period.exception_count += 1
+        starts, ends = zip(*(device.usable for device in loggers), strict=True)
+        has_later_reading = any(item.time_ms > from_ms for item in samples)
+        dependency = register.get_dependency(from_ms, to_ms, has_later_reading)
+        for device in loggers if min(starts) < to_ms and from_ms < max(ends) else []:
+            needed = intersect_intervals([dependency], [device.usable])
+            lacking = intersect_intervals(needed, invert_intervals([device.evidence or (0, 0)]))
+            self.lacks_readings |= bool(lacking)
+
+    def add_step(self, step: Step) -> bool:
+        """Returns whether any of it counts."""
+        from_ms, to_ms = step.a.time_ms, step.b.time_ms
+        device = self.devices[step.b.rank]
+        end_ms = min(to_ms, device.complete_until_ms, self.devices[step.a.rank].complete_until_ms)
+        if measure_intervals(device.excluded, from_ms, to_ms):
+            device.removed.append((from_ms, end_ms))
+            return False
+        if step.b.rank != self.rank:
+            self.select_device(step.b.rank)
+        factor = step.b.unit / (10**REGISTER_SCALE * (to_ms - from_ms))
+        excess = None if step.maximum is None else (step.maximum - step.minimum) * factor
+        return self.add_rate(from_ms, end_ms, step.minimum * factor, bool(step.exception), excess)
+
+    def count_decreases(self, times_ms: Iterable[int]) -> None:
+        for time_ms in times_ms:
+            if self.boundaries[0] <= time_ms < self.boundaries[-1]:
+                self.periods[bisect_right(self.boundaries, time_ms) - 1].decrease_count += 1
+
+    def add_rate(
+        self,
+        start_ms: int,
+        end_ms: int,
+        rate: Fraction | None,
+        is_uncertain: bool = False,
+        excess: Fraction | None = Fraction(0),
+    ) -> bool:
+        """Returns whether any of it counts. The rate can be higher by excess, or by any if None."""
         device = self.devices[self.rank]
         start_ms = max(start_ms, self.boundaries[0])
         end_ms = min(end_ms, device.complete_until_ms)
         if rate is None:
             device.outside_rating.append((start_ms, end_ms))
-            return
+            return False
+        is_counted = False
         first = bisect_right(self.newer, start_ms, key=lambda item: item[1])
         newer = self.newer[first : bisect_left(self.newer, end_ms, key=lambda item: item[0])]
         cuts = self.boundaries[bisect_right(self.boundaries, start_ms) :]
@@ -434,12 +606,24 @@ class SiteTotals:
                 overlap[1:] = to_ms, overlap[2] + to_ms - from_ms
                 continue
             period.volume += rate * (to_ms - from_ms)
+            is_counted = True
+            if is_uncertain:
+                self.uncertain.append((from_ms, to_ms))
+                period.excess = (
+                    None
+                    if excess is None or period.excess is None
+                    else period.excess + excess * (to_ms - from_ms)
+                )
+            elif period.peak is None or rate > period.peak:
+                period.peak = rate
             is_adjacent = device.counted and device.counted[-1][1] == from_ms
             device.counted.append((device.counted.pop()[0] if is_adjacent else from_ms, to_ms))
+        return is_counted
 
     def measure_coverage(self) -> None:
         """Ends the last device. Raises ValueError if two meters count without being parallel."""
         self.end_device()
+        self.count_registers()
         counted = unite_intervals(item for device in self.devices for item in device.counted)
         silent: Intervals = []
         for device in self.devices:
@@ -466,7 +650,7 @@ class SiteTotals:
             unrated = device.list_unrated_times(self.devices, self.variable)
             silent += intersect_intervals(unrated, invert_intervals(own))
         partial = intersect_intervals(silent, counted)
-        gaps = invert_intervals(counted) + partial
+        gaps = unite_intervals(invert_intervals(counted) + partial + self.uncertain)
         excluded = [
             item
             for device in self.devices
@@ -483,13 +667,34 @@ class SiteTotals:
             period.excluded_ms = measure_intervals(excluded, *ends)
             period.outside_rating_ms = measure_intervals(outside, *ends)
             period.partial_ms = measure_intervals(partial, *ends)
-            period.covered_ms = measure_intervals(counted, *ends) - period.partial_ms
+            period.counted_ms = measure_intervals(counted, *ends)
+            period.covered_ms = ends[1] - ends[0] - measure_intervals(gaps, *ends)
 
     def format_total(self, period: Period) -> str:
         has_total = (
-            period.covered_ms or self.version < 3 or (self.version > 4 and period.partial_ms)
+            period.covered_ms or self.version < 3 or (self.version > 4 and period.counted_ms)
         )
         return format_ratio(period.volume / VOLUMES[self.unit]) if has_total else ""
+
+    def format_bounds(self, period: Period) -> tuple[str, str, str]:
+        """Returns total_max, estimated and peak_flow."""
+        is_bounded = period.counted_ms and period.excess is not None
+        volumes = (
+            period.volume + (period.excess or 0) if is_bounded else None,
+            period.estimated,
+            None if period.peak is None else period.peak * 3_600_000,
+        )
+        maximum, estimated, peak = (
+            "" if item is None else format_ratio(item / VOLUMES[self.unit]) for item in volumes
+        )
+        return maximum, estimated, peak
+
+    def describe_lacking_readings(self) -> str | None:
+        self.count_registers()
+        self.unannotated.count_registers()
+        if self.lacks_readings or self.unannotated.lacks_readings:
+            return f"the total of site {self.site!r} depends on readings outside the evidence"
+        return None
 
     def format_totals(self) -> list[str]:
         """Returns the total of each period, all of which are empty if the rules refuse the site."""
@@ -498,14 +703,20 @@ class SiteTotals:
             return [self.format_total(period) for period in self.periods]
         return [""] * len(self.periods)
 
-    def list_figures(self) -> list[tuple[int, str, str, int]]:
-        """Returns the start, both totals and the covered time of each period that has a value."""
+    def list_figures(self) -> list[Figures]:
+        """Returns the figures of each period that has a value."""
         self.measure_coverage()
         periods = zip(self.boundaries, self.periods, self.unannotated.format_totals(), strict=False)
         return [
-            (start, self.format_total(item), unannotated, item.covered_ms)
+            (
+                start,
+                self.format_total(item),
+                unannotated,
+                item.covered_ms,
+                self.format_bounds(item)[:2],
+            )
             for start, item, unannotated in periods
-            if item.covered_ms or item.partial_ms
+            if item.counted_ms or item.estimated is not None or (self.is_counter and unannotated)
         ]
 
     def format_rows(self, offsets: list[list[int]]) -> Iterator[str]:
@@ -519,6 +730,8 @@ class SiteTotals:
         for period, (from_ms, to_ms), unannotated in periods:
             durations = f"{period.excluded_ms},{period.outside_rating_ms}"
             added = f",{unannotated},{durations},{period.decrease_count}"
+            maximum, estimated, peak = self.format_bounds(period)
+            added += f",{maximum},{estimated},{period.exception_count},{peak}" * (self.version > 5)
             overlaps = "; ".join(
                 f"{self.devices[counted].name} counts instead of {self.devices[ignored].name} "
                 f"from {format_local_time(first_ms)} to {format_local_time(last_ms)}"
@@ -535,6 +748,20 @@ class SiteTotals:
             )
 
 
+def compare_counter_figures(old: list[Figures], new: list[Figures]) -> tuple[bool, bool]:
+    """Returns whether each old total is within its new bounds, and whether no total without
+    annotations changes. An absent total is 0."""
+    by_start = [{item[0]: item for item in figures} for figures in (old, new)]
+    is_allowed = is_same = True
+    for start in by_start[0].keys() | by_start[1].keys():
+        before, after = (items.get(start, (start, "", "", 0, ("",))) for items in by_start)
+        maximum = float(after[4][0] or ("inf" if after[1] else 0))
+        volume, minimum = float(before[1] or 0), float(after[1] or 0)
+        is_allowed &= volume == minimum or (minimum < volume <= maximum and before[3] <= after[3])
+        is_same &= float(before[2] or 0) == float(after[2] or 0)
+    return is_allowed, is_same
+
+
 class Recalculation:
     """The stated totals again, under the present rules and the registry of each cause."""
 
@@ -543,7 +770,7 @@ class Recalculation:
         self.totals: dict[str, SiteTotals] = {}  # Without the causes that refuse a total.
         for cause, registry in registries.items():
             with suppress(ValueError):
-                self.totals[cause] = SiteTotals(registry, stated.site, stated.request, 5)
+                self.totals[cause] = SiteTotals(registry, stated.site, stated.request, 6)
 
     def add_page(
         self, sensor: int, times_ms: range, as_of_ms: int, verified: dict[str, list[Reading]]
@@ -556,7 +783,7 @@ class Recalculation:
 
     def list_changes(self) -> Iterator[str]:
         """Describes each cause whose figures differ from those before it, and prints notices."""
-        previous: list[tuple[int, str, str, int]] | None = self.stated.list_figures()
+        previous: list[Figures] | None = self.stated.list_figures()
         for cause in self.causes:
             current = None
             with suppress(KeyError, ValueError):
@@ -564,13 +791,10 @@ class Recalculation:
             site = self.stated.site
             if self.stated.is_counter and cause == "a corrected rule":
                 # A change of the totals without annotations alone is only a notice.
-                before, after = (
-                    None if figures is None else [(*item[:2], item[3]) for item in figures]
-                    for figures in (previous, current)
-                )
-                if before != after:
+                is_allowed, is_same = compare_counter_figures(previous or [], current or [])
+                if current is None or not is_allowed:
                     yield f"under {cause}, the total of site {site!r} is not confirmed"
-                elif current != previous:
+                elif not is_same:
                     figure = f"the total without annotations of site {site!r}"
                     print(f"Notice: {cause} does not confirm {figure}")
             elif current != previous:

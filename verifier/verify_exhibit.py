@@ -28,6 +28,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any, cast
 
+from exhibit_counter import DAY_MS
 from exhibit_encoding import (
     HOUR_MS,
     NEVER,
@@ -68,8 +69,11 @@ VERSION_3_MODULES = "encoding", "registry", "verdicts", "frozen_verdicts", "tota
 VERSION_3_FILES = [f"exhibit_{name}.py" for name in VERSION_3_MODULES]
 VERSION_4_FILES = ["exhibit_series.py", "series-format.md"]
 VERSION_5_FILES = ["exhibit_counter.py", "exhibit_schema.py", "exhibit_renewal.py"]
+VERSION_6_FILES = ["exhibit_frozen_counter.py", "counters.md"]
 ALL_FILES = FILES + VERSION_2_FILES + VERSION_3_FILES + VERSION_4_FILES + VERSION_5_FILES
-ALL_FILES += ["totals.csv", "SHA256SUMS"]
+ALL_FILES += [*VERSION_6_FILES, "totals.csv", "SHA256SUMS"]
+COUNTER_EFFECT_NAMES = {"max_flow": "maximum flow", "reset_schedule": "reset schedule"}
+COUNTER_EFFECT_NAMES |= {"accept": "acceptance", "drop": "drop", "estimate": "estimate"}
 SHORT_NAME = r"[^~]{0,6}~[0-9].{0,4}"  # Windows gives each file such a second name.
 COLUMNS = "site,sensor,index,timestamp,variable,value,unit,verdict,reason,received_at"
 COLUMNS += ",clock_error_ms"
@@ -222,6 +226,8 @@ class Exhibit:
         require(self.version > 2 or not has_later_rules, "the exhibit version predates a record")
         has_series = any(record.kind == "series" for record in self.records)
         require(self.version > 3 or not has_series, "the exhibit version predates a series record")
+        has_counter = any(item.kind == "counter" for item in self.registry.series_entries.values())
+        require(self.version > 5 or not has_counter, "the exhibit version predates an annotation")
         self.claim: Json = claim if self.version > 1 else {}
         sites, request = self.claim.get("sites", []), self.claim.get("totals")
         self.sites: list[str] = sites
@@ -251,7 +257,7 @@ class Exhibit:
                 from_ms = max(needed.start, self.registry.find_sensor(sensor).installed_at_ms)
                 is_covered = covered.start <= from_ms and needed.stop <= covered.stop
                 require(is_covered or from_ms >= needed.stop, "the totals lack their evidence")
-                is_cut = covered.stop < needed.stop + (device.window_ms or device.margin_ms)
+                is_cut = covered.stop < needed.stop + device.hold_ms + DAY_MS
                 if totals.is_counter and from_ms < needed.stop and is_cut:
                     self.warnings.add(f"the evidence of counter {device.name!r} lacks its margin")
         if 1 < self.version < 5:
@@ -373,7 +379,7 @@ class Exhibit:
     def verify_manifest(self) -> None:
         names = FILES + VERSION_2_FILES * (self.version > 1) + ["totals.csv"] * bool(self.totals)
         names += VERSION_3_FILES * (self.version > 2) + VERSION_4_FILES * (self.version > 3)
-        names += VERSION_5_FILES * (self.version > 4)
+        names += VERSION_5_FILES * (self.version > 4) + VERSION_6_FILES * (self.version > 5)
         hashes = {name: self.files.compute_hash(name) for name in names}
         expected = [f"{digest.hex()}  {name}\n".encode() for name, digest in hashes.items()]
         lines = BytesIO(self.files.read_file("SHA256SUMS")).readlines()
@@ -573,6 +579,7 @@ def describe_inactive_records(registry: Registry, sensor: int, times_ms: range) 
             continue
         subject = registry.series_entries[entry.effect] if is_withdrawal else entry
         kind = {"exclude": "exclusion", "meter_change": "meter change"}.get(entry.kind, entry.kind)
+        kind = COUNTER_EFFECT_NAMES[entry.effect[0]] if kind == "counter" else kind
         yield f"{kind} {record_id[:12]} of {subject.variable!r} at site {subject.site!r}: {cause}"
 
 
@@ -618,6 +625,7 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
             for recalculation in recalculations:
                 recalculation.add_page(page.sensor, page.range, page.as_of_ms, readings)
     exhibit.verify_totals()
+    warnings.update(filter(None, (item.describe_lacking_readings() for item in exhibit.totals)))
     quorums = [Quorum(page, newer) for _, pages, _ in files for page in pages]
     quorums = [quorum for quorum in quorums if quorum.is_trusted(newer)]
     if is_superseded:

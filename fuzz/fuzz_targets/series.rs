@@ -78,7 +78,7 @@ fn check_rows(registry: &Registry, readings: &[Reading], values: &[Option<Decima
     }
 }
 
-/// The parts of a period fit into it, and a counter's volume is never negative.
+/// The parts of a period fit into it, and its bounds differ only with an exception.
 fn check_totals(registry: &Registry, readings: &[Reading], variable: &str, kind: TotalKind) {
     let request = TotalsRequest {
         variable: variable.to_owned(),
@@ -86,9 +86,11 @@ fn check_totals(registry: &Registry, readings: &[Reading], variable: &str, kind:
         unit: "l".parse().unwrap(),
         boundaries_ms: vec![0, 35, 100_000],
     };
-    // It fails if no rating derives `variable`, or if the rating's unit is of another kind.
-    let Ok(mut integrator) = SiteIntegrator::new(registry, SITE, &request) else {
-        return assert_ne!(variable, "volume");
+    // It fails if no rating derives `variable`, or if the unit of a record is of another kind.
+    let mut integrator = match SiteIntegrator::new(registry, SITE, &request) {
+        Ok(integrator) => integrator,
+        Err(error) if error.to_string().contains("has an unknown unit") => return,
+        Err(_) => return assert_ne!(variable, "volume"),
     };
     for range in integrator.list_ranges() {
         integrator.add_page(range, u64::MAX, readings).unwrap();
@@ -96,9 +98,13 @@ fn check_totals(registry: &Registry, readings: &[Reading], variable: &str, kind:
     for period in integrator.finish().unwrap().periods {
         let parts_ms = period.covered_ms + period.excluded_ms + period.outside_rating_ms;
         assert!(parts_ms <= period.to_ms - period.from_ms, "{period:?}");
-        let mut totals = period.total.iter().chain(&period.total_without_annotations);
-        let is_negative = totals.any(|total| total.starts_with('-'));
-        assert!(kind == TotalKind::Rate || !is_negative, "{period:?}");
+        let [minimum, maximum] = [&period.total, &period.total_max]
+            .map(|total| total.as_ref().map(|text| text.parse::<f64>().unwrap()));
+        assert!(maximum.is_none() || minimum <= maximum, "{period:?}");
+        assert!(
+            period.exception_count > 0 || minimum == maximum,
+            "{period:?}"
+        );
     }
 }
 

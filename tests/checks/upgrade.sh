@@ -30,13 +30,14 @@ list_rows() {
 }
 require_rows() { list_rows | diff "$1" - || { echo "rows changed $2" >&2; exit 1; }; }
 is_sealed() { { run_pastnet status --json || true; } | grep -Eq '"unsealed_readings": ?0\b'; }
-count_new_verified() { run_pastnet query --all --from "$boundary" | grep -c ,verified, || true; }
+count_new_verified() { run_pastnet query --all --from "$boundary" | grep ,verified, | cut -d , -f 2,3 | sort -u | wc -l; }
 has_new_verified() { [ "$(count_new_verified)" = "$1" ]; }
 require_totals() {
     for arguments in total-*.arguments; do
         [ -f "$arguments" ] || continue
         read -ra words < "$arguments"
-        run_pastnet "${words[@]}" | diff "${arguments%.*}.csv" - || { echo "totals changed $1" >&2; exit 1; }
+        run_pastnet "${words[@]}" | cut -d , -f "1-$(head -n 1 "${arguments%.*}.csv" | tr , "\n" | wc -l)" |
+            diff "${arguments%.*}.csv" - || { echo "totals changed $1" >&2; exit 1; }
     done
 }
 # A client continues its copy of the feed from the earlier release's cursor.
@@ -61,6 +62,8 @@ fi
 sed -i s/,tainted,received_after_compromise,/,unverifiable,received_after_compromise,/ rows.csv
 # Since 0.5.0, `excluded_ms` (column 14) also has the rest of a cut hold.
 if [[ $fixture == *-0.4.0.tar.xz ]]; then sed -Ei 's/^(weir,([^,]*,){12})2030,/\12753,/' total-*.csv; fi
+# Since 0.6.0, a reading of 0 at a rollover is a decrease, and a glitch after the range is left out.
+if [ -f total-counter.csv ]; then sed -i '2s/,0$/,1/; 2s/60.004992/60.004903/g' total-counter.csv; fi
 if [ -d radio ]; then run_pastnet sensor --deployment radio --id sensor-0 --export radio.state > /dev/null; fi
 
 run_pastnet up --timeout 120s

@@ -68,8 +68,13 @@ impl Session {
     }
 
     /// Continues the site of sensor `name` under a new device called `new_name`. A rerun, on any
-    /// machine, completes it. Needs the operator key.
-    pub fn replace_sensor(&self, name: &str, new_name: &str) -> Result<()> {
+    /// machine, completes it. Needs the operator key. With `has_same_register`, it continues its counters too.
+    pub fn replace_sensor(
+        &self,
+        name: &str,
+        new_name: &str,
+        has_same_register: bool,
+    ) -> Result<()> {
         let key = self.deployment.load_operator_key()?;
         // `new_name` and the site's other devices can be in any cell.
         self.try_refresh_all_cells();
@@ -97,7 +102,7 @@ impl Session {
             );
         }
         let mut builder = self.start_change(key)?;
-        builder.replace_sensor(sensor, new_name)?;
+        builder.replace_logger(sensor, new_name, has_same_register)?;
         self.commit_change(builder.finish())?;
         self.publish_changes().map(drop)
     }

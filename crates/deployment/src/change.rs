@@ -9,6 +9,7 @@ use pastnet_evidence::{
     Registry, Sensor, SensorBatch, Signer, Station, get_key_period,
 };
 use pastnet_protocol::{CellId, SensorId, StationId, get_default_window_length};
+use pastnet_rows::{SAME_REGISTER_ATTRIBUTE, is_attribute};
 use rand::CryptoRng;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -283,6 +284,16 @@ impl ChangeBuilder {
     /// Continues the site of `retired` under a new device called `name`, with the same cell,
     /// variables and relays, and new keys, and ends the old device's service.
     pub fn replace_sensor(&mut self, retired: SensorId, name: &str) -> Result<SensorId> {
+        self.replace_logger(retired, name, false)
+    }
+
+    /// Like [`Self::replace_sensor`]. With `has_same_register`, the new device continues the old one's counters.
+    pub fn replace_logger(
+        &mut self,
+        retired: SensorId,
+        name: &str,
+        has_same_register: bool,
+    ) -> Result<SensorId> {
         let registry = &self.change.registry;
         let previous = registry
             .get_sensor(retired)
@@ -297,10 +308,17 @@ impl ChangeBuilder {
                 successor.name
             );
         }
-        let spec = SensorSpec {
+        let mut spec = SensorSpec {
             name: name.to_owned(),
             ..SensorSpec::from(previous)
         };
+        spec.attributes = (spec.attributes.iter())
+            .filter(|(name, _)| !is_attribute(name, SAME_REGISTER_ATTRIBUTE))
+            .map(|(name, text)| (name.clone(), text.clone()))
+            .chain(
+                has_same_register.then(|| (SAME_REGISTER_ATTRIBUTE.to_owned(), "yes".to_owned())),
+            )
+            .collect();
         self.check_new_sensors(std::slice::from_ref(&spec))?;
         let mut relays = StationList::from(self.change.coverage.get_audible_stations(retired));
         // Only the machine that added `retired` knows its relays.

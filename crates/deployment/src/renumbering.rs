@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashSet};
 use anyhow::{Context, Result};
 use pastnet_evidence::{Device, Record, RecordBody, Registry, Sensor, SensorBatch};
 use pastnet_protocol::SensorId;
+use pastnet_rows::SAME_REGISTER_ATTRIBUTE;
 
 use crate::change::{ChangeBuilder, split_entries};
 use crate::spec::SensorSpec;
@@ -150,7 +151,11 @@ impl ChangeBuilder {
             if let Some(predecessor) = sensor.predecessor {
                 let queued = sensors.iter().find(|(id, _)| *id == predecessor);
                 let name = queued.map(|(_, sensor)| &sensor.name);
-                replacements.push((predecessor, name, &sensor.name));
+                let has_same_register = sensor
+                    .attributes
+                    .iter()
+                    .any(|(name, _)| name == SAME_REGISTER_ATTRIBUTE);
+                replacements.push((predecessor, name, &sensor.name, has_same_register));
                 continue;
             }
             let stations = self.change.coverage.get_audible_stations(*id).iter();
@@ -164,14 +169,14 @@ impl ChangeBuilder {
             });
         }
         self.add_sensors(&specs)?;
-        for (predecessor, queued_name, name) in replacements {
+        for (predecessor, queued_name, name, has_same_register) in replacements {
             let predecessor = match queued_name {
                 Some(name) => self.get_registry().find_sensor(name),
                 None => Some(predecessor),
             };
             let predecessor =
                 predecessor.with_context(|| format!("the predecessor of {name:?} is undefined"))?;
-            self.replace_sensor(predecessor, name)?;
+            self.replace_logger(predecessor, name, has_same_register)?;
         }
         Ok(())
     }

@@ -18,7 +18,10 @@ use pastnet_verify::{Findings, Header};
 
 use crate::records::read_record_pages;
 use crate::request::Plan;
-use crate::{ExhibitRequest, ExhibitWriter, find_archive_extent, refresh_sites};
+use crate::{
+    ExhibitRequest, ExhibitWriter, compute_archived_totals, compute_totals, find_archive_extent,
+    refresh_sites,
+};
 
 const CONCURRENT_TOKEN_READS: usize = 16;
 /// Limits the wait for one cell's list of optional tokens, and for each such token.
@@ -82,7 +85,10 @@ pub async fn export_exhibit(
     request: &ExhibitRequest,
     output_directory: &Path,
 ) -> Result<Findings> {
-    let plan = request.plan(&*refresh_sites(client, &request.header.sites).await?)?;
+    let mut plan = request.plan(&*refresh_sites(client, &request.header.sites).await?)?;
+    if let Some(counter) = plan.get_counter_request() {
+        plan.cover_totals(&compute_totals(client, &plan.header.sites, counter).await?);
+    }
     let mut exporter = Exporter::create(tokens, &plan, output_directory)?;
     for sensors in &plan.sensor_groups {
         let query = Query {
@@ -120,7 +126,13 @@ pub async fn export_archived_exhibit(
             find_archive_extent(archive, &registry, &request.header.sites, &request.sensors);
         request.range_ms.end = extent.await?.end_ms;
     }
-    let plan = request.plan(&registry)?;
+    let mut plan = request.plan(&registry)?;
+    if let Some(counter) = plan.get_counter_request() {
+        plan.cover_totals(
+            &compute_archived_totals(archive, registry.clone(), &plan.header.sites, counter)
+                .await?,
+        );
+    }
     let mut exporter = Exporter::create(
         Some(TokenSource::require_archive(archive)),
         &plan,

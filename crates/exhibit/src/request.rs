@@ -11,7 +11,9 @@ use jiff::tz::TimeZone;
 use pastnet_client::Client;
 use pastnet_evidence::Registry;
 use pastnet_protocol::SensorId;
-use pastnet_verify::totals::{Interval, SiteIntegrator, TotalKind, TotalsRequest, VolumeUnit};
+use pastnet_verify::totals::{
+    Interval, SiteIntegrator, SiteTotals, TotalKind, TotalsRequest, VolumeUnit, cover_dependencies,
+};
 use pastnet_verify::{Header, UtcOffsets, list_devices};
 
 use crate::records::select_records;
@@ -29,7 +31,7 @@ fn list_stated_times_ms(registry: &Registry, sensor: SensorId) -> impl Iterator<
         .chain(registry.get_compromise_time_ms(sensor))
 }
 
-fn get_wall_time_ms() -> u64 {
+pub(crate) fn get_wall_time_ms() -> u64 {
     Timestamp::now().as_millisecond().max(0) as u64
 }
 
@@ -118,6 +120,18 @@ pub(crate) struct Plan {
     pub may_disclose: bool,
     /// In the order of the pages. Each group ascends.
     pub sensor_groups: Vec<Vec<SensorId>>,
+}
+
+impl Plan {
+    /// Returns the request of a counter's totals, which decide how far around them the evidence must reach.
+    pub fn get_counter_request(&self) -> Option<&TotalsRequest> {
+        (self.header.totals.as_ref()).filter(|totals| totals.kind == TotalKind::Counter)
+    }
+
+    /// Extends the range to the readings on which `totals` depend.
+    pub fn cover_totals(&mut self, totals: &[SiteTotals]) {
+        self.range_ms = cover_dependencies(self.range_ms.clone(), totals, get_wall_time_ms());
+    }
 }
 
 impl ExhibitRequest {

@@ -12,12 +12,13 @@ use pastnet_protocol::CellId;
 use pastnet_rows::format_timestamp;
 use pastnet_verify::evaluate_page;
 use pastnet_verify::format::EvidencePage;
-use pastnet_verify::totals::{SiteIntegrator, SiteTotals, TotalsRequest};
+use pastnet_verify::totals::{ExtraMargins, SiteIntegrator, SiteTotals, TotalsRequest};
 use rayon::prelude::*;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::archive_extent::convert_evidence;
 use crate::export::read_quorum_page;
+use crate::request::get_wall_time_ms;
 
 /// A total rests on one set of records, so a site is read again when they change, up to this many times in all.
 pub const MAX_TOTAL_ATTEMPTS: usize = 5;
@@ -35,9 +36,12 @@ pub async fn compute_totals(
     run_tasks(sites.to_vec(), |site| {
         let (client, request) = (client.clone(), request.clone());
         async move {
-            for _ in 0..MAX_TOTAL_ATTEMPTS {
-                if let Some(totals) = integrate_site(&client, &site, &request).await? {
-                    return Ok(totals);
+            let (mut margins, mut attempt_count) = (ExtraMargins::default(), 0);
+            while attempt_count < MAX_TOTAL_ATTEMPTS {
+                match integrate_site(&client, &site, &request, margins).await? {
+                    Some(totals) if margins.grow(&totals, get_wall_time_ms()) => {}
+                    Some(totals) => return Ok(totals),
+                    None => attempt_count += 1,
                 }
             }
             bail!("the records of site {site:?} changed during each of {MAX_TOTAL_ATTEMPTS} reads; try again")
@@ -51,10 +55,12 @@ async fn integrate_site(
     client: &Client,
     site: &str,
     request: &TotalsRequest,
+    margins: ExtraMargins,
 ) -> Result<Option<SiteTotals>> {
     let registry = client.get_registry();
     let mut integrator = SiteIntegrator::new_checked(&registry, site, request)?;
     for range in integrator.list_ranges() {
+        let range = margins.widen_range(range);
         let mut pages = client.read(Query::new(vec![range.sensor], range.from_ms, range.to_ms));
         while let Some(page) = read_quorum_page(client, &mut pages).await? {
             page.check_as_of_time().map_err(anyhow::Error::msg)?;
@@ -105,7 +111,31 @@ pub async fn compute_archived_totals(
     let integrate_group = |sites| {
         let (archive, registry, request) =
             (archive.clone(), Arc::clone(&registry), request.clone());
-        async move { integrate_archived_sites(&archive, &registry, sites, &request).await }
+        async move {
+            let (mut sites, mut margins): (Vec<_>, _) = (sites, ExtraMargins::default());
+            let mut finished = Vec::new();
+            while !sites.is_empty() {
+                let (read_margins, now_ms) = (margins, get_wall_time_ms());
+                for (index, totals) in integrate_archived_sites(
+                    &archive,
+                    &registry,
+                    std::mem::take(&mut sites),
+                    &request,
+                    margins,
+                )
+                .await?
+                {
+                    let mut site_margins = read_margins;
+                    if site_margins.grow(&totals, now_ms) {
+                        margins = margins.unite(site_margins);
+                        sites.push((index, totals.site));
+                    } else {
+                        finished.push((index, totals));
+                    }
+                }
+            }
+            Ok(finished)
+        }
     };
     let totals = run_tasks(groups.into_values().collect(), integrate_group).await?;
     Ok(BTreeMap::from_iter(totals.into_iter().flatten())
@@ -119,6 +149,7 @@ async fn integrate_archived_sites(
     registry: &Arc<Registry>,
     sites: Vec<(usize, String)>,
     request: &TotalsRequest,
+    margins: ExtraMargins,
 ) -> Result<Vec<(usize, SiteTotals)>> {
     let (mut remaining, mut totals) = (Vec::new(), Vec::new());
     for (site_index, site) in sites {
@@ -136,8 +167,13 @@ async fn integrate_archived_sites(
                 None => totals.push((site_index, integrator.finish()?)),
                 Some(&range) => {
                     let from_ms = integrator.list_needed_ranges()[device_index].from_ms;
-                    let device =
-                        ArchivedDevice::new(registry, site_index, integrator, range, from_ms)?;
+                    let device = ArchivedDevice::new(
+                        registry,
+                        site_index,
+                        integrator,
+                        margins.widen_range(range),
+                        from_ms,
+                    )?;
                     groups.entry(range.sensor.cell()).or_default().push(device);
                 }
             }

@@ -32,6 +32,8 @@ const ENCLOSED_TEXTS: [&str; ENCLOSED_FILES.len()] = [
     include_str!("../../../verifier/exhibit_counter.py"),
     include_str!("../../../verifier/exhibit_schema.py"),
     include_str!("../../../verifier/exhibit_renewal.py"),
+    include_str!("../../../verifier/exhibit_frozen_counter.py"),
+    include_str!("../../../docs/counters.md"),
 ];
 
 /// Builds an exhibit in a temporary directory beside the output directory, which appears only

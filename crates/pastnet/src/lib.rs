@@ -6,6 +6,7 @@ mod bench;
 mod commands;
 pub mod confirmation;
 pub mod connection;
+mod counter_arguments;
 pub mod declaration;
 pub mod demo;
 mod exhibit_list;

@@ -1,9 +1,12 @@
-//! The attribute that both the import and the totals of counters interpret.
+//! The attributes that both the import and the totals of counters interpret.
 
 use pastnet_protocol::Decimal;
 
 /// The attribute whose value is the modulus of a counter's register.
 pub const ROLLOVER_ATTRIBUTE: &str = "counter rollover";
+
+/// The attribute whose value `yes` or `true` states that a device reads the register of the one that it replaced.
+pub const SAME_REGISTER_ATTRIBUTE: &str = "same register";
 
 /// Returns whether the column `name` is a spelling of `attribute`.
 pub fn is_attribute(name: &str, attribute: &str) -> bool {

@@ -6,12 +6,15 @@ use anyhow::{Context, Result, bail, ensure};
 use pastnet_evidence::{Registry, Sensor, SeriesEffect, Variable};
 use pastnet_protocol::SensorId;
 use pastnet_rows::{
-    ChannelEvaluator, ChannelSpan, ROLLOVER_ATTRIBUTE, SensorSeries, SeriesFilter,
-    intersect_ranges, is_attribute, list_descriptions, parse_modulus, parse_rate,
+    ChannelEvaluator, ChannelSpan, DAY_MS, ROLLOVER_ATTRIBUTE, SAME_REGISTER_ATTRIBUTE,
+    SensorSeries, SeriesFilter, intersect_ranges, is_attribute, list_descriptions, parse_modulus,
+    parse_rate,
 };
 use rangemap::{RangeMap, RangeSet};
 
-use super::counter::{DAY_MS, MeterChange, RegisterRules, Window};
+use super::counter::{CounterFacts, MARGIN_MS};
+use super::counter_records::apply_counter_entries;
+use super::exceptions::Estimate;
 use super::{TotalKind, TotalsRequest, VolumeUnit, get_max_hold_ms};
 use crate::ranges::{collect_ranges, subtract_ranges};
 
@@ -21,7 +24,13 @@ pub const PARALLEL_ATTRIBUTE: &str = "parallel meter";
 
 /// Returns whether totals depend on the attribute `name`.
 pub fn is_totals_attribute(name: &str) -> bool {
-    is_attribute(name, PARALLEL_ATTRIBUTE) || is_attribute(name, ROLLOVER_ATTRIBUTE)
+    [
+        PARALLEL_ATTRIBUTE,
+        ROLLOVER_ATTRIBUTE,
+        SAME_REGISTER_ATTRIBUTE,
+    ]
+    .iter()
+    .any(|attribute| is_attribute(name, attribute))
 }
 
 /// Returns the devices of `site`, from the oldest to the newest.
@@ -45,17 +54,17 @@ pub fn list_devices<'a>(registry: &'a Registry, site: &str) -> Result<Vec<(Senso
     Ok(devices)
 }
 
-fn is_parallel(sensor: &Sensor) -> bool {
+fn has_flag(sensor: &Sensor, attribute: &str) -> bool {
     sensor.attributes.iter().any(|(name, value)| {
-        is_attribute(name, PARALLEL_ATTRIBUTE)
-            && ["yes", "true"].contains(&&*value.to_ascii_lowercase())
+        is_attribute(name, attribute) && ["yes", "true"].contains(&&*value.to_ascii_lowercase())
     })
 }
 
 fn find_parallel_ms(registry: &Registry, id: SensorId) -> RangeSet<u64> {
     collect_ranges(
-        list_descriptions(registry, id)
-            .filter_map(|(range_ms, description)| is_parallel(description).then_some(range_ms)),
+        list_descriptions(registry, id).filter_map(|(range_ms, description)| {
+            has_flag(description, PARALLEL_ATTRIBUTE).then_some(range_ms)
+        }),
     )
 }
 
@@ -113,7 +122,7 @@ pub(super) struct Limits {
     /// The times across which no rate holds, ascending.
     pub hold_limits_ms: Vec<u64>,
     pub excluded_ms: RangeSet<u64>,
-    pub register: RegisterRules,
+    pub counter: CounterFacts,
 }
 
 /// One for each span of a device. `None` if the device has no series records.
@@ -134,13 +143,19 @@ pub(super) struct Device {
     pub max_hold_ms: u64,
     /// The timestamps of the readings that the totals depend on.
     pub needed_ms: Range<u64>,
-    /// `needed_ms`, and for a counter the later readings that are used if they exist.
+    /// `needed_ms`, and for a counter the later readings on which its totals usually depend.
     pub used_ms: Range<u64>,
+    /// The extent of `service_ms`, until the device's compromise.
+    pub usable_ms: Range<u64>,
+    /// The device whose register it continues.
+    pub continued_id: Option<SensorId>,
+    pub installed_at_ms: u64,
+    pub estimates: Vec<Estimate>,
     /// Those that overlap `needed_ms`, disjoint and ascending. There is at least one.
     pub spans: Vec<ValueSpan>,
     pub limits: Limits,
     pub annotated_limits: Limits,
-    /// Whether an exclusion, an offset or a meter change concerns the variable or its stage.
+    /// Whether an annotation other than a flag concerns the variable or its stage.
     pub has_annotations: bool,
     /// The times at which a rating, a shift, an exclusion or an offset of those starts or ends.
     pub record_times_ms: Vec<u64>,
@@ -178,7 +193,7 @@ fn select_spans<'a>(
             ),
             TotalKind::Rate if volume_size.is_some() => (
                 None,
-                "the total of a cumulative volume needs `--kind counter`",
+                "it is a cumulative volume, so the kind of the total must be `counter`",
             ),
             TotalKind::Rate => (
                 parse_rate(unit),
@@ -226,14 +241,9 @@ impl Device {
         let mut devices = Vec::new();
         for &(id, sensor) in site_devices.iter().rev() {
             let (series, max_hold_ms) = (get_series(id), get_max_hold_ms(sensor));
-            let length_ms = max_hold_ms.saturating_add(DAY_MS);
-            let window = (request.kind == TotalKind::Counter).then_some(Window {
-                length_ms,
-                hold_ms: max_hold_ms,
-            });
             let (before_ms, after_ms) = match request.kind {
                 TotalKind::Rate => (max_hold_ms, 0),
-                TotalKind::Counter => [window.map_or(length_ms, Window::get_margin_ms); 2].into(),
+                TotalKind::Counter => (MARGIN_MS, MARGIN_MS),
             };
             let needed_ms = range_ms.start.saturating_sub(before_ms)..range_ms.end;
             let spans = select_spans(filter.select_spans(&series), sensor, &needed_ms, request)?;
@@ -257,6 +267,13 @@ impl Device {
                 max_hold_ms,
                 used_ms: needed_ms.start..needed_ms.end.saturating_add(after_ms),
                 needed_ms,
+                usable_ms: 0..0,
+                continued_id: sensor.predecessor.filter(|_| {
+                    (registry.get_sensor_at(id, sensor.installed_at_ms))
+                        .is_some_and(|it| has_flag(it, SAME_REGISTER_ATTRIBUTE))
+                }),
+                installed_at_ms: sensor.installed_at_ms,
+                estimates: Vec::new(),
                 spans: spans.collect(),
                 limits: Limits::default(),
                 annotated_limits: Limits::default(),
@@ -267,10 +284,17 @@ impl Device {
                 invalid_modulus: None,
                 unrated_devices: Vec::new(),
             };
-            device.limits.register.window = window;
-            device.limits.register.installed_at_ms = sensor.installed_at_ms;
+            device.limits.counter.hold_ms = max_hold_ms;
+            device.limits.counter.unit_sizes =
+                device.spans.iter().map(|span| span.unit_size).collect();
             device.apply_service_records(registry, sensor, &site_devices);
             device.apply_series_records(site, &series, &evaluators);
+            if request.kind == TotalKind::Counter {
+                let entries = (series.entries().iter())
+                    .filter(|it| it.entry.site == site && it.entry.variable == request.variable);
+                device.estimates =
+                    apply_counter_entries(registry, entries, &mut device.annotated_limits.counter)?;
+            }
             device.find_unrated_devices(registry, site, &site_devices, get_series);
             devices.push((device, evaluators));
         }
@@ -280,6 +304,33 @@ impl Device {
             request.variable
         );
         Ok(devices)
+    }
+
+    #[inline]
+    pub fn get_limits(&self, is_annotated: bool) -> &Limits {
+        if is_annotated {
+            &self.annotated_limits
+        } else {
+            &self.limits
+        }
+    }
+
+    /// Returns the older one of `devices` whose register the one at `index` continues. A replacement
+    /// from before its readings that are used does not matter. Of two that continue one, the older does.
+    pub fn find_continued(devices: &[Self], index: usize) -> Option<usize> {
+        let device = &devices[index];
+        let id =
+            (device.continued_id).filter(|_| device.installed_at_ms >= device.used_ms.start)?;
+        (index + 1..devices.len())
+            .take_while(|older| devices[*older].continued_id != Some(id))
+            .find(|older| devices[*older].id == id)
+    }
+
+    /// Iterates over `index` and the loggers that continue its register, from the oldest.
+    pub fn list_continuations(devices: &[Self], index: usize) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(index), |older| {
+            (0..*older).find(|newer| Self::find_continued(devices, *newer) == Some(*older))
+        })
     }
 
     /// Returns the index of the span that has `timestamp_ms`.
@@ -296,7 +347,6 @@ impl Device {
         series: &SensorSeries<'_>,
         evaluators: &Evaluators<'_>,
     ) {
-        let (mut meter_changes, window) = (Vec::new(), self.limits.register.window);
         for item in series.entries() {
             let (entry, range_ms) = (item.entry, item.get_range_ms());
             let is_of_span = |span: &ValueSpan| {
@@ -305,27 +355,12 @@ impl Device {
             };
             match entry.effect {
                 _ if entry.site != site || !self.spans.iter().any(is_of_span) => {}
-                SeriesEffect::MeterChange { last, first }
+                SeriesEffect::MeterChange { .. } | SeriesEffect::Counter(_)
                     if entry.variable == self.spans[0].variable.name =>
                 {
-                    meter_changes.push(MeterChange {
-                        at_ms: entry.from_ms,
-                        values: last.zip(first),
-                    });
-                    self.has_annotations = true;
+                    self.has_annotations = true
                 }
                 SeriesEffect::Exclude | SeriesEffect::Offset(_) => {
-                    // The start and the end of a register's offset are no flow.
-                    if window.is_some()
-                        && entry.effect != SeriesEffect::Exclude
-                        && entry.variable == self.spans[0].variable.name
-                    {
-                        let ends_ms = [range_ms.start, range_ms.end];
-                        meter_changes.extend(ends_ms.map(|at_ms| MeterChange {
-                            at_ms,
-                            values: None,
-                        }));
-                    }
                     self.record_times_ms.extend([range_ms.start, range_ms.end]);
                     self.has_annotations = true;
                 }
@@ -335,7 +370,6 @@ impl Device {
                 _ => {}
             }
         }
-        meter_changes.sort_by_key(|change| change.at_ms);
         let excluded_ms = collect_ranges(self.spans.iter().zip(evaluators).flat_map(
             |(span, evaluator)| {
                 (evaluator
@@ -347,16 +381,10 @@ impl Device {
         let mut hold_limits_ms = self.limits.hold_limits_ms.clone();
         hold_limits_ms.extend(excluded_ms.iter().map(|range_ms| range_ms.start));
         hold_limits_ms.sort_unstable();
-        let moduli = self.limits.register.moduli.clone();
         self.annotated_limits = Limits {
             hold_limits_ms,
             excluded_ms,
-            register: RegisterRules {
-                moduli,
-                meter_changes,
-                window,
-                installed_at_ms: self.limits.register.installed_at_ms,
-            },
+            counter: self.limits.counter.clone(),
         };
     }
 
@@ -419,6 +447,12 @@ impl Device {
         self.service_ms = collect_ranges(
             (present_ms.iter()).map(|range_ms| intersect_ranges(range_ms, &installed_ms)),
         );
+        if let Some((first_ms, last_ms)) = self.service_ms.first().zip(self.service_ms.last()) {
+            self.usable_ms = first_ms.start
+                ..last_ms
+                    .end
+                    .min(registry.get_compromise_time_ms(self.id).unwrap_or(u64::MAX));
+        }
         self.parallel_ms = find_parallel_ms(registry, self.id);
         let moduli = list_descriptions(registry, self.id).map(|(range_ms, description)| {
             let attribute = (description.attributes.iter())
@@ -431,6 +465,6 @@ impl Device {
             }
             (range_ms.start, modulus)
         });
-        self.limits.register.moduli = moduli.collect();
+        self.limits.counter.moduli = moduli.collect();
     }
 }

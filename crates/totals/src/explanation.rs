@@ -9,8 +9,7 @@ use pastnet_rows::{Adjustments, Outcome, compute_discharge, explain_discharge, g
 use serde::Serialize;
 
 use super::chart::Charts;
-use super::counter::{Sample, Step, StepKind};
-use super::device::{Device, ValueSpan};
+use super::device::ValueSpan;
 use super::fixed::{convert_to_fixed, format_fixed};
 use super::ledger::Ledger;
 use super::volume::{Flow, Volume};
@@ -26,8 +25,6 @@ pub struct Explanation {
     pub segments: Vec<Segment>,
     pub segment_count: usize,
     pub examples: Vec<Example>,
-    /// A counter's first positive increase and its steps of other kinds, at most 1,000, by time.
-    pub counter_steps: Vec<CounterStep>,
     /// Both have no rows for a rate. The second is `None` if that total is refused or cannot differ.
     pub ledger: Ledger,
     pub unannotated_ledger: Option<Ledger>,
@@ -215,38 +212,5 @@ impl ExampleFinder {
         let mut examples = self.examples.clone();
         examples.sort_by_key(|example| example.timestamp_ms);
         examples
-    }
-}
-
-/// Two consecutive readings of a counter.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct CounterStep {
-    pub sensor: String,
-    pub kind: StepKind,
-    pub from: Sample,
-    pub to: Sample,
-    /// In `unit`, which is the register's. `None` if the step has no volume.
-    pub increase: Option<String>,
-    pub unit: String,
-    pub modulus: Option<Decimal>,
-}
-
-impl CounterStep {
-    /// `steps` have the index of their device in `devices`.
-    pub(super) fn list_all(steps: &[(usize, Step)], devices: &[Device]) -> Vec<Self> {
-        let mut steps = Vec::from_iter(steps.iter().map(|(index, step)| {
-            let device = &devices[*index];
-            Self {
-                sensor: device.name.clone(),
-                kind: step.kind,
-                from: step.from,
-                to: step.to,
-                increase: step.increase.map(format_fixed),
-                unit: device.spans[step.to.span_index].variable.unit.clone(),
-                modulus: device.limits.register.get_modulus(step.to.timestamp_ms),
-            }
-        }));
-        steps.sort_by_key(|step| step.to.timestamp_ms);
-        steps
     }
 }

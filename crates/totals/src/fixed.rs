@@ -40,3 +40,8 @@ pub fn format_fixed(fixed: i128) -> String {
 pub fn format_litres(nanolitres: u128) -> String {
     format_fixed(nanolitres as i128 * 1_000_000_000)
 }
+
+/// Returns one unit of the last digit of `value` as a fixed-point number, and at least 1.
+pub fn get_resolution(value: Decimal) -> i128 {
+    POWERS_OF_TEN[usize::from(FIXED_SCALE.saturating_sub(value.scale))].into()
+}

@@ -1,29 +1,26 @@
 //! The rows from which a reader of the report can add up a counter's total.
 
-use std::ops::Range;
-
 use pastnet_protocol::Decimal;
 use serde::Serialize;
 
-use super::VolumeUnit;
-use super::counter::{RegisterRules, Sample, Step, StepKind, convert_to_fixed};
-use super::device::Device;
-use super::fixed::{format_fixed, format_litres};
-use super::volume::{Flow, Volume};
+use crate::VolumeUnit;
+use crate::counter::{Certainty, CounterFacts, ExceptionKind, Sample, Step};
+use crate::device::Device;
+use crate::fixed::{convert_to_fixed, format_fixed, format_litres};
+use crate::volume::{Flow, Volume};
 
 /// Later rows are omitted.
 const MAX_ROW_COUNT: usize = 500;
 /// Later steps across a gap join the row around them, whose difference includes them.
 const MAX_GAP_ROW_COUNT: usize = 25;
 
-/// One step, or consecutive increases that all count, or of which none does.
+/// One step, or consecutive plain differences that all count, or of which none does.
 struct Run {
-    device_index: usize,
     step: Step,
     counted_ms: u64,
     is_excluded: bool,
     is_gap: bool,
-    /// A further increase that ends by this time can join it.
+    /// A further difference that ends by this time can join it.
     open_until_ms: u64,
 }
 
@@ -47,24 +44,27 @@ pub struct Ledger {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 struct LedgerRow {
     sensor: String,
-    kind: StepKind,
     from: Sample,
     to: Sample,
+    exception: Option<ExceptionKind>,
+    is_accepted: bool,
+    is_estimated: bool,
     is_excluded: bool,
-    /// Whether the readings are consecutive, and more than a hold apart.
+    /// Whether it is one step that lasts longer than a hold.
     is_gap: bool,
+    has_reset: bool,
+    /// The number of glitches and blank readings between `from` and `to`.
+    omitted_count: u64,
     /// The stated last and first value of the only meter change between them.
     meter_change: Option<(Decimal, Decimal)>,
-    /// The modulus, once for each rollover.
-    moduli: Vec<Decimal>,
-    /// In `unit`, which is the register's. `None` if the row has no volume.
-    increase: Option<String>,
-    /// What an excluded row would add as a whole, in the total's unit.
-    excluded_volume: Option<String>,
+    /// In `unit`, which is the register's: the row's volume, and the part of it that rollovers add.
+    increase: String,
+    rollover_term: Option<String>,
     unit: String,
     unit_litres: String,
     counted_ms: u64,
-    /// The share of `increase` that counts, in the total's unit.
+    /// In the total's unit: all of `increase`, and the share that counts.
+    whole_volume: String,
     volume: String,
 }
 
@@ -76,67 +76,61 @@ impl LedgerBuilder {
         }
     }
 
-    /// Adds the next `step` of a device, of which `counted_ms` count.
-    #[inline]
-    pub fn add_step(
-        &mut self,
-        (device_index, device): (usize, &Device),
-        step: Step,
-        counted_ms: u64,
-        is_excluded: bool,
-    ) {
-        let range_ms = step.from.timestamp_ms..step.to.timestamp_ms;
-        let duration_ms = range_ms.end - range_ms.start;
-        let is_gap = duration_ms > device.max_hold_ms && self.gap_row_count < MAX_GAP_ROW_COUNT;
-        let can_merge = matches!(step.kind, StepKind::Increase | StepKind::Zero)
+    /// Adds the next `step`, which ends at `device`, overlaps the totals, and of which `counted_ms` count.
+    pub fn add_step(&mut self, device: &Device, step: Step, counted_ms: u64, is_excluded: bool) {
+        let (from_ms, to_ms) = (step.from.timestamp_ms, step.to.timestamp_ms);
+        let is_gap = to_ms - from_ms > device.max_hold_ms
+            && step.omitted_count == 0
+            && self.gap_row_count < MAX_GAP_ROW_COUNT;
+        let can_merge = step.certainty == Certainty::Exact
+            && !step.has_reset
+            && step.volume == step.to.get_value() - step.from.get_value()
+            && step.from.device_index == step.to.device_index
             && !is_gap
-            && [0, duration_ms].contains(&counted_ms);
+            && [0, to_ms - from_ms].contains(&counted_ms);
         if let Some(run) = self.runs.last_mut()
             && can_merge
-            && run.step.kind == step.kind
-            && range_ms.end <= run.open_until_ms
-            && (run.device_index, run.step.to.timestamp_ms) == (device_index, range_ms.start)
+            && to_ms <= run.open_until_ms
+            && run.step.to == step.from
             && (run.is_excluded, run.counted_ms == 0) == (is_excluded, counted_ms == 0)
         {
             run.step.to = step.to;
-            run.step.increase =
-                (run.step.increase.zip(step.increase)).map(|(sum, term)| sum + term);
+            run.step.volume += step.volume;
+            run.step.omitted_count += step.omitted_count;
             run.counted_ms += counted_ms;
-        } else if !matches!(step.kind, StepKind::Dropout | StepKind::Spike)
-            && let Some(boundary_ms) = self.find_next_boundary(&range_ms)
-        {
-            self.is_truncated |= self.runs.len() == MAX_ROW_COUNT;
-            if !self.is_truncated {
-                self.gap_row_count += usize::from(is_gap);
-                self.runs.push(Run {
-                    device_index,
-                    step,
-                    counted_ms,
-                    is_excluded,
-                    is_gap,
-                    open_until_ms: if can_merge { boundary_ms } else { 0 },
-                });
-            }
+        } else if self.runs.len() == MAX_ROW_COUNT {
+            self.is_truncated = true;
+        } else {
+            let index = self
+                .boundaries_ms
+                .partition_point(|time_ms| *time_ms <= from_ms);
+            self.gap_row_count += usize::from(is_gap);
+            self.runs.push(Run {
+                step,
+                counted_ms,
+                is_excluded,
+                is_gap,
+                open_until_ms: if can_merge {
+                    self.boundaries_ms[index]
+                } else {
+                    0
+                },
+            });
         }
     }
 
-    /// Returns the first boundary after the start of `range_ms`, unless that range is outside the totals.
-    fn find_next_boundary(&self, range_ms: &Range<u64>) -> Option<u64> {
-        let index = (self.boundaries_ms).partition_point(|time_ms| *time_ms <= range_ms.start);
-        (self.boundaries_ms.get(index).copied()).filter(|_| self.boundaries_ms[0] < range_ms.end)
-    }
-
-    pub fn create_ledger<'a>(
+    /// `facts` has those of each of `devices`.
+    pub fn create_ledger(
         &self,
-        devices: &'a [Device],
-        get_rules: impl Fn(&'a Device) -> &'a RegisterRules,
+        devices: &[Device],
+        facts: &[CounterFacts],
         unit: VolumeUnit,
     ) -> Ledger {
         let mut runs = Vec::from_iter(&self.runs);
-        runs.sort_by_key(|run| std::cmp::Reverse(run.device_index));
+        runs.sort_by_key(|run| std::cmp::Reverse(run.step.to.device_index));
         let create_row = |run: &Run| {
-            let device = &devices[run.device_index];
-            run.create_row(device, get_rules(device), unit)
+            let index = run.step.to.device_index;
+            run.create_row(&devices[index], &facts[index], unit)
         };
         Ledger {
             rows: runs.into_iter().map(create_row).collect(),
@@ -146,47 +140,49 @@ impl LedgerBuilder {
 }
 
 impl Run {
-    fn create_row(&self, device: &Device, rules: &RegisterRules, unit: VolumeUnit) -> LedgerRow {
+    fn create_row(&self, device: &Device, facts: &CounterFacts, unit: VolumeUnit) -> LedgerRow {
         let Step {
-            kind,
             from,
             to,
-            increase,
+            volume,
+            certainty,
+            has_reset,
+            omitted_count,
         } = self.step;
         let span = &device.spans[to.span_index];
-        let meter_change = rules.get_stated_values(&from, &to);
-        let differences = match meter_change {
-            Some((last, first)) => vec![(from.value, last), (first, to.value)],
-            None => vec![(from.value, to.value)],
-        };
-        let rollovers = (differences.into_iter())
-            .filter(|(start, end)| convert_to_fixed(*end) < convert_to_fixed(*start));
+        let meter_change = facts.get_stated_values(&from, &to);
+        let exchanged = meter_change.map_or(0, |(last, first)| {
+            convert_to_fixed(last) - convert_to_fixed(first)
+        });
+        let rollover_term = volume - (to.get_value() - from.get_value() + exchanged);
         let flow = Flow::Step {
-            increase: increase.unwrap_or(0),
+            increase: volume,
             nanolitres: span.unit_size,
             duration_ms: to.timestamp_ms - from.timestamp_ms,
         };
-        let format_volume = |duration_ms| {
-            let mut volume = Volume::default();
-            volume.add_flow(&flow, duration_ms);
-            Volume::format_sum([&volume], unit)
-        };
         LedgerRow {
             sensor: device.name.clone(),
-            kind,
             from,
             to,
+            exception: match certainty {
+                Certainty::Exception { kind, .. } => Some(kind),
+                _ => None,
+            },
+            is_accepted: certainty == Certainty::Accepted,
+            is_estimated: certainty == Certainty::Estimated,
             is_excluded: self.is_excluded,
             is_gap: self.is_gap,
+            has_reset,
+            omitted_count,
             meter_change,
-            moduli: (rollovers.filter_map(|_| rules.get_modulus(to.timestamp_ms))).collect(),
-            increase: increase.filter(|_| !self.is_excluded).map(format_fixed),
-            excluded_volume: (self.is_excluded && increase.is_some())
-                .then(|| format_volume(to.timestamp_ms - from.timestamp_ms)),
+            increase: format_fixed(volume),
+            rollover_term: (certainty == Certainty::Exact && !has_reset && rollover_term != 0)
+                .then(|| format_fixed(rollover_term)),
             unit: span.variable.unit.clone(),
             unit_litres: format_litres(span.unit_size),
             counted_ms: self.counted_ms,
-            volume: format_volume(self.counted_ms),
+            whole_volume: Volume::format_fixed(volume, span.unit_size, unit),
+            volume: flow.format_volume(self.counted_ms, unit),
         }
     }
 }

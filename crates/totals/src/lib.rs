@@ -1,15 +1,16 @@
 //! Totals: the integral of a rate, or the increase of a counter, for each site, from verified readings alone.
-//! `docs/exhibit-format.md` defines them.
+//! `docs/exhibit-format.md` and `docs/counters.md` define them.
 
 pub mod chart;
 mod counter;
+mod counter_records;
+mod counter_track;
 mod device;
-mod dropouts;
+mod exceptions;
 pub mod explanation;
 pub mod fixed;
 mod ledger;
-mod levels;
-mod plausibility;
+mod margins;
 pub mod ranges;
 mod site;
 mod sums;
@@ -29,9 +30,14 @@ use pastnet_rows::escape_csv;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-pub use counter::{Sample, StepKind};
+pub use counter::{ExceptionKind, HORIZON_MS, Sample};
 pub use device::{PARALLEL_ATTRIBUTE, ValueSpan, is_totals_attribute, list_devices};
-pub use explanation::{CounterStep, Explanation};
+pub use exceptions::{
+    CounterException, CounterFindings, Estimate, format_exceptions_csv,
+    format_exceptions_json_lines,
+};
+pub use explanation::Explanation;
+pub use margins::{ExtraMargins, cover_dependencies};
 pub use pastnet_rows::ROLLOVER_ATTRIBUTE;
 pub use pastnet_rows::VolumeUnit;
 pub use site::SiteIntegrator;
@@ -42,7 +48,7 @@ use self::volume::Volume;
 
 /// The most periods of one request: days in 27 years.
 const MAX_PERIOD_COUNT: usize = 10_000;
-const COLUMN_NAMES: [&str; 16] = [
+const COLUMN_NAMES: [&str; 20] = [
     "site",
     "variable",
     "from",
@@ -59,6 +65,10 @@ const COLUMN_NAMES: [&str; 16] = [
     "excluded_ms",
     "outside_rating_ms",
     "decreases",
+    "total_max",
+    "estimated",
+    "exception_count",
+    "peak_flow",
 ];
 
 /// Returns the longest time for which a reading of `sensor` holds: 1.5 sample periods.
@@ -158,24 +168,32 @@ pub struct Overlap {
 }
 
 /// A site's total over one period.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Total {
     pub from_ms: u64,
     pub to_ms: u64,
-    /// A decimal in the requested unit, or `None` if no meter has a value.
+    /// The least volume that the readings allow, as a decimal in the requested unit. `None` if no
+    /// meter has a value.
     pub total: Option<String>,
-    /// The same without exclusions, offsets and meter changes. Also `None` if that total is refused.
+    /// The most that they allow. Also `None` if they set no bound.
+    pub total_max: Option<String>,
+    /// The share of the signed estimates, which is in neither bound.
+    pub estimated: Option<String>,
+    pub exception_count: usize,
+    /// The highest exact flow of one meter, in the requested unit per hour.
+    pub peak_flow: Option<String>,
+    /// `total` without annotations. Also `None` if that total is refused.
     pub total_without_annotations: Option<String>,
     /// `covered_ms` as a decimal fraction of the period.
     pub coverage: String,
-    /// The time in which every meter in service has a value.
+    /// The time in which every meter in service has an exact value.
     pub covered_ms: u64,
     /// The time in which only some of them have one. Their flow is in `total`.
     pub partial_ms: u64,
     /// The parts of the uncovered time that are excluded, and otherwise have a stage outside the rating.
     pub excluded_ms: u64,
     pub outside_rating_ms: u64,
-    /// A counter's spikes, dropouts, implausible rises and unexplained decreases.
+    /// A counter's readings that are below the previous one, although no signed fact explains that.
     pub decrease_count: u64,
     pub overlaps: Vec<Overlap>,
 }
@@ -196,12 +214,13 @@ pub struct SiteTotals {
     #[serde(skip)]
     pub incomplete_as_of_ms: Option<u64>,
     pub has_parallel_meters: bool,
-    /// Whether an exclusion, an offset or a meter change names the variable or its stage.
+    /// Whether an annotation other than a flag names the variable or its stage.
     pub has_annotations: bool,
     /// The devices that lack a value in some of `whole.partial_ms`.
     pub silent_sensors: Vec<String>,
     /// The name of each counter whose attribute [`ROLLOVER_ATTRIBUTE`] is no modulus, with its text.
     pub invalid_moduli: Vec<(String, String)>,
+    pub counter: CounterFindings,
     #[serde(skip)]
     pub explanation: Explanation,
     #[serde(skip)]
@@ -220,6 +239,21 @@ impl fmt::Display for SiteTotals {
             ),
             None => formatter.write_str("none (coverage 0)"),
         }?;
+        let (whole, unit) = (&self.whole, self.unit);
+        if whole.exception_count > 0 {
+            write!(
+                formatter,
+                ", a lower bound with {} exceptions and ",
+                whole.exception_count
+            )?;
+            match &whole.total_max {
+                Some(maximum) => write!(formatter, "the upper bound {maximum} {unit}"),
+                None => formatter.write_str("no upper bound"),
+            }?;
+        }
+        if let Some(estimated) = &whole.estimated {
+            write!(formatter, ", and an estimated {estimated} {unit} apart")?;
+        }
         match &self.whole.total_without_annotations {
             total if *total == self.whole.total => Ok(()),
             Some(total) => write!(formatter, ", or {total} {} without annotations", self.unit),
@@ -264,6 +298,10 @@ struct TotalRow<'a> {
     excluded_ms: u64,
     outside_rating_ms: u64,
     decreases: u64,
+    total_max: Option<Box<RawValue>>,
+    estimated: Option<Box<RawValue>>,
+    exception_count: usize,
+    peak_flow: Option<Box<RawValue>>,
 }
 
 /// Iterates over the rows of `sites`, with times in `zone`. They serialize to JSON with exact numbers.
@@ -304,6 +342,10 @@ fn list_rows<'a>(
             excluded_ms: period.excluded_ms,
             outside_rating_ms: period.outside_rating_ms,
             decreases: period.decrease_count,
+            total_max: period.total_max.as_ref().map(create_number),
+            estimated: period.estimated.as_ref().map(create_number),
+            exception_count: period.exception_count,
+            peak_flow: period.peak_flow.as_ref().map(create_number),
         })
     })
 }
@@ -335,6 +377,10 @@ pub fn format_csv_columns(sites: &[SiteTotals], zone: &UtcOffsets, column_count:
             row.excluded_ms.to_string(),
             row.outside_rating_ms.to_string(),
             row.decreases.to_string(),
+            format_number(row.total_max),
+            format_number(row.estimated),
+            row.exception_count.to_string(),
+            format_number(row.peak_flow),
         ];
         fields[..column_count].join(",") + "\n"
     };

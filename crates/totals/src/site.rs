@@ -12,11 +12,11 @@ use pastnet_rows::{
 use rangemap::RangeSet;
 
 use super::chart::{Charts, list_column_boundaries};
-use super::counter::Sample;
+use super::counter::{HORIZON_MS, Sample};
+use super::counter_track::SiteDevices;
 use super::device::Device;
-use super::explanation::{
-    CounterStep, ExampleFinder, Explanation, MAX_SEGMENT_COUNT, Segment, Treatment,
-};
+use super::exceptions::{CounterException, CounterFindings, Estimate};
+use super::explanation::{ExampleFinder, Explanation, MAX_SEGMENT_COUNT, Segment, Treatment};
 use super::fixed::format_litres;
 use super::ledger::LedgerBuilder;
 use super::ranges::{
@@ -27,13 +27,15 @@ use super::track::{CurrentDevice, Track};
 use super::volume::{Volume, format_ratio};
 use super::{Overlap, SiteTotals, Total, TotalKind, TotalsRequest};
 
+const HOUR_MS: u64 = 3_600_000;
 /// A report lists the totals of at most this many periods.
 const MAX_REPORTED_PERIOD_COUNT: usize = 62;
 /// Fewer samples of a counter, as in an archive's hourly page, take less time than waking a thread.
 const MIN_PARALLEL_SAMPLE_COUNT: usize = 4096;
 
 /// Computes a site's totals from the readings of its devices, newest device first. Its memory
-/// grows with the periods, the gaps and a counter's readings in two windows.
+/// grows with the periods, the gaps and a counter's readings of five days. A logger that continues
+/// another one's register is held in memory.
 pub struct SiteIntegrator<'a> {
     site: String,
     request: TotalsRequest,
@@ -44,7 +46,10 @@ pub struct SiteIntegrator<'a> {
     /// For each device: the time from which its pages are not complete.
     complete_until_ms: Vec<u64>,
     incomplete_as_of_ms: Option<u64>,
+    /// For each device: the extent of its pages. It has no end if they reach the present.
+    evidence_ms: Vec<Option<Range<u64>>>,
     device_index: usize,
+    is_device_finished: bool,
     annotated: Track,
     /// `None` if no annotation can make it differ from `annotated`.
     unannotated: Option<Track>,
@@ -56,6 +61,8 @@ pub struct SiteIntegrator<'a> {
 /// What is known about a site once all readings are added.
 struct SiteCoverage {
     annotated: Coverage,
+    /// That of `annotated`.
+    covered_ms: RangeSet<u64>,
     /// `None` if that total is refused, or equals the annotated one.
     unannotated: Option<Coverage>,
     /// Disjoint parts of the time that is not covered.
@@ -70,7 +77,7 @@ impl SiteCoverage {
         let unannotated_ms = (self.unannotated.as_ref()).map(Coverage::compute_covered_ms);
         let lost_ms = subtract_ranges(
             &(&unannotated_ms.unwrap_or_default() | &self.excluded_ms),
-            &(&self.annotated.compute_covered_ms() | &self.outside_rating_ms),
+            &(&self.covered_ms | &self.outside_rating_ms),
         );
         (lost_ms
             .into_iter()
@@ -179,14 +186,16 @@ impl<'a> SiteIntegrator<'a> {
         }
         let create_track = |is_annotated| {
             let ledger = LedgerBuilder::new(sort_times(row_boundaries_ms.clone()));
-            Track::new(is_annotated, boundaries_ms.clone(), devices.len(), ledger)
+            Track::new(is_annotated, boundaries_ms.clone(), &devices, ledger)
         };
         Ok(Self {
             site: site.to_owned(),
             request: request.clone(),
             complete_until_ms: vec![range_ms.end; devices.len()],
             incomplete_as_of_ms: None,
+            evidence_ms: vec![None; devices.len()],
             device_index: 0,
+            is_device_finished: false,
             annotated: create_track(true),
             unannotated: (devices.iter().any(|device| device.has_annotations))
                 .then(|| create_track(false)),
@@ -207,8 +216,8 @@ impl<'a> SiteIntegrator<'a> {
         self.devices.iter().map(create_range).collect()
     }
 
-    /// Returns the readings to add: [`Self::list_needed_ranges`], and those of a counter that bridge
-    /// the end of the last period, as far as they exist.
+    /// Returns the readings to add: [`Self::list_needed_ranges`], and those of a counter that follow
+    /// the last period. A counter's totals tell whether a silence needs wider ranges.
     pub fn list_ranges(&self) -> Vec<SensorRange> {
         let mut ranges = self.list_needed_ranges();
         for (range, device) in ranges.iter_mut().zip(&self.devices) {
@@ -237,17 +246,7 @@ impl<'a> SiteIntegrator<'a> {
             "the devices of site {:?} are not in order from the newest to the oldest",
             self.site
         );
-        if device_index > self.device_index {
-            self.finish_device();
-            self.device_index = device_index;
-            self.examples.start_device();
-            for track in [&mut self.annotated]
-                .into_iter()
-                .chain(&mut self.unannotated)
-            {
-                track.sums.start_device(&self.devices, device_index);
-            }
-        }
+        self.advance_to_device(device_index);
         if as_of_ms < range.to_ms {
             let until_ms = &mut self.complete_until_ms[device_index];
             if as_of_ms.max(range.from_ms) < *until_ms {
@@ -256,6 +255,18 @@ impl<'a> SiteIntegrator<'a> {
                     self.incomplete_as_of_ms.into_iter().chain([as_of_ms]).min();
             }
         }
+        // An archive ends shortly before its as-of time.
+        let is_current = as_of_ms < range.to_ms.saturating_add(HORIZON_MS);
+        let evidence_ms = self.evidence_ms[device_index].get_or_insert(range.from_ms..0);
+        evidence_ms.end = evidence_ms.end.max(
+            if is_current
+                && (as_of_ms < range.to_ms || range.to_ms >= self.request.get_range_ms().end)
+            {
+                u64::MAX
+            } else {
+                range.to_ms
+            },
+        );
         let verified = (readings.iter())
             .filter(|reading| reading.verdict == Verdict::Verified)
             .filter_map(|reading| Some((reading, Payload::decode(&reading.payload).ok()?)))
@@ -264,10 +275,15 @@ impl<'a> SiteIntegrator<'a> {
             TotalKind::Rate => {
                 verified.for_each(|(reading, payload)| self.add_rate(reading, &payload));
             }
+            TotalKind::Counter if self.is_device_finished => {}
             TotalKind::Counter => {
+                let device = &mut self.devices[device_index];
+                device.used_ms.start = device.used_ms.start.min(range.from_ms);
+                let is_last_page = range.to_ms >= device.used_ms.end
+                    && (as_of_ms < range.to_ms || range.to_ms >= device.usable_ms.end);
                 self.add_counter_readings(verified);
-                // This frees the register's window before the pages of other sites are added.
-                if range.to_ms >= self.devices[device_index].used_ms.end {
+                // This frees the register's readings before the pages of other sites are added.
+                if is_last_page || self.list_tracks().all(|track| track.counter.is_decided()) {
                     self.finish_device();
                 }
             }
@@ -305,13 +321,12 @@ impl<'a> SiteIntegrator<'a> {
         let (mut annotated, mut unannotated) = (create_samples(), create_samples());
         for (reading, payload) in readings {
             let timestamp_ms = reading.timestamp_ms;
-            if self.devices[index].used_ms.contains(&timestamp_ms)
-                && let Some((span_index, _, evaluation)) =
-                    self.evaluate_payload(timestamp_ms, &payload)
+            if let Some((span_index, _, evaluation)) = self.evaluate_payload(timestamp_ms, &payload)
             {
                 let create_sample = |value| Sample {
                     timestamp_ms,
                     value,
+                    device_index: index,
                     span_index,
                 };
                 if let Outcome::Number(value) = evaluation.corrected {
@@ -322,19 +337,23 @@ impl<'a> SiteIntegrator<'a> {
                 }
             }
         }
-        let current = CurrentDevice {
-            index,
-            device: &self.devices[index],
-            complete_until_ms: self.complete_until_ms[index],
+        let site = SiteDevices {
+            devices: &self.devices,
+            complete_until_ms: &self.complete_until_ms,
+        };
+        let add_samples = |track: &mut Track, samples: &[Sample]| {
+            track
+                .counter
+                .add_samples(site, &mut track.sums, index, samples)
         };
         rayon::in_place_scope(|scope| {
             if let Some(track) = &mut self.unannotated {
                 match unannotated.len() >= MIN_PARALLEL_SAMPLE_COUNT {
-                    true => scope.spawn(|_| track.add_samples(current, &unannotated)),
-                    false => track.add_samples(current, &unannotated),
+                    true => scope.spawn(|_| add_samples(track, &unannotated)),
+                    false => add_samples(track, &unannotated),
                 }
             }
-            self.annotated.add_samples(current, &annotated);
+            add_samples(&mut self.annotated, &annotated);
         });
     }
 
@@ -343,7 +362,6 @@ impl<'a> SiteIntegrator<'a> {
         let (index, time_ms) = (self.device_index, reading.timestamp_ms);
         let device = &self.devices[index];
         let current = CurrentDevice {
-            index,
             device,
             complete_until_ms: self.complete_until_ms[index],
         };
@@ -399,10 +417,31 @@ impl<'a> SiteIntegrator<'a> {
         treatments
     }
 
+    fn list_tracks(&self) -> impl Iterator<Item = &Track> {
+        [&self.annotated].into_iter().chain(&self.unannotated)
+    }
+
+    /// Finishes the devices before `device_index`.
+    fn advance_to_device(&mut self, device_index: usize) {
+        while self.device_index < device_index {
+            self.finish_device();
+            (self.device_index, self.is_device_finished) = (self.device_index + 1, false);
+            self.examples.start_device();
+            for track in [&mut self.annotated]
+                .into_iter()
+                .chain(&mut self.unannotated)
+            {
+                track.sums.select_device(&self.devices, self.device_index);
+            }
+        }
+    }
+
     fn finish_device(&mut self) {
+        if std::mem::replace(&mut self.is_device_finished, true) {
+            return;
+        }
         let index = self.device_index;
         let current = CurrentDevice {
-            index,
             device: &self.devices[index],
             complete_until_ms: self.complete_until_ms[index],
         };
@@ -415,7 +454,13 @@ impl<'a> SiteIntegrator<'a> {
             .chain(&mut self.unannotated)
         {
             track.end_hold(current, u64::MAX);
-            track.finish_register(current);
+            if self.request.kind == TotalKind::Counter {
+                let site = SiteDevices {
+                    devices: &self.devices,
+                    complete_until_ms: &self.complete_until_ms,
+                };
+                track.counter.finish_device(site, &mut track.sums, index);
+            }
         }
     }
 
@@ -430,7 +475,13 @@ impl<'a> SiteIntegrator<'a> {
                 .service_ms
                 .intersection(&device.annotated_limits.excluded_ms)
         }));
-        excluded_ms.extend(collect_ranges(self.annotated.excluded_ms.clone()));
+        excluded_ms.extend(collect_ranges(
+            [
+                &self.annotated.excluded_ms,
+                self.annotated.counter.get_excluded_ms(),
+            ]
+            .concat(),
+        ));
         let outside_rating_ms =
             collect_ranges(self.annotated.outside_rating_ms.values().flatten().cloned());
         Ok(SiteCoverage {
@@ -438,24 +489,31 @@ impl<'a> SiteIntegrator<'a> {
             outside_rating_ms: subtract_ranges(&outside_rating_ms, &(&covered_ms | &excluded_ms)),
             excluded_ms: subtract_ranges(&excluded_ms, &covered_ms),
             annotated,
+            covered_ms,
         })
     }
 
     /// Fails if the registry does not say how the values of two devices combine.
     pub fn finish(mut self) -> Result<SiteTotals> {
+        self.advance_to_device(self.devices.len() - 1);
         self.finish_device();
+        let counter = self.create_counter_findings();
         let (coverage, range_ms) = (self.compute_coverage()?, self.request.get_range_ms());
         let segments_ms =
             Vec::from_iter(list_intervals(&self.segment_boundaries_ms).take(MAX_SEGMENT_COUNT));
         let segments = Vec::from_iter(segments_ms.into_iter().map(|range_ms| Segment {
             treatments: self.list_treatments(&range_ms),
-            total: self.create_total(&coverage, range_ms),
+            total: self.create_total(&coverage, &counter, range_ms),
         }));
-        let create_total = |range_ms| self.create_total(&coverage, range_ms);
+        let create_total = |range_ms| self.create_total(&coverage, &counter, range_ms);
         let unannotated = (self.unannotated.as_ref().zip(coverage.unannotated.as_ref()))
             .map(|(track, coverage)| (&track.sums, &coverage.counted_ms));
         let annotated = (&self.annotated.sums, &coverage.annotated.counted_ms);
-        let create_ledger = |track: &Track| track.create_ledger(&self.devices, self.request.unit);
+        let create_ledger = |track: &Track| {
+            track
+                .counter
+                .create_ledger(&self.devices, self.request.unit)
+        };
         let [above_ms, below_ms] = [RatingSide::Above, RatingSide::Below].map(|side| {
             let ranges_ms = self.annotated.outside_rating_ms.get(&Some(side));
             &collect_ranges(ranges_ms.into_iter().flatten().cloned()) & &coverage.outside_rating_ms
@@ -477,7 +535,6 @@ impl<'a> SiteIntegrator<'a> {
             ),
             segments,
             segment_count: self.segment_boundaries_ms.len() - 1,
-            counter_steps: CounterStep::list_all(&self.annotated.steps, &self.devices),
             examples: self.examples.list_examples(),
             ledger: create_ledger(&self.annotated),
             unannotated_ledger: (unannotated.and(self.unannotated.as_ref())).map(create_ledger),
@@ -505,17 +562,56 @@ impl<'a> SiteIntegrator<'a> {
                 .filter_map(|device| Some((device.name.clone(), device.invalid_modulus.clone()?)))
                 .collect(),
             explanation,
+            counter,
             volume: compute_volume(&range_ms),
             unannotated_volume: compute_unannotated_volume(&range_ms),
         })
     }
 
-    fn create_total(&self, coverage: &SiteCoverage, range_ms: Range<u64>) -> Total {
-        let measure_ms = |set_ms: &_| measure_overlap_ms(set_ms, &range_ms);
-        let measure_covered_ms = |coverage: &Coverage| {
-            measure_overlap_ms(&coverage.counted_ms, &range_ms)
-                - measure_overlap_ms(&coverage.partial_ms, &range_ms)
+    fn create_counter_findings(&self) -> CounterFindings {
+        let range_ms = self.request.get_range_ms();
+        let mut estimates = Vec::from_iter(
+            self.devices
+                .iter()
+                .flat_map(|device| device.estimates.clone()),
+        );
+        estimates.retain(|estimate| !intersect_ranges(&estimate.range_ms, &range_ms).is_empty());
+        estimates.sort_by_key(|estimate| (estimate.range_ms.start, estimate.record_id.clone()));
+        estimates.dedup();
+        let mut findings = CounterFindings {
+            exceptions: self
+                .annotated
+                .counter
+                .list_exceptions(&self.devices, self.request.unit),
+            estimates,
+            ..CounterFindings::default()
         };
+        let dependencies_ms = (self.list_tracks()).flat_map(|track| {
+            track
+                .counter
+                .get_dependencies_ms()
+                .iter()
+                .zip(&self.evidence_ms)
+        });
+        for (needed_ms, evidence_ms) in
+            dependencies_ms.filter(|(needed_ms, _)| !needed_ms.is_empty())
+        {
+            let evidence_ms = evidence_ms.clone().unwrap_or(0..0);
+            findings.lacks_earlier_readings |= needed_ms.start < evidence_ms.start;
+            findings.lacks_later_readings |= needed_ms.end > evidence_ms.end;
+            let union_ms = findings.dependency_ms.get_or_insert(needed_ms.clone());
+            *union_ms = union_ms.start.min(needed_ms.start)..union_ms.end.max(needed_ms.end);
+        }
+        findings
+    }
+
+    fn create_total(
+        &self,
+        coverage: &SiteCoverage,
+        counter: &CounterFindings,
+        range_ms: Range<u64>,
+    ) -> Total {
+        let measure_ms = |set_ms: &_| measure_overlap_ms(set_ms, &range_ms);
         let format_volume = |volume: &Volume| Volume::format_sum([volume], self.request.unit);
         let sum = self.annotated.sums.compute_sum(&range_ms);
         let overlaps =
@@ -526,7 +622,7 @@ impl<'a> SiteIntegrator<'a> {
                 to_ms: extent_ms.end,
                 duration_ms: *duration_ms,
             });
-        let covered_ms = measure_covered_ms(&coverage.annotated);
+        let covered_ms = measure_ms(&coverage.covered_ms);
         let has_total = |coverage: &Coverage| measure_ms(&coverage.counted_ms) > 0;
         let total = has_total(&coverage.annotated).then(|| format_volume(&sum.volume));
         let total_without_annotations = match &self.unannotated {
@@ -535,7 +631,19 @@ impl<'a> SiteIntegrator<'a> {
                 .filter(|coverage| has_total(coverage))
                 .map(|_| format_volume(&track.sums.compute_sum(&range_ms).volume)),
         };
+        let overlaps_range = |exception: &&CounterException| {
+            exception.from.timestamp_ms < range_ms.end && range_ms.start < exception.to.timestamp_ms
+        };
         Total {
+            total_max: (total.is_some() && !sum.is_unbounded)
+                .then(|| Volume::format_sum([&sum.volume, &sum.excess], self.request.unit)),
+            estimated: Estimate::compute_share(&counter.estimates, &range_ms)
+                .as_ref()
+                .map(format_volume),
+            exception_count: counter.exceptions.iter().filter(overlaps_range).count(),
+            peak_flow: sum
+                .peak
+                .map(|peak| peak.format_volume(HOUR_MS, self.request.unit)),
             from_ms: range_ms.start,
             to_ms: range_ms.end,
             total,

@@ -16,15 +16,36 @@ use super::volume::{Flow, Volume};
 #[error("{0}")]
 pub struct OverlappingMeters(pub String);
 
+/// Why a flow is only the least that is possible.
+pub(super) enum Uncertainty {
+    /// It can be larger by this.
+    Bounded(Flow),
+    Unbounded,
+    /// An estimate stands for it, outside both bounds.
+    Estimated,
+}
+
 #[derive(Clone, Default)]
 pub(super) struct IntervalSum {
     pub volume: Volume,
+    /// By how much the volume can be larger, unless `is_unbounded`.
+    pub excess: Volume,
+    pub is_unbounded: bool,
+    /// The highest flow without an uncertainty.
+    pub peak: Option<Flow>,
     /// The extent and the duration, by the indices of the counted and the ignored device.
     pub overlaps: BTreeMap<(usize, usize), (Range<u64>, u64)>,
     pub decrease_count: u64,
 }
 
 impl IntervalSum {
+    #[inline]
+    fn raise_peak(&mut self, flow: &Flow) {
+        if self.peak.as_ref().is_none_or(|peak| flow.is_faster(peak)) {
+            self.peak = Some(*flow);
+        }
+    }
+
     fn add_overlap(&mut self, devices: (usize, usize), range_ms: &Range<u64>, duration_ms: u64) {
         let (extent_ms, sum_ms) = (self.overlaps.entry(devices)).or_insert((range_ms.clone(), 0));
         extent_ms.end = range_ms.end;
@@ -38,24 +59,27 @@ pub(super) struct Coverage {
     pub counted_ms: RangeSet<u64>,
     /// Some meter has a value, and another one that is in service has none.
     pub partial_ms: RangeSet<u64>,
+    /// Some meter has an exception or an estimate.
+    pub uncertain_ms: RangeSet<u64>,
     /// The devices that are in service without a value in `partial_ms`.
     pub silent_sensors: Vec<String>,
 }
 
 impl Coverage {
-    /// Returns when every meter in service has a value.
+    /// Returns when every meter in service has an exact value.
     pub fn compute_covered_ms(&self) -> RangeSet<u64> {
-        subtract_ranges(&self.counted_ms, &self.partial_ms)
+        subtract_ranges(&self.counted_ms, &(&self.partial_ms | &self.uncertain_ms))
     }
 }
 
-/// The volumes between consecutive boundaries. Devices come newest first, and each one's flows in
-/// order of time.
+/// The volumes between consecutive boundaries. Devices come newest first, apart from the loggers of
+/// one register, and each one's flows in order of time.
 pub(super) struct FlowSums {
     boundaries_ms: Vec<u64>,
     sums: Vec<IntervalSum>,
     /// For each device: the disjoint intervals in which its value counts, ascending.
     counted_intervals: Vec<Vec<Range<u64>>>,
+    uncertain_ms: Vec<Range<u64>>,
     device_index: usize,
     /// The counted intervals of the current meter's newer devices, ascending, each with its device.
     newer_intervals: Vec<(Range<u64>, usize)>,
@@ -71,6 +95,7 @@ impl FlowSums {
             sums: vec![IntervalSum::default(); boundaries_ms.len() - 1],
             boundaries_ms,
             counted_intervals: vec![Vec::new(); device_count],
+            uncertain_ms: Vec::new(),
             device_index: 0,
             newer_intervals: Vec::new(),
             sum_index: 0,
@@ -78,7 +103,12 @@ impl FlowSums {
         }
     }
 
-    pub fn start_device(&mut self, devices: &[Device], device_index: usize) {
+    /// Makes the following flows those of the device `device_index`.
+    #[inline]
+    pub fn select_device(&mut self, devices: &[Device], device_index: usize) {
+        if device_index == self.device_index {
+            return;
+        }
         self.newer_intervals.clear();
         for (index, intervals) in self.counted_intervals.iter().enumerate() {
             if devices[index].meter == devices[device_index].meter {
@@ -94,7 +124,12 @@ impl FlowSums {
     /// two boundaries and either inside or outside an interval of a newer device. Returns the
     /// milliseconds that count.
     #[inline]
-    pub fn add_flow(&mut self, range_ms: Range<u64>, flow: &Flow) -> u64 {
+    pub fn add_flow(
+        &mut self,
+        range_ms: Range<u64>,
+        flow: &Flow,
+        uncertainty: Option<&Uncertainty>,
+    ) -> u64 {
         let (mut from_ms, mut counted_ms) = (range_ms.start.max(self.boundaries_ms[0]), 0);
         while from_ms < range_ms.end {
             while self.boundaries_ms[self.sum_index + 1] <= from_ms {
@@ -116,6 +151,17 @@ impl FlowSums {
                 upcoming => {
                     to_ms = upcoming.map_or(to_ms, |(newer_ms, _)| to_ms.min(newer_ms.start));
                     sum.volume.add_flow(flow, to_ms - from_ms);
+                    match uncertainty {
+                        None => sum.raise_peak(flow),
+                        Some(Uncertainty::Bounded(excess)) => {
+                            sum.excess.add_flow(excess, to_ms - from_ms)
+                        }
+                        Some(Uncertainty::Unbounded) => sum.is_unbounded = true,
+                        Some(Uncertainty::Estimated) => {}
+                    }
+                    if uncertainty.is_some() {
+                        append_range(&mut self.uncertain_ms, from_ms..to_ms);
+                    }
                     append_range(
                         &mut self.counted_intervals[self.device_index],
                         from_ms..to_ms,
@@ -144,6 +190,11 @@ impl FlowSums {
         let mut whole = IntervalSum::default();
         for sum in &self.sums[first..end] {
             whole.volume.add_volume(&sum.volume);
+            whole.excess.add_volume(&sum.excess);
+            whole.is_unbounded |= sum.is_unbounded;
+            if let Some(peak) = &sum.peak {
+                whole.raise_peak(peak);
+            }
             whole.decrease_count += sum.decrease_count;
             for (devices, (extent_ms, duration_ms)) in &sum.overlaps {
                 whole.add_overlap(*devices, extent_ms, *duration_ms);
@@ -204,6 +255,7 @@ impl FlowSums {
         Ok(Coverage {
             counted_ms,
             partial_ms,
+            uncertain_ms: collect_ranges(self.uncertain_ms.clone()),
             silent_sensors,
         })
     }

@@ -12,7 +12,7 @@ use super::fixed::FIXED_SCALE;
 const DECIMAL_PLACES: u32 = 6;
 
 /// What a device contributes while it counts.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Flow {
     /// `value` is in units of `nanolitres_per_day`.
     Rate {
@@ -25,6 +25,56 @@ pub enum Flow {
         nanolitres: u128,
         duration_ms: u64,
     },
+}
+
+impl Flow {
+    /// Returns its volume in `duration_ms`, in `unit`.
+    pub fn format_volume(&self, duration_ms: u64, unit: VolumeUnit) -> String {
+        let mut volume = Volume::default();
+        volume.add_flow(self, duration_ms);
+        Volume::format_sum([&volume], unit)
+    }
+
+    /// Returns the nanolitres per millisecond as `factor * unit_size / (10^scale * duration_ms)`.
+    #[inline]
+    fn get_terms(&self) -> (i128, (u128, u8, u64)) {
+        match *self {
+            Self::Rate {
+                value,
+                nanolitres_per_day,
+            } => (
+                value.mantissa.into(),
+                (nanolitres_per_day, value.scale, DAY_MS),
+            ),
+            Self::Step {
+                increase,
+                nanolitres,
+                duration_ms,
+            } => (increase, (nanolitres, FIXED_SCALE, duration_ms)),
+        }
+    }
+
+    /// Returns whether its exact rate exceeds that of `other`.
+    #[inline]
+    pub fn is_faster(&self, other: &Self) -> bool {
+        let terms = [self, other].map(Self::get_terms);
+        if terms[0].1 == terms[1].1 {
+            return terms[0].0 > terms[1].0;
+        }
+        let [rate, other_rate] = terms.map(|(factor, (size, scale, duration_ms))| {
+            factor as f64 * size as f64 / (10_f64.powi(scale.into()) * duration_ms as f64)
+        });
+        // The rounding errors are far below this share.
+        if (rate - other_rate).abs() >= 1e-9 * other_rate.abs() {
+            return rate > other_rate;
+        }
+        let [product, other_product] = [0, 1].map(|index| {
+            let ((factor, (size, ..)), (_, (_, scale, duration_ms))) =
+                (terms[index], terms[1 - index]);
+            BigInt::from(factor) * size * BigInt::from(10).pow(scale.into()) * duration_ms
+        });
+        product > other_product
+    }
 }
 
 /// An exact volume.
@@ -97,6 +147,16 @@ impl Volume {
             Some((_, sum)) => *sum += product,
             None => self.terms.push((key, product)),
         }
+    }
+
+    /// Returns a fixed-point volume, whose own unit has `nanolitres`, in `unit`.
+    pub fn format_fixed(increase: i128, nanolitres: u128, unit: VolumeUnit) -> String {
+        Flow::Step {
+            increase,
+            nanolitres,
+            duration_ms: 1,
+        }
+        .format_volume(1, unit)
     }
 
     /// Returns the sum of `volumes` in `unit`, rounded by [`format_ratio`].

@@ -21,7 +21,7 @@ pub const REPORT_FILE: &str = "report.html";
 pub const TEMPLATE_FILE: &str = "report.template";
 pub const MANIFEST_FILE: &str = "SHA256SUMS";
 /// The second verifier and the format description. Only their hashes are checked.
-pub const ENCLOSED_FILES: [&str; 14] = [
+pub const ENCLOSED_FILES: [&str; 16] = [
     "verify_exhibit.py",
     "exhibit-format.md",
     "evidence-format.md",
@@ -36,6 +36,8 @@ pub const ENCLOSED_FILES: [&str; 14] = [
     "exhibit_counter.py",
     "exhibit_schema.py",
     "exhibit_renewal.py",
+    "exhibit_frozen_counter.py",
+    "counters.md",
 ];
 
 /// Returns those of [`ENCLOSED_FILES`] that an exhibit of `version` has.

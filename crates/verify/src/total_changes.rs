@@ -10,7 +10,9 @@ use pastnet_rows::format_timestamp;
 use serde::Serialize;
 
 use crate::page_check::CheckedPage;
-use crate::totals::{SiteIntegrator, SiteTotals, TotalKind, TotalsRequest, is_totals_attribute};
+use crate::totals::{
+    SiteIntegrator, SiteTotals, Total, TotalKind, TotalsRequest, is_totals_attribute,
+};
 use crate::{ChangeCause, SensorFindings};
 
 /// A site whose total or coverage in some period is no longer the exhibit's.
@@ -98,19 +100,25 @@ impl<'a> TotalsRecalculation<'a> {
                 && (integrator.as_ref())
                     .is_ok_and(|it| !it.list_ranges().into_iter().all(&has_evidence));
             let current = (integrator.and_then(SiteIntegrator::finish)).map(Cow::Owned);
-            let [(previous_figures, previous_text), (figures, text)] =
-                [&previous, &current].map(|result| match result {
-                    Ok(totals) => (
-                        Some(list_figures(totals, !is_counter_rule)),
-                        totals.to_string(),
-                    ),
-                    Err(error) => (None, format!("none ({error:#})")),
-                });
-            has_unannotated_change |= figures == previous_figures
-                && (current.as_ref()).is_ok_and(|totals| {
-                    is_counter_rule && list_figures(totals, true) != list_figures(stated, true)
-                });
-            changes.extend((figures != previous_figures).then(|| TotalChange {
+            let [previous_text, text] = [&previous, &current].map(|result| match result {
+                Ok(totals) => totals.to_string(),
+                Err(error) => format!("none ({error:#})"),
+            });
+            let is_changed = match (&previous, &current) {
+                (Ok(previous), Ok(current)) if is_counter_rule => {
+                    let mut periods = previous.periods.iter().zip(&current.periods);
+                    let is_allowed = periods.clone().all(|(old, new)| is_within_bounds(old, new));
+                    has_unannotated_change |= is_allowed
+                        && periods.any(|(old, new)| {
+                            parse_volume(&old.total_without_annotations)
+                                != parse_volume(&new.total_without_annotations)
+                        });
+                    !is_allowed
+                }
+                (Ok(previous), Ok(current)) => list_figures(previous) != list_figures(current),
+                _ => previous.is_ok() != current.is_ok(),
+            };
+            changes.extend(is_changed.then(|| TotalChange {
                 cause,
                 site: stated.site.clone(),
                 previous: match lacks_margin {
@@ -125,23 +133,46 @@ impl<'a> TotalsRecalculation<'a> {
     }
 }
 
-/// Returns the start, the total, the total without annotations if `has_unannotated`, and the covered
-/// time of each period that has a value. Version 2 prints 0 for the others, which is no change of
-/// substance.
-fn list_figures(
-    totals: &SiteTotals,
-    has_unannotated: bool,
-) -> Vec<(u64, Option<&str>, Option<&str>, u64)> {
-    let periods = (totals.periods.iter()).filter(|it| it.covered_ms + it.partial_ms > 0);
-    Vec::from_iter(periods.map(|period| {
-        let unannotated = (period.total_without_annotations.as_deref()).filter(|_| has_unannotated);
-        (
-            period.from_ms,
-            period.total.as_deref(),
-            unannotated,
-            period.covered_ms,
-        )
+/// The start of a period, some of its volumes, and its covered time.
+type Figures<'a> = (u64, [Option<&'a str>; 4], u64);
+
+/// Returns the figures of each period that has a value. Version 2 prints 0 for the others, which is
+/// no change of substance.
+fn list_figures(totals: &SiteTotals) -> Vec<Figures<'_>> {
+    let periods = (totals.periods.iter()).filter(|it| {
+        it.covered_ms + it.partial_ms > 0
+            || it.exception_count > 0
+            || it.estimated.is_some()
+            || (totals.kind == TotalKind::Counter && it.total_without_annotations.is_some())
+    });
+    Vec::from_iter(periods.map(|it| {
+        let volumes = [
+            &it.total,
+            &it.total_without_annotations,
+            &it.total_max,
+            &it.estimated,
+        ];
+        (it.from_ms, volumes.map(Option::as_deref), it.covered_ms)
     }))
+}
+
+/// An absent volume is 0.
+fn parse_volume(volume: &Option<String>) -> f64 {
+    volume
+        .as_ref()
+        .and_then(|text| text.parse().ok())
+        .unwrap_or(0.0)
+}
+
+/// Returns whether the `new` total of a counter allows the `old` one. A greater volume must be within
+/// its bounds, and must not claim that the time of an exception is covered.
+fn is_within_bounds(old: &Total, new: &Total) -> bool {
+    let [volume, minimum, maximum] = [&old.total, &new.total, &new.total_max].map(parse_volume);
+    let is_unbounded = new.total.is_some() && new.total_max.is_none();
+    volume == minimum
+        || (minimum < volume
+            && (is_unbounded || volume <= maximum)
+            && old.covered_ms <= new.covered_ms)
 }
 
 /// An amendment of a field on which the labels of rows, and totals, depend.

@@ -7,7 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::{
-    Rating, Record, RecordBody, Registry, RootFingerprint, SeriesEntry, decode_records,
+    Rating, Record, RecordBody, Registry, RootFingerprint, SeriesEffect, SeriesEntry,
+    decode_records,
 };
 use pastnet_rows::format_timestamp;
 use sha2::{Digest, Sha256};
@@ -107,6 +108,15 @@ impl Exhibit {
         ensure!(
             header.version > 3 || !registry.list_records().any(is_series),
             "exhibit version {} predates the ratings and annotations in {REGISTRY_FILE}",
+            header.version
+        );
+        let is_of_counter = |record: &Record| {
+            (record.get_series_entry())
+                .is_some_and(|it| matches!(it.effect, SeriesEffect::Counter(_)))
+        };
+        ensure!(
+            header.version > 5 || !registry.list_records().any(is_of_counter),
+            "exhibit version {} predates the annotations of counters in {REGISTRY_FILE}",
             header.version
         );
         let end_ms = header
@@ -237,6 +247,8 @@ impl Exhibit {
             let (totals, counter_explanation) = integrator.finish()?;
             (findings.legacy_explanations)
                 .extend(counter_explanation.map(|it| (totals.site.clone(), it)));
+            (findings.missing_evidence).extend(totals.counter.lacks_readings().then(|| format!(
+"the total of site {:?} depends on readings outside the evidence; use a new exhibit from the stations", totals.site)));
             let has_evidence = |range| check_total_range(registry, &header.ranges, range).is_ok();
             let (changes, has_unannotated_change) =
                 recalculation.list_changes(&totals, has_evidence);

@@ -317,9 +317,25 @@ pub fn replace_with_zip(path: &Path) {
     fs::write(path, zip.finish().unwrap().into_inner()).unwrap();
 }
 
+/// Returns the template of the golden exhibit `zip_name`.
+pub fn read_released_template(zip_name: &str) -> String {
+    let file = std::fs::File::open(Path::new(super::GOLDEN_DIRECTORY).join(zip_name)).unwrap();
+    let mut zip = zip::ZipArchive::new(file).unwrap();
+    let name = (zip.file_names().flatten()).find(|name| name.ends_with("report.template"));
+    let name = name.unwrap().to_string();
+    std::io::read_to_string(zip.by_name(&name).unwrap()).unwrap()
+}
+
 /// Derives the rows, the totals, the report and the manifest again.
 pub fn rederive_exhibit(directory: &Path, root: RootFingerprint) -> anyhow::Result<Findings> {
-    let findings = pastnet_verify::write_derived_files(directory, root)?;
+    let findings = match pastnet_verify::read_header(directory)?.version {
+        ..6 => pastnet_verify::write_derived_files_with(
+            directory,
+            root,
+            &read_released_template("v5-gauge.zip"),
+        )?,
+        _ => pastnet_verify::write_derived_files(directory, root)?,
+    };
     write_manifest(directory, &pastnet_verify::read_header(directory)?)?;
     Ok(findings)
 }

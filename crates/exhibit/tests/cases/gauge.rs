@@ -129,14 +129,14 @@ impl Gauge {
     ///
     /// - Day 1: it rolls over at hour 10, and has no reading from hour 22 to 28.
     /// - Day 2: it reads 0 at hour 33. At hour 40.5 it is exchanged, at 305, for one at 700.
-    /// - Day 3: it falls by 200 at hour 55, and hours 60 and 61 are excluded. Its last reading is at 71.
+    /// - Day 3: it falls by 430 at hour 55, and hours 60 and 61 are excluded. Its last reading is at 71.
     pub fn with_counter(history: History) -> Self {
         let values = (0..72).map(|hour| match hour {
             22..=28 => None,
             33 => Some(0),
             ..=40 => Some((900 + 10 * hour) % 1000),
             41..55 => Some(295 + 10 * hour),
-            _ => Some(95 + 10 * hour),
+            _ => Some(10 * hour - 145),
         });
         let values = values.map(|value| value.map(|value| Decimal::new(value, 0)));
         let mut gauge = Self::new(history.cell, "register", "m3", values.collect());

@@ -6,6 +6,7 @@ pub mod builder;
 mod cell_records;
 mod colliding_ids;
 mod corrected_rules;
+pub mod counters;
 mod dispute;
 mod forged_series;
 pub mod gauge;
@@ -14,8 +15,6 @@ mod malformed_series;
 mod mutated;
 mod mutated_json;
 mod random;
-pub mod random_outages;
-pub mod random_register;
 pub mod random_series;
 mod random_totals;
 mod recovery;
@@ -109,7 +108,7 @@ impl CaseWriter<'_> {
             ("v5-gauge.zip", "root.txt", 0, "950400.000000 m3"),
             ("v5-counter-exchange.zip", "root.txt", 0, "30.000000 m3"),
             ("v5-counter-daily-reset.zip", "root.txt", 0, "0.000000 m3"),
-            ("v5-counter-backflow.zip", "root.txt", 0, "1498.000000 m3"),
+            ("v5-counter-backflow.zip", "root.txt", 3, "1498.000000 m3"),
             ("v1-replaced", "cluster-root.txt", 0, "In service until"),
             (
                 "v1-declared",
@@ -166,8 +165,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     forged_series::add_cases(&mut writer);
     malformed_series::add_cases(&mut writer);
     random_series::add_cases(&mut writer);
-    random_register::add_cases(&mut writer);
-    random_outages::add_cases(&mut writer);
+    counters::add_cases(&mut writer);
     writer.add_released_cases();
     writer.cases
 }

@@ -108,15 +108,6 @@ fn overdue_rows_of_a_version_2_exhibit_stay_late_under_a_newer_limit() {
     }
 }
 
-/// Returns the template of the golden exhibit `zip_name`.
-pub fn read_released_template(zip_name: &str) -> String {
-    let file = fs::File::open(Path::new(GOLDEN_DIRECTORY).join(zip_name)).unwrap();
-    let mut zip = zip::ZipArchive::new(file).unwrap();
-    let name = (zip.file_names().flatten()).find(|name| name.ends_with("report.template"));
-    let name = name.unwrap().to_string();
-    std::io::read_to_string(zip.by_name(&name).unwrap()).unwrap()
-}
-
 #[test]
 fn template_of_an_earlier_version_is_rejected() {
     for zip_name in ["v2.zip", "v3.zip", "v4-stage.zip", "v5-gauge.zip"] {
@@ -126,7 +117,7 @@ fn template_of_an_earlier_version_is_rejected() {
             .write(directory)
             .root_fingerprint;
         let template = read_released_template(zip_name);
-        pastnet_verify::write_derived_files_with(directory, root, &template).unwrap();
+        fs::write(directory.join("report.template"), template).unwrap();
         let header = pastnet_verify::read_header(directory).unwrap();
         pastnet_verify::write_manifest(directory, &header).unwrap();
         let error = verify_exhibit(directory, root, VerifyOptions::default()).unwrap_err();

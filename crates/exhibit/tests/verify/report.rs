@@ -53,23 +53,21 @@ fn counter_ledger_has_the_register_at_each_end_and_event() {
     let expected = [
         "900 910 | 910 − 900 = 10 m3 , of which the share 2,700 s / 3,600 s counts. | 7.500000",
         "910 990 | 990 − 910 = 80 m3 . | 80.000000",
-        "990 0 | Rollover , so the modulus is added. 0 − 990 + 1000 = 10 m3 . | 10.000000",
-        "0 110 | 110 − 0 = 110 m3 . | 110.000000",
+        "990 10 | Left out: 1 faulty reading. Rollover , so the modulus is a term. 10 − 990 + 1000 = 20 m3 . | 20.000000",
+        "10 110 | 110 − 10 = 100 m3 . | 100.000000",
         "110 190 | No usable reading for 8 hours . 190 − 110 = 80 m3 . | 80.000000",
-        "190 220 | 220 − 190 = 30 m3 . | 30.000000",
-        "220 240 | No usable reading for 2 hours . 240 − 220 = 20 m3 . | 20.000000",
-        "240 300 | 300 − 240 = 60 m3 . | 60.000000",
+        "190 300 | Left out: 1 faulty reading. 300 − 190 = 110 m3 . | 110.000000",
         "300 705 | Meter change , with the stated last value 305 and first value 700. (305 − 300) + (705 − 700) = 10 m3 . | 10.000000",
         "705 835 | 835 − 705 = 130 m3 . | 130.000000",
-        "835 645 | Unexplained decrease. | not covered",
-        "645 685 | 685 − 645 = 40 m3 . | 40.000000",
-        "685 715 | No usable reading for 3 hours . Excluded. The register gained 30.000000 m3 between these readings. | not covered",
-        "715 745 | 745 − 715 = 30 m3 . | 30.000000",
-        "745 755 | 755 − 745 = 10 m3 , of which the share 1,800 s / 3,600 s counts. | 5.000000",
+        "835 405 | Exception: the register falls and does not return. At least 0 m3. | 0.000000",
+        "405 445 | 445 − 405 = 40 m3 . | 40.000000",
+        "445 475 | No usable reading for 3 hours . Excluded. The register gained 30.000000 m3 between these readings. | not covered",
+        "475 505 | 505 − 475 = 30 m3 . | 30.000000",
+        "505 515 | 515 − 505 = 10 m3 , of which the share 1,800 s / 3,600 s counts. | 5.000000",
         "612.500000",
     ];
     assert_eq!(rows, expected);
-    assert_eq!(ledgers[1].last().unwrap(), &["Sum", "632.500000"]);
+    assert_eq!(ledgers[1].last().unwrap(), &["Sum", "607.500000"]);
 }
 
 #[test]
@@ -241,7 +239,7 @@ fn check_corrected_report(directory: &Path, expected_texts: &[&str], misstatemen
     let verify = || verify_exhibit(directory, root, VerifyOptions::default());
     convert_to_version_4(directory, root);
     assert_eq!(verify().unwrap().list_objections(), [""; 0]);
-    let template = earlier_versions::read_released_template("v4-stage.zip");
+    let template = read_released_template("v4-stage.zip");
     pastnet_verify::write_derived_files_with(directory, root, &template).unwrap();
     pastnet_verify::write_manifest(directory, &pastnet_verify::read_header(directory).unwrap())
         .unwrap();

@@ -10,10 +10,10 @@ fn totals_count_verified_readings_of_the_newer_device() {
         .write(directory.path())
         .unwrap();
     let expected = "\
-site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps,partial_ms,total_without_annotations,excluded_ms,outside_rating_ms,decreases
-weir,discharge,2027-01-15T01:30:00.000-07:00,2027-01-16T00:00:00.000-07:00,136800.000000,m3,0.844444,68400000,12600000,0,,0,136800.000000,0,0,0
-weir,discharge,2027-01-16T00:00:00.000-07:00,2027-01-17T00:00:00.000-07:00,104400.000000,m3,1.000000,86400000,0,16200000,new counts instead of old from 2027-01-16T05:00:00.000-07:00 to 2027-01-16T09:30:00.000-07:00,0,104400.000000,0,0,0
-weir,discharge,2027-01-17T00:00:00.000-07:00,2027-01-18T00:00:00.000-07:00,43200.000000,m3,0.500000,43200000,43200000,0,,0,43200.000000,0,0,0
+site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps,partial_ms,total_without_annotations,excluded_ms,outside_rating_ms,decreases,total_max,estimated,exception_count,peak_flow
+weir,discharge,2027-01-15T01:30:00.000-07:00,2027-01-16T00:00:00.000-07:00,136800.000000,m3,0.844444,68400000,12600000,0,,0,136800.000000,0,0,0,136800.000000,,0,7200.000000
+weir,discharge,2027-01-16T00:00:00.000-07:00,2027-01-17T00:00:00.000-07:00,104400.000000,m3,1.000000,86400000,0,16200000,new counts instead of old from 2027-01-16T05:00:00.000-07:00 to 2027-01-16T09:30:00.000-07:00,0,104400.000000,0,0,0,104400.000000,,0,7200.000000
+weir,discharge,2027-01-17T00:00:00.000-07:00,2027-01-18T00:00:00.000-07:00,43200.000000,m3,0.500000,43200000,43200000,0,,0,43200.000000,0,0,0,43200.000000,,0,3600.000000
 ";
     assert_eq!(read_text(directory.path(), "totals.csv"), expected);
     assert_eq!(
@@ -46,9 +46,9 @@ fn write_gauge_totals(gauge: &Gauge) -> Vec<String> {
 #[test]
 fn totals_apply_ratings_shifts_and_annotations() {
     let expected = [
-        "621000.000000,m3,0.958333,82800000,3600000,0,,0,621000.000000,0,3600000,0",
-        "3672000.000000,m3,1.000000,86400000,0,0,,0,3672000.000000,0,0,0",
-        "5206500.000000,m3,0.854167,73800000,12600000,0,,0,5400000.000000,12600000,0,0",
+        "621000.000000,m3,0.958333,82800000,3600000,0,,0,621000.000000,0,3600000,0,621000.000000,,0,27000.000000",
+        "3672000.000000,m3,1.000000,86400000,0,0,,0,3672000.000000,0,0,0,3672000.000000,,0,225000.000000",
+        "5206500.000000,m3,0.854167,73800000,12600000,0,,0,5400000.000000,12600000,0,0,5206500.000000,,0,324000.000000",
     ];
     assert_eq!(
         write_gauge_totals(&Gauge::with_ratings(History::new(1))),
@@ -56,7 +56,6 @@ fn totals_apply_ratings_shifts_and_annotations() {
     );
 }
 
-/// The same for [`Gauge::with_counter`]. Without the meter change, its step is an implausible rise of 405.
 #[test]
 fn excluded_time_of_a_rate_includes_the_rest_of_each_hold() {
     let values = vec![Some(pastnet_protocol::Decimal::new(1, 0)); 72];
@@ -66,19 +65,20 @@ fn excluded_time_of_a_rate_includes_the_rest_of_each_hold() {
         gauge.add_record(hours, pastnet_evidence::SeriesEffect::Exclude);
     }
     let expected = [
-        "82800.000000,m3,0.958333,82800000,3600000,0,,0,86400.000000,3600000,0,0",
-        "84600.000000,m3,0.979167,84600000,1800000,0,,0,86400.000000,1800000,0,0",
+        "82800.000000,m3,0.958333,82800000,3600000,0,,0,86400.000000,3600000,0,0,82800.000000,,0,3600.000000",
+        "84600.000000,m3,0.979167,84600000,1800000,0,,0,86400.000000,1800000,0,0,84600.000000,,0,3600.000000",
     ];
     assert_eq!(write_gauge_totals(&gauge)[..2], expected);
 }
 
+/// Without the meter change, the new register of [`Gauge::with_counter`] is a spike until its fall.
 #[test]
 fn counter_bridges_gaps_rollovers_dropouts_and_meter_changes() {
     let mut gauge = Gauge::with_counter(History::new(1));
     let expected = [
-        "240.000000,m3,1.000000,86400000,0,0,,0,240.000000,0,0,0",
-        "240.000000,m3,1.000000,86400000,0,0,,0,230.000000,0,0,1",
-        "190.000000,m3,0.791667,68400000,18000000,0,,0,220.000000,10800000,0,1",
+        "240.000000,m3,1.000000,86400000,0,0,,0,240.000000,0,0,1,240.000000,,0,10.000000",
+        "240.000000,m3,1.000000,86400000,0,0,,0,216.000000,0,0,1,240.000000,,0,10.000000",
+        "190.000000,m3,0.791667,68400000,18000000,0,,0,209.000000,10800000,0,1,,,1,10.000000",
     ];
     assert_eq!(write_gauge_totals(&gauge), expected);
 
@@ -88,7 +88,7 @@ fn counter_bridges_gaps_rollovers_dropouts_and_meter_changes() {
         .into();
     assert_eq!(
         write_gauge_totals(&gauge),
-        ["3.333333,m3,1.000000,1200000,0,0,,0,3.333333,0,0,0"; 2]
+        ["3.333333,m3,1.000000,1200000,0,0,,0,3.333333,0,0,0,3.333333,,0,10.000000"; 2]
     );
     let directory = tempfile::tempdir().unwrap();
     assert_eq!(
@@ -103,14 +103,14 @@ fn counter_bridges_gaps_rollovers_dropouts_and_meter_changes() {
     gauge.totals.boundaries_ms = vec![START_MS + 33 * HOUR_MS, START_MS + 34 * HOUR_MS];
     assert_eq!(
         write_gauge_totals(&gauge),
-        ["10.000000,m3,1.000000,3600000,0,0,,0,10.000000,0,0,1"]
+        ["10.000000,m3,1.000000,3600000,0,0,,0,10.000000,0,0,1,10.000000,,0,10.000000"]
     );
 }
 
 #[test]
 fn counter_has_both_totals_for_a_page_that_is_integrated_in_parallel() {
     let mut gauge = Gauge::with_counter(History::new(1));
-    // Each of 4,319 steps is 1 m3. The exclusion removes 121, and ignoring the meter change leaves its step a gap.
+    // Each of 4,319 steps is 1 m3. The exclusion removes 121, and without the meter change its step is 396.
     let get_value = |minute: i64| (minute + if minute < 2430 { 876 } else { 271 }) % 1000;
     gauge.interval_ms = 60_000;
     gauge.values = Vec::from_iter(
@@ -121,7 +121,7 @@ fn counter_has_both_totals_for_a_page_that_is_integrated_in_parallel() {
     assert_eq!(whole.total.as_deref(), Some("4198.000000"));
     assert_eq!(
         whole.total_without_annotations.as_deref(),
-        Some("4318.000000")
+        Some("4714.000000")
     );
 }
 

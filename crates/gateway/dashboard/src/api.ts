@@ -30,6 +30,12 @@ export interface Total {
   /** An exact decimal, or `null` without any coverage. */
   total: string | null;
   total_without_annotations: string | null;
+  /** Also `null` if the readings set no bound. */
+  total_max: string | null;
+  estimated: string | null;
+  exception_count: number;
+  /** In `unit` per hour. */
+  peak_flow: string | null;
   unit: string;
   coverage: number;
   overlaps: string;
@@ -73,7 +79,7 @@ export async function fetchTotals(parameters: QueryParameters, signal: AbortSign
   const lines = (await response.text()).split("\n").filter(Boolean);
   // A total keeps its digits, which a JavaScript number would round.
   const keepDigits = (key: string, value: unknown, context?: { source: string }) =>
-    key.startsWith("total") && value !== null ? (context?.source ?? String(value)) : value;
+    /^(total|estimated|peak_flow)/.test(key) && value !== null ? (context?.source ?? String(value)) : value;
   return lines.map((line) => JSON.parse(line, keepDigits));
 }
 

@@ -8,7 +8,7 @@ import { useResource } from "./resource";
 import { changeRoute, type Route } from "./route";
 import { formatDuration, Zone } from "./time";
 
-const UNITS = ["m3", "l", "ML", "ft3", "gal", "Mgal", "acre-ft"];
+const UNITS = ["m3", "l", "kL", "ML", "ft3", "CCF", "gal", "kgal", "Mgal", "acre-ft", "acre-in"];
 
 interface TotalsProperties {
   route: Route;
@@ -17,9 +17,17 @@ interface TotalsProperties {
   getPresentRange: () => Range;
 }
 
-function formatTotal({ total, total_without_annotations: rawTotal, unit }: Total): string {
-  const formatVolume = (volume: string | null) => (volume === null ? "none" : `${volume} ${unit}`);
-  return formatVolume(total) + (total === rawTotal ? "" : ` (${formatVolume(rawTotal)} without annotations)`);
+function formatTotal(row: Total): string {
+  const formatVolume = (volume: string | null) => (volume === null ? "none" : `${volume} ${row.unit}`);
+  const maximum = row.total_max === null ? "no upper bound" : `at most ${formatVolume(row.total_max)}`;
+  const rawTotal = row.total_without_annotations;
+  return [
+    row.exception_count ? `at least ${formatVolume(row.total)}, ${maximum}` : formatVolume(row.total),
+    row.total !== rawTotal && ` (${formatVolume(rawTotal)} without annotations)`,
+    row.estimated !== null && `; a further ${formatVolume(row.estimated)} estimated`,
+  ]
+    .filter(Boolean)
+    .join("");
 }
 
 function formatCoverage(row: Total): string {
@@ -51,11 +59,13 @@ function TotalsTable({ route, variable, getPresentRange }: TotalsProperties) {
       {(totals) => (
         <Table
           label="Totals"
-          columns={["Site", "Total", "Coverage", "Period"]}
+          columns={["Site", "Total", "Coverage", "Exceptions", "Peak flow", "Period"]}
           rows={totals.map((row) => [
             <span class="wrap">{row.site}</span>,
             <span class="wrap">{formatTotal(row)}</span>,
             <span class="wrap">{formatCoverage(row)}</span>,
+            String(row.exception_count),
+            <span class="wrap">{row.peak_flow === null ? "none" : `${row.peak_flow} ${row.unit}/h`}</span>,
             <span class="wrap">
               <Time time={row.from} /> to <Time time={row.to} />
             </span>,

@@ -10,9 +10,12 @@ use pastnet_exhibit::MAX_TOTAL_ATTEMPTS;
 use pastnet_replica::{Attestation, Detail};
 use pastnet_verify::UtcOffsets;
 use pastnet_verify::totals::{
-    SiteIntegrator, SiteTotals, TotalsRequest, format_csv, format_json_lines,
+    ExtraMargins, SiteIntegrator, SiteTotals, TotalsRequest, format_csv, format_exceptions_csv,
+    format_exceptions_json_lines, format_json_lines,
 };
+use serde::Deserialize;
 use tokio::task::block_in_place;
+use utoipa::IntoParams;
 
 use super::documentation::{TextFiles, TextFormat, TextFormatParameter};
 use super::exhibit::{
@@ -22,15 +25,27 @@ use super::readings::get_content_type;
 use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
-use crate::parameters::{Parameters, RangeParameters};
+use crate::parameters::{Parameters, Parsed, RangeParameters};
 use crate::state::Gateway;
 
 /// The age of a proof without a lease. A total whose as-of time is older is read from the stations.
 const MAX_REPLICA_LAG_MS: u64 = 5000;
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct ExceptionsParameter {
+    /// With `true`, the rows are the unresolved exceptions of a counter, each with its readings and bounds.
+    #[param(value_type = Option<bool>)]
+    exceptions: Option<Parsed<bool>>,
+}
+
 /// The volume that passed each site
 ///
 /// Needs `site` and `variable`. The format is `csv` or `jsonl`.
+///
+/// `total` is the least volume that the readings allow, and `total_max` the most, which is empty if they
+/// set no bound. The two are equal unless `exception_count` is above 0. `estimated` is the volume of signed
+/// estimates, which is in neither. `peak_flow` is the highest exact flow of one meter, in `unit` per hour.
 #[utoipa::path(
     get,
     path = "/api/v1/totals",
@@ -39,6 +54,7 @@ const MAX_REPLICA_LAG_MS: u64 = 5000;
         RangeParameters,
         TimeZoneParameter,
         TotalsParameters,
+        ExceptionsParameter,
         TextFormatParameter
     ),
     responses(TextFiles)
@@ -63,9 +79,12 @@ pub async fn get_totals(
     let registry = &selection.catalog.registry;
     let zone = take_time_zone(&mut parameters, registry)?;
     let TextFormatParameter { format } = parameters.take_fields()?;
-    let format_totals = match format {
-        TextFormat::Csv => format_csv,
-        TextFormat::Jsonl => format_json_lines,
+    let ExceptionsParameter { exceptions } = parameters.take_fields()?;
+    let format_totals = match (format, exceptions.is_some_and(|Parsed(value)| value)) {
+        (TextFormat::Csv, false) => format_csv,
+        (TextFormat::Jsonl, false) => format_json_lines,
+        (TextFormat::Csv, true) => format_exceptions_csv,
+        (TextFormat::Jsonl, true) => format_exceptions_json_lines,
     };
     parameters.reject_unknown()?;
     let request = (options.resolve(registry, &sites, selection.range_ms.clone(), &zone))
@@ -73,7 +92,14 @@ pub async fn get_totals(
     let _permit = selection.acquire_permit(&gateway).await?;
     let (mut totals, mut attestation) = (Vec::new(), selection.attestation);
     for site in &sites {
-        totals.push(compute_site_totals(&gateway, site, &request, &mut attestation).await?);
+        let mut margins = ExtraMargins::default();
+        totals.push(loop {
+            let site_totals =
+                compute_site_totals(&gateway, site, &request, margins, &mut attestation).await?;
+            if !margins.grow(&site_totals, get_wall_time_ms()) {
+                break site_totals;
+            }
+        });
     }
     let text = format_totals(&totals, &UtcOffsets::new(&zone, request.get_range_ms()));
     Ok(create_attested_response(
@@ -87,6 +113,7 @@ async fn compute_site_totals(
     gateway: &Gateway,
     site: &str,
     request: &TotalsRequest,
+    margins: ExtraMargins,
     attestation: &mut Attestation,
 ) -> ApiResult<SiteTotals> {
     let mut detail = Detail::Values;
@@ -94,9 +121,14 @@ async fn compute_site_totals(
         let registry = gateway.client.get_registry();
         let mut integrator =
             SiteIntegrator::new_checked(&registry, site, request).map_err(reject_request)?;
-        let mut pages = gateway
-            .replica
-            .read_ranges(integrator.list_ranges(), detail);
+        let mut pages = gateway.replica.read_ranges(
+            integrator
+                .list_ranges()
+                .into_iter()
+                .map(|it| margins.widen_range(it))
+                .collect::<Vec<_>>(),
+            detail,
+        );
         while let Some(page) = pages.read_page(attestation).await? {
             if !page.has_same_records(&registry) {
                 continue 'attempts;

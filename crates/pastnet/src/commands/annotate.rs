@@ -7,22 +7,27 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::ArgGroup;
 use pastnet_client::rows::SeriesFilter;
 use pastnet_deployment::Deployment;
-use pastnet_evidence::{Registry, Sensor, SeriesEffect, SeriesEntry};
+use pastnet_evidence::{CounterEffect, Quantity, Registry, Sensor, SeriesEffect, SeriesEntry};
 use pastnet_protocol::{Decimal, SensorId};
 use pastnet_table::{Annotation, read_annotations};
 
 use crate::arguments::{DecimalArgument, DeploymentArgument, TypedTime};
+use crate::counter_arguments::{
+    list_counter_units, parse_estimate, parse_max_flow, parse_reset_schedule,
+};
 use crate::series_record::{SeriesArguments, open_session, submit_entries};
 
 const EXAMPLES: &str = "\
 Examples:
   pastnet annotate --site weir --variable stage --from 2027-01-03 --to 2027-01-09 --exclude --reason 'The probe was iced'
   pastnet annotate --site pump --variable volume --from 2027-05-02T10:30 --meter-change --last 81250 --first 0 --reason 'New register'
+  pastnet annotate --site pump --variable volume --from 2027-01-01 --max-flow '500 gpm' --reason 'Pump curve'
+  pastnet annotate --site pump --variable volume --from 2027-06-01 --to 2027-06-04 --estimate '90000 gal' --reason 'Power bill'
   pastnet annotate --file annotations.xlsx
 
 The ids of the records are printed last. `pastnet withdraw ID` cancels one, and `pastnet log --site ID` lists all.";
 
-/// Flag, exclude or correct a range of a site's readings
+/// Flag, exclude or correct a range of a site's readings, or state a fact about its counter
 ///
 /// Raw values and verdicts do not change. Rows gain a qualifier and a corrected value, and totals
 /// are given with and without annotations.
@@ -56,11 +61,27 @@ pub struct Arguments {
     /// State that a counter's register was exchanged or reset at --from
     #[arg(long, group = "effect", conflicts_with = "to")]
     meter_change: bool,
-    /// The device whose register was exchanged, if the site had several in service
+    /// The highest possible flow through a counter, such as '500 gpm'; a faster rise is an exception
+    #[arg(long, value_name = "RATE", group = "effect", value_parser = parse_max_flow)]
+    max_flow: Option<Quantity>,
+    /// When a counter restarts at 0: daily, 'weekly monday', 'monthly 01' or 'yearly 10-01', then
+    /// optionally a time and a UTC offset, as in 'daily 06:00-07:00' [default: midnight in the deployment's zone]
+    #[arg(long, value_name = "TEXT", group = "effect")]
+    reset_schedule: Option<String>,
+    /// Count a counter's exceptions in the range with the volume `accepted` of `total --list-exceptions`
+    #[arg(long, group = "effect", requires = "to")]
+    accept: bool,
+    /// Leave out a counter's readings in the range, so that the difference across them counts
+    #[arg(long, group = "effect", requires = "to")]
+    drop: bool,
+    /// State the volume of a counter's exceptions in the range, such as '90000 gal'; it is shown apart from the total
+    #[arg(long, value_name = "VOLUME", group = "effect", requires = "to")]
+    estimate: Option<String>,
+    /// The device whose counter it concerns, if the site has several
     #[arg(long, value_name = "ID", conflicts_with_all = ["flag", "exclude", "offset", "file"])]
     sensor: Option<String>,
     /// The old register's last value
-    #[arg(long, value_name = "NUMBER", requires = "first", conflicts_with_all = ["flag", "exclude", "offset", "file"])]
+    #[arg(long, value_name = "NUMBER", requires = "first", conflicts_with_all = ["flag", "exclude", "offset", "file", "max_flow", "reset_schedule", "accept", "drop", "estimate"])]
     last: Option<Decimal>,
     /// The new register's first value
     #[arg(long, value_name = "NUMBER", requires = "last")]
@@ -109,7 +130,7 @@ fn read_requests(
     rows.into_iter().map(create_request).collect()
 }
 
-/// Returns the device called `name`, which the meter change `entry` concerns. Without a name, it
+/// Returns the device called `name`, whose counter `entry` concerns. Without a name, it
 /// returns `None` for all devices of the site, and fails if several were in service with the variable.
 fn select_meter(
     registry: &Registry,
@@ -147,30 +168,66 @@ fn select_meter(
     );
     ensure!(
         names.len() < 2,
-        "site {site:?} has the meters {names:?} at that time; name the exchanged one with --sensor"
+        "site {site:?} has the meters {names:?} at that time; name one with --sensor"
     );
     Ok(None)
 }
 
-pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let effect = match (arguments.flag, arguments.offset, arguments.exclude) {
-        (Some(text), ..) => SeriesEffect::Flag(text),
-        (_, Some(offset), _) => SeriesEffect::Offset(offset),
-        (.., true) => SeriesEffect::Exclude,
-        _ => SeriesEffect::MeterChange {
-            last: arguments.last,
-            first: arguments.first,
-        },
+impl Arguments {
+    fn create_effect(&self, registry: &Registry, series: &SeriesArguments) -> Result<SeriesEffect> {
+        let effect = if let Some(text) = &self.flag {
+            return Ok(SeriesEffect::Flag(text.clone()));
+        } else if let Some(offset) = self.offset {
+            return Ok(SeriesEffect::Offset(offset));
+        } else if self.exclude {
+            return Ok(SeriesEffect::Exclude);
+        } else if self.meter_change {
+            return Ok(SeriesEffect::MeterChange {
+                last: self.last,
+                first: self.first,
+            });
+        } else if let Some(rate) = &self.max_flow {
+            CounterEffect::MaxFlow(rate.clone())
+        } else if let Some(text) = &self.reset_schedule {
+            CounterEffect::ResetSchedule(parse_reset_schedule(text, registry)?)
+        } else if let Some(text) = &self.estimate {
+            CounterEffect::Estimate(parse_estimate(
+                text,
+                &list_counter_units(registry, series)?,
+            )?)
+        } else if self.accept {
+            CounterEffect::Accept
+        } else {
+            CounterEffect::Drop
+        };
+        list_counter_units(registry, series)?;
+        Ok(SeriesEffect::Counter(effect))
+    }
+}
+
+pub fn run(mut arguments: Arguments) -> Result<ExitCode> {
+    let series = arguments.series.take();
+    let mut requests = match &arguments.file {
+        Some(path) => read_requests(path, &arguments.decimal, &arguments.ignored_columns)?,
+        None => Vec::new(),
     };
-    let requests = match (&arguments.file, arguments.series) {
-        (Some(path), _) => read_requests(path, &arguments.decimal, &arguments.ignored_columns)?,
-        (None, Some(series)) => vec![("the annotation".to_owned(), series, effect)],
-        (None, None) => bail!("expected --site or --file"),
-    };
+    ensure!(
+        arguments.file.is_some() || series.is_some(),
+        "expected --site or --file"
+    );
     let deployment = Deployment::open(&arguments.deployment.directory)?;
-    let sites = Vec::from_iter(requests.iter().map(|(_, series, _)| series.site.as_str()));
-    let session = open_session(&deployment, &sites)?;
+    let all_series = requests.iter().map(|(_, series, _)| series).chain(&series);
+    let session = open_session(
+        &deployment,
+        &Vec::from_iter(all_series.map(|it| it.site.as_str())),
+    )?;
     let registry = session.get_registry();
+    if let Some(series) = series {
+        let effect = arguments
+            .create_effect(&registry, &series)
+            .context("the annotation")?;
+        requests.push(("the annotation".to_owned(), series, effect));
+    }
     let create_entry =
         |(origin, series, effect): Request| series.create_entry(&registry, effect).context(origin);
     let entries = requests
@@ -178,7 +235,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .map(create_entry)
         .collect::<Result<Vec<_>>>()?;
     let device = match &entries[..] {
-        [entry] if arguments.meter_change => {
+        [entry] if arguments.meter_change || matches!(entry.effect, SeriesEffect::Counter(_)) => {
             select_meter(&registry, entry, arguments.sensor.as_deref())?
         }
         _ => None,

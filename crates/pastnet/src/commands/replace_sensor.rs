@@ -23,11 +23,14 @@ pub struct Arguments {
     /// The new device
     #[arg(long, value_name = "ID")]
     new_id: String,
+    /// The new device is a logger that reads the old one's register, so the counter's total has no gap
+    #[arg(long)]
+    same_register: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
-    session.replace_sensor(&arguments.id, &arguments.new_id)?;
+    session.replace_sensor(&arguments.id, &arguments.new_id, arguments.same_register)?;
     println!(
         "Sensor {} continues the site of {}.",
         arguments.new_id, arguments.id

@@ -14,8 +14,8 @@ use pastnet_exhibit::{
 };
 use pastnet_verify::UtcOffsets;
 use pastnet_verify::totals::{
-    Interval, ROLLOVER_ATTRIBUTE, SiteTotals, StepKind, TotalKind, TotalsRequest, VolumeUnit,
-    format_csv, format_json_lines,
+    ExceptionKind, Interval, ROLLOVER_ATTRIBUTE, SiteTotals, TotalKind, TotalsRequest, VolumeUnit,
+    format_csv, format_exceptions_csv, format_exceptions_json_lines, format_json_lines,
 };
 
 use crate::arguments::{DeploymentArgument, TimeRangeArguments, TypedTime};
@@ -31,13 +31,15 @@ Examples:
 Only verified readings count. Each holds until the next, for at most 1.5 sample periods; the rest is
 a gap, which adds nothing and lowers `coverage`. A replacement counts instead of the device that it
 replaced. Other devices of one site add up if each has the attribute `parallel meter` with the value `yes`.
-A counter's volume is the difference between readings, also across gaps; the attribute `counter rollover` is its modulus.";
+A counter's volume is the difference between readings, also across gaps; the attribute `counter rollover` is its modulus.
+Where readings and annotations do not determine it, `total` is the least volume and `total_max` the most.
+`peak_flow` is in the unit per hour.";
 
 /// An archive whose last checkpoint is older than this is not about to get another.
 const MAX_CHECKPOINT_WAIT_MS: u64 = 60_000;
 const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// For each site.
-const MAX_SHOWN_DECREASES: usize = 10;
+const MAX_SHOWN_EXCEPTIONS: usize = 10;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum TotalFormat {
@@ -72,6 +74,9 @@ pub struct Arguments {
     time_zone: Option<String>,
     #[arg(long, value_name = "FORMAT", default_value = "csv")]
     format: TotalFormat,
+    /// Print the unresolved exceptions of a counter, with their readings and bounds, instead of the totals
+    #[arg(long)]
+    list_exceptions: bool,
     #[command(flatten)]
     source: ArchiveArguments,
     /// Accept an archive that proves the declarations and amendments only until this time
@@ -173,6 +178,30 @@ impl Arguments {
     }
 }
 
+fn describe_exception(kind: ExceptionKind) -> &'static str {
+    match kind {
+        ExceptionKind::Blank => {
+            "it shows 0 or an impossible value, as a disconnected register does"
+        }
+        ExceptionKind::Fall => {
+            "it falls and does not return within a day. The attribute `counter rollover` explains a rollover, and `pastnet annotate --meter-change` or `--reset-schedule` a restart"
+        }
+        ExceptionKind::PossibleReset => {
+            "it falls and returns as after a reset, which `pastnet annotate --reset-schedule` would explain"
+        }
+        ExceptionKind::ExcessFlow => "the rise exceeds the maximum flow",
+        ExceptionKind::HiddenRollover => {
+            "it can have made a further turn, unless `pastnet annotate --max-flow` excludes that"
+        }
+        ExceptionKind::MeterChange => {
+            "the values at a meter change, or at an end of an offset, are unknown"
+        }
+        ExceptionKind::FlowBeforeReset => {
+            "the flow between the last reading and the scheduled reset is unknown"
+        }
+    }
+}
+
 /// Explains on stderr the causes of a low coverage that no gap in the rows shows.
 fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
     if let Some(until_ms) = (totals.iter().filter_map(|site| site.incomplete_as_of_ms)).min() {
@@ -187,6 +216,7 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
         invalid_moduli,
         whole,
         explanation,
+        counter,
         ..
     } in totals
     {
@@ -200,18 +230,7 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
         for (sensor, text) in invalid_moduli {
             eprintln!(
                 "At site {site:?}, the attribute `{ROLLOVER_ATTRIBUTE}` of {sensor:?} is {text:?}; expected digits, such as 1000000. \
-                 Its rollovers are not covered until `pastnet add --update --correct-past` corrects it."
-            );
-        }
-        let zero_runs =
-            (explanation.counter_steps.iter()).filter(|step| step.kind == StepKind::Zero);
-        for step in zero_runs.take(MAX_SHOWN_DECREASES) {
-            eprintln!(
-                "At site {site:?}, the counter of {:?} reads 0 from {} to {}, as a disconnected one does, so that time is not covered. \
-                 `pastnet annotate --meter-change --last 0 --first 0` states that a register is at 0, for the next three days.",
-                step.sensor,
-                offsets.format_time(step.from.timestamp_ms),
-                offsets.format_time(step.to.timestamp_ms)
+                 Its rollovers are exceptions until `pastnet add --update --correct-past` corrects it."
             );
         }
         if explanation.exclusion_loss_ms > whole.excluded_ms {
@@ -221,31 +240,43 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
                 explanation.exclusion_loss_ms, whole.excluded_ms
             );
         }
-        let decreases = (explanation.counter_steps.iter()).filter(|step| step.kind.is_fault());
-        for step in decreases.take(MAX_SHOWN_DECREASES) {
-            let consequence = match step.kind {
-                StepKind::Dropout | StepKind::Spike => {
-                    "and returns. The readings in between are left out".to_owned()
-                }
-                StepKind::Implausible => {
-                    "which may be a glitch or another register, so that interval is not covered. `pastnet annotate --meter-change` explains a new register, if it has the right time and device. With `--last` and `--first` at the value before a register's first run, it confirms that run".to_owned()
-                }
-                _ => format!(
-                    "which is unexplained, so that interval is not covered. The attribute `{ROLLOVER_ATTRIBUTE}` explains a rollover, and `pastnet annotate --meter-change` a new register"
-                ),
+        if let Some(range_ms) = &counter.dependency_ms {
+            let end = match range_ms.end {
+                u64::MAX => "on, so later readings can change it".to_owned(),
+                end_ms => format!("to {}", offsets.format_time(end_ms)),
             };
             eprintln!(
-                "At site {site:?}, the counter of {:?} goes from {} to {} at {}, {consequence}.",
-                step.sensor,
-                step.from.value,
-                step.to.value,
-                offsets.format_time(step.to.timestamp_ms)
+                "At site {site:?}, the total depends on the readings from {} {end}.",
+                offsets.format_time(range_ms.start)
             );
         }
-        if whole.decrease_count > MAX_SHOWN_DECREASES as u64 {
+        for exception in counter.exceptions.iter().take(MAX_SHOWN_EXCEPTIONS) {
             eprintln!(
-                "Site {site:?} has {} decreases in all.",
-                whole.decrease_count
+                "At site {site:?}, the counter of {:?} goes from {} at {} to {} at {}, which is an exception: {}.",
+                exception.sensor,
+                exception.from.value,
+                offsets.format_time(exception.from.timestamp_ms),
+                exception.to.value,
+                offsets.format_time(exception.to.timestamp_ms),
+                describe_exception(exception.kind)
+            );
+        }
+        if whole.exception_count > 0 {
+            eprintln!(
+                "At site {site:?}, `total` is only a lower bound. `--list-exceptions` prints its exceptions ({}), and \
+         `pastnet annotate` resolves them with `--accept`, `--drop` or `--estimate`.",
+                whole.exception_count
+            );
+        }
+        for estimate in &counter.estimates {
+            eprintln!(
+                "At site {site:?}, {:?} estimates {} {} from {} to {}, which is not in `total`: {:?}.",
+                estimate.author,
+                estimate.value,
+                estimate.unit,
+                offsets.format_time(estimate.range_ms.start),
+                offsets.format_time(estimate.range_ms.end),
+                estimate.reason
             );
         }
     }
@@ -259,9 +290,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         None => arguments.read_stations()?,
     };
     print_notes(&totals, &offsets);
-    let text = match arguments.format {
-        TotalFormat::Csv => format_csv(&totals, &offsets),
-        TotalFormat::Jsonl => format_json_lines(&totals, &offsets),
+    let text = match (arguments.format, arguments.list_exceptions) {
+        (TotalFormat::Csv, false) => format_csv(&totals, &offsets),
+        (TotalFormat::Jsonl, false) => format_json_lines(&totals, &offsets),
+        (TotalFormat::Csv, true) => format_exceptions_csv(&totals, &offsets),
+        (TotalFormat::Jsonl, true) => format_exceptions_json_lines(&totals, &offsets),
     };
     match io::stdout().write_all(text.as_bytes()) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),

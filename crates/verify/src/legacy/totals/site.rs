@@ -467,7 +467,7 @@ impl<'a> SiteIntegrator<'a> {
             ),
             segments,
             segment_count: self.segment_boundaries_ms.len() - 1,
-            counter_steps: Vec::new(),
+
             examples: self.examples.list_examples(),
             ledger: Default::default(),
             unannotated_ledger: None,
@@ -500,6 +500,7 @@ impl<'a> SiteIntegrator<'a> {
                 .filter_map(|device| Some((device.name.clone(), device.invalid_modulus.clone()?)))
                 .collect(),
             explanation,
+            counter: Default::default(),
             volume: compute_volume(&range_ms),
             unannotated_volume: compute_unannotated_volume(&range_ms),
         };
@@ -538,6 +539,7 @@ impl<'a> SiteIntegrator<'a> {
         Total {
             from_ms: range_ms.start,
             to_ms: range_ms.end,
+            total_max: total.clone(),
             total,
             total_without_annotations,
             coverage: format_ratio(covered_ms.into(), (range_ms.end - range_ms.start).into()),
@@ -547,6 +549,7 @@ impl<'a> SiteIntegrator<'a> {
             outside_rating_ms: measure_ms(&coverage.outside_rating_ms),
             decrease_count: sum.decrease_count,
             overlaps: overlaps.collect(),
+            ..Total::default()
         }
     }
 }

@@ -1,0 +1,262 @@
+//! The rule of counters on seeded histories with a known truth. They have no glitch of the kinds that
+//! `docs/counters.md` lists as invisible.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use super::tests::{HOUR_MS, START_MS, add_steps, create_facts, list_steps};
+use super::*;
+
+const MODULUS: i64 = 10_000_000;
+/// In litres per hour. A history passes less than a fifth of `MODULUS`.
+const MAX_FLOW: i64 = 4000;
+
+/// What happens to the register, besides flow and short glitches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Event {
+    None,
+    Rollover,
+    NewWell,
+    Disconnection,
+    LongBackflow,
+    Jump,
+    Exchange { is_declared: bool },
+    DailyReset { is_declared: bool },
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    time_ms: u64,
+    value: i64,
+    /// The net volume since the start.
+    truth: i64,
+}
+
+struct History {
+    event: Event,
+    facts: CounterFacts,
+    readings: Vec<Reading>,
+    /// Whether the rule promises a total without an exception.
+    is_exact: bool,
+}
+
+/// Returns the volume of each of `count` sample periods: a pump's short runs, a pivot's long ones, or a leak.
+fn generate_flows(random: &mut ChaCha8Rng, count: usize, period_ms: u64) -> Vec<i64> {
+    let max_volume = MAX_FLOW * period_ms as i64 / HOUR_MS as i64;
+    let (max_run, max_pause) = [(1, 40), (6, 30), (90, 120), (count, 1)][random.random_range(0..4)];
+    let mut flows = Vec::new();
+    while flows.len() < count {
+        let volume = random.random_range(4..max_volume - 48);
+        flows.extend(std::iter::repeat_n(0, random.random_range(0..=max_pause)));
+        flows.extend(
+            (0..random.random_range(1..=max_run)).map(|_| volume + random.random_range(-3..=3)),
+        );
+    }
+    flows.truncate(count);
+    flows
+}
+
+impl History {
+    fn generate(seed: u64) -> Self {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let period_ms = [HOUR_MS, HOUR_MS, HOUR_MS / 4][random.random_range(0..3)];
+        let day_length = (DAY_MS / period_ms) as usize;
+        let count = day_length * random.random_range(7..14);
+        let is_declared = random.random();
+        let event = [
+            Event::None,
+            Event::None,
+            Event::Rollover,
+            Event::NewWell,
+            Event::Disconnection,
+            Event::LongBackflow,
+            Event::Jump,
+            Event::Exchange { is_declared },
+            Event::DailyReset { is_declared },
+        ][random.random_range(0..9)];
+        let has_max_flow = random.random() || event == Event::Jump;
+        let mut facts = create_facts(period_ms);
+        if has_max_flow {
+            facts = facts.with_max_flow(MAX_FLOW);
+        }
+        let mut flows = generate_flows(random, count, period_ms);
+        let event_index = random.random_range(2 * day_length..count - 4 * day_length);
+        let event_end = event_index + random.random_range(day_length + 1..3 * day_length);
+        let start_ms = START_MS + random.random_range(1..period_ms);
+        let get_time_ms = |index: usize| start_ms + index as u64 * period_ms;
+        let mut value = match event {
+            Event::NewWell | Event::DailyReset { .. } => 0,
+            Event::Rollover => MODULUS - 1 - flows[..event_index].iter().sum::<i64>(),
+            Event::Exchange { .. } => random.random_range(MODULUS..9 * MODULUS),
+            _ => 10_i64.pow(random.random_range(2..9)) + random.random_range(0..1000),
+        };
+        match event {
+            Event::Rollover => facts = facts.with_modulus(MODULUS),
+            Event::DailyReset { is_declared: true } => facts = facts.with_daily_reset(),
+            Event::LongBackflow => {
+                flows[event_index..event_end].fill(0);
+                flows[event_index] = -random.random_range(1..40);
+            }
+            _ => {}
+        }
+        let (mut readings, mut truth) = (Vec::new(), 0);
+        for index in 0..count {
+            let is_reset = matches!(event, Event::DailyReset { .. }) && index % day_length == 0;
+            if is_reset && (index == 0 || flows[index - 1] == 0) {
+                flows[index] = 0;
+            }
+            let flow = flows[index];
+            (truth, value) = (truth + flow, value + flow);
+            match event {
+                _ if is_reset => value = flow * (start_ms - START_MS) as i64 / period_ms as i64,
+                Event::Rollover => value %= MODULUS,
+                Event::Jump if index == event_index => value += 100 * MODULUS,
+                Event::Exchange { is_declared } if index == event_index => {
+                    let first = random.random_range(0..2) * random.random_range(0..1000);
+                    let values = (Decimal::new(value - flow / 2, 0), Decimal::new(first, 0));
+                    let change = MeterChange {
+                        at_ms: get_time_ms(index),
+                        values: Some(values),
+                    };
+                    facts.meter_changes.extend(is_declared.then_some(change));
+                    value = first + flow / 2;
+                }
+                _ => {}
+            }
+            let is_blank =
+                event == Event::Disconnection && (event_index..event_end).contains(&index);
+            readings.push(Reading {
+                time_ms: get_time_ms(index),
+                value: if is_blank { 0 } else { value },
+                truth,
+            });
+        }
+        let mut history = Self {
+            event,
+            facts,
+            readings,
+            is_exact: event == Event::None,
+        };
+        history.is_exact |= has_max_flow && event == Event::Rollover;
+        // Glitches and outages follow the other events and the blank readings, and stay out of the ends.
+        let find_free_indices = |start| {
+            let index = (start..count).find(|index| history.readings[*index].value > 100);
+            index.unwrap_or(count) + 2..count - 2
+        };
+        let free_indices = match event {
+            Event::None | Event::Rollover => 2..count - 2,
+            Event::DailyReset { .. } => 0..0,
+            Event::NewWell => find_free_indices(0),
+            _ => find_free_indices(event_end),
+        };
+        let Range { mut start, mut end } = free_indices;
+        if random.random_ratio(1, 3) && start + day_length < end {
+            let outage_start = random.random_range(start..end - day_length);
+            let outage_end = (outage_start + random.random_range(1..6 * day_length)).min(end);
+            history.readings.drain(outage_start..outage_end);
+            // Glitches on both sides of the outage would be one that outlasts the horizon.
+            end -= outage_end - outage_start;
+            (start, end) = if random.random() {
+                (start, outage_start)
+            } else {
+                (outage_start, end)
+            };
+        }
+        history.add_glitches(random, start..end, day_length);
+        history
+    }
+
+    /// Adds dropouts, spikes, backflow and jitter to the readings `indices`.
+    fn add_glitches(&mut self, random: &mut ChaCha8Rng, indices: Range<usize>, day_length: usize) {
+        let has_modulus = self.event == Event::Rollover;
+        let (mut index, mut last_deep_index) = (indices.start, None);
+        let mean_distance = [4, 30, 200][random.random_range(0..3)];
+        while index < indices.end {
+            let length = random
+                .random_range(1..=day_length / 6)
+                .min(indices.end - index);
+            let (previous, kind) = (self.readings[index - 1].value, random.random_range(0..6));
+            let garbage = random.random_range(100 * MAX_FLOW..MODULUS / 4);
+            for reading in &mut self.readings[index..index + length] {
+                reading.value = match kind {
+                    0 => 0,
+                    1 if has_modulus => (previous + garbage) % MODULUS,
+                    1 => 20 * MODULUS * 10 + garbage,
+                    2 if has_modulus => u32::MAX.into(),
+                    2 => previous / 100,
+                    3 => (previous - random.random_range(1..20)).max(1),
+                    4 => (reading.value - random.random_range(1..20)).max(1),
+                    _ => (reading.value + random.random_range(-1..=1)).max(1),
+                };
+            }
+            // A register that stalls can catch up faster than the maximum flow.
+            self.is_exact &= kind != 3 || self.facts.max_flows.is_empty();
+            // Deep falls at one time of consecutive days are those of a daily reset.
+            if kind < 3
+                && last_deep_index
+                    .replace(index)
+                    .is_some_and(|last| index - last < 2 * day_length)
+            {
+                self.is_exact &= !self.facts.max_flows.is_empty() && previous > 100 * MAX_FLOW;
+            }
+            index += length + 2 * length + random.random_range(1..2 * mean_distance);
+        }
+    }
+}
+
+/// Returns whether the total of the history `seed` has no exception.
+fn check_history(seed: u64) -> Result<bool, String> {
+    let History {
+        event,
+        facts,
+        readings,
+        is_exact,
+    } = History::generate(seed);
+    let steps = list_steps(&facts, readings.iter().map(|it| (it.time_ms, it.value)));
+    let truth = readings[readings.len() - 1].truth - readings[0].truth;
+    let (minimum, maximum, kinds) = add_steps(&steps);
+    if minimum > truth
+        || maximum.is_some_and(|maximum| maximum < truth)
+        || (is_exact && !kinds.is_empty())
+    {
+        let has_max_flow = !facts.max_flows.is_empty();
+        return Err(format!(
+            "seed {seed}, {event:?}, max flow {has_max_flow}: truth {truth}, bounds {minimum} to {maximum:?}, {kinds:?}"
+        ));
+    }
+    // A step is the same in any range that has its context.
+    let step = steps[seed as usize % steps.len()];
+    let context_ms =
+        get_context_ms(step.from.timestamp_ms).start..get_context_ms(step.to.timestamp_ms).end;
+    let [first, last] = [context_ms.start, context_ms.end]
+        .map(|time_ms| readings.partition_point(|it| it.time_ms < time_ms));
+    let context = readings[first.saturating_sub(1)..readings.len().min(last + 1)].iter();
+    let is_end = [step.from, step.to]
+        .iter()
+        .any(|sample| facts.is_blank(sample));
+    if !is_end && !list_steps(&facts, context.map(|it| (it.time_ms, it.value))).contains(&step) {
+        return Err(format!(
+            "seed {seed}: {step:?} depends on readings outside its context"
+        ));
+    }
+    Ok(kinds.is_empty())
+}
+
+#[test]
+fn truth_lies_between_the_bounds() {
+    let results: Vec<_> = (0..100_000).into_par_iter().map(check_history).collect();
+    let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
+    assert!(
+        errors.is_empty(),
+        "{} histories fail: {:#?}",
+        errors.len(),
+        &errors[..errors.len().min(25)]
+    );
+    let exact_count = results.iter().filter(|result| **result == Ok(true)).count();
+    println!(
+        "{exact_count} of {} histories have no exception",
+        results.len()
+    );
+    assert!((results.len() / 4..results.len() * 3 / 4).contains(&exact_count));
+}

@@ -1,0 +1,234 @@
+//! The volumes between the readings of a cumulative register. `docs/counters.md` defines them.
+
+mod facts;
+mod glitches;
+#[cfg(test)]
+mod histories;
+mod step;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+
+use pastnet_protocol::Decimal;
+use pastnet_rows::DAY_MS;
+use serde::Serialize;
+
+use self::facts::Link;
+pub(crate) use self::facts::{CounterFacts, MaxFlow, MeterChange};
+use self::glitches::{Entry, is_daily_fall, is_jitter, list_glitches};
+use self::step::Course;
+pub use self::step::ExceptionKind;
+pub(crate) use self::step::{Certainty, Step};
+use crate::fixed::convert_to_fixed;
+
+/// The time within which a register must return from a glitch.
+pub const HORIZON_MS: u64 = DAY_MS;
+/// The readings of a UTC day are judged with those of this many days on each side: one for the rest
+/// of a glitch, and one for the readings that judge that.
+const CONTEXT_DAY_COUNT: u64 = 2;
+/// A total depends on at most this much around its range, unless a silence of over a day crosses an end.
+pub(crate) const MARGIN_MS: u64 = (CONTEXT_DAY_COUNT + 2) * DAY_MS;
+
+/// Returns the days whose readings, with the nearest one beyond each end, decide whether the one at
+/// `time_ms` counts.
+fn get_context_ms(time_ms: u64) -> Range<u64> {
+    let day = time_ms / DAY_MS;
+    day.saturating_sub(CONTEXT_DAY_COUNT) * DAY_MS
+        ..(day + CONTEXT_DAY_COUNT + 1).saturating_mul(DAY_MS)
+}
+
+/// A reading of a register.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Sample {
+    pub timestamp_ms: u64,
+    pub value: Decimal,
+    #[serde(skip)]
+    pub(crate) device_index: usize,
+    /// Which of its device's spans it is in.
+    #[serde(skip)]
+    pub(crate) span_index: usize,
+}
+
+impl Sample {
+    /// Returns the value as a fixed-point number.
+    #[inline]
+    pub(crate) fn get_value(&self) -> i128 {
+        convert_to_fixed(self.value)
+    }
+}
+
+/// Receives what a [`Register`] finds, in order of time.
+pub(crate) trait StepSink {
+    fn add_step(&mut self, step: Step);
+    /// The reading at `time_ms` is below the previous one, and no fact explains that.
+    fn add_decrease(&mut self, time_ms: u64);
+    /// The reading at `time_ms` is neither blank nor a glitch. Any reading in `context_ms` could change that.
+    fn add_kept_reading(&mut self, time_ms: u64, context_ms: &Range<u64>);
+}
+
+/// Turns the samples of one register into steps. Its memory grows with the readings of five days.
+#[derive(Default)]
+pub(crate) struct Register {
+    entries: Vec<Entry>,
+    /// The first of `entries` whose day has not been judged.
+    next_index: usize,
+    /// The last added sample, and the last one that is not blank.
+    newest: Option<Sample>,
+    newest_value: Option<Sample>,
+    /// The start of the open step, and the last judged sample.
+    open_step: Option<(Sample, Sample)>,
+    course: Course,
+}
+
+impl Register {
+    /// `facts` has those of each device.
+    pub fn add_sample(
+        &mut self,
+        facts: &[CounterFacts],
+        mut sample: Sample,
+        sink: &mut impl StepSink,
+    ) {
+        let own_facts = &facts[sample.device_index];
+        if own_facts.dropped_ms.contains(&sample.timestamp_ms) {
+            return;
+        }
+        if let Some(newest) = self.newest {
+            sample.timestamp_ms = sample.timestamp_ms.max(newest.timestamp_ms + 1);
+        }
+        let is_blank = own_facts.is_blank(&sample);
+        let find_link = |from: &Sample| CounterFacts::find_link(facts, from, &sample);
+        let lower = (self.newest.replace(sample)).filter(|it| it.get_value() > sample.get_value());
+        let fall = lower.map_or(0, |from| match find_link(&from) {
+            Link::Difference {
+                has_meter_change: false,
+                is_rollover,
+                ..
+            } if is_blank || !is_rollover => from.get_value() - sample.get_value(),
+            _ => 0,
+        });
+        if fall > 0 {
+            sink.add_decrease(sample.timestamp_ms);
+        }
+        let previous = if is_blank {
+            None
+        } else {
+            self.newest_value.replace(sample)
+        };
+        let change = previous.and_then(|from| match find_link(&from) {
+            Link::Difference { change, .. } => Some(change),
+            Link::Reset { .. } => Some(sample.get_value()),
+            Link::Separate | Link::UnknownChange => None,
+        });
+        self.entries.push(Entry {
+            sample,
+            is_blank,
+            change,
+            fall,
+        });
+        while (self.entries.get(self.next_index))
+            .is_some_and(|next| get_context_ms(next.sample.timestamp_ms).end <= sample.timestamp_ms)
+        {
+            self.judge_day(facts, sink);
+        }
+    }
+
+    /// Emits the remaining steps.
+    pub fn finish(mut self, facts: &[CounterFacts], sink: &mut impl StepSink) {
+        while self.next_index < self.entries.len() {
+            self.judge_day(facts, sink);
+        }
+        self.close_step(facts, sink, |_, _| false);
+    }
+
+    /// Ends the open step at the last judged sample, unless it starts there.
+    fn close_step(
+        &mut self,
+        facts: &[CounterFacts],
+        sink: &mut impl StepSink,
+        is_jitter: impl Fn(&Sample, &Sample) -> bool,
+    ) {
+        if let Some((from, to)) = self.open_step.filter(|(from, to)| from != to) {
+            let mut course = std::mem::take(&mut self.course);
+            // The step's own end was counted when it was judged.
+            course.omitted_count -= 1;
+            if let Some(step) = Step::new(facts, (from, to), &course, || is_jitter(&from, &to)) {
+                sink.add_step(step);
+            }
+            self.open_step = Some((to, to));
+        }
+    }
+
+    /// Emits the steps that end on the day of the next entry, whose context is complete.
+    fn judge_day(&mut self, facts: &[CounterFacts], sink: &mut impl StepSink) {
+        let mut entries = std::mem::take(&mut self.entries);
+        let first_ms = entries[self.next_index].sample.timestamp_ms;
+        let days_ms = get_context_ms(first_ms);
+        let expired_count = entries
+            .partition_point(|it| it.sample.timestamp_ms < days_ms.start)
+            .saturating_sub(1);
+        entries.drain(..expired_count);
+        let day_end =
+            entries.partition_point(|it| it.sample.timestamp_ms / DAY_MS <= first_ms / DAY_MS);
+        let [earliest_ms, latest_ms] =
+            [0, entries.len() - 1].map(|index| entries[index].sample.timestamp_ms);
+        let context_ms = if earliest_ms < days_ms.start {
+            earliest_ms
+        } else {
+            0
+        }..if latest_ms >= days_ms.end {
+            latest_ms + 1
+        } else {
+            u64::MAX
+        };
+        let glitches = list_glitches(&entries);
+        for index in self.next_index - expired_count..day_end {
+            let Entry {
+                sample,
+                is_blank,
+                fall,
+                ..
+            } = entries[index];
+            let own_facts = &facts[sample.device_index];
+            let is_kept = !is_blank && glitches.binary_search(&index).is_err();
+            let previous = self.open_step.map(|(_, previous)| previous);
+            let is_separate = previous
+                .is_none_or(|previous| CounterFacts::are_separate(facts, &previous, &sample));
+            // Blank readings at the ends of a channel have no value around them, so they end steps.
+            let follows_blanks =
+                (self.open_step).is_some_and(|(from, _)| facts[from.device_index].is_blank(&from));
+            if is_separate || (is_kept && follows_blanks) {
+                self.close_step(facts, sink, |_, _| false);
+            }
+            match self.open_step.as_mut().filter(|_| !is_separate) {
+                None => (self.open_step, self.course) = (Some((sample, sample)), Course::default()),
+                Some((_, last)) => {
+                    let course = &mut self.course;
+                    course.omitted_count += 1;
+                    if is_blank {
+                        let blank_ms = course.blank_ms.get_or_insert((sample.timestamp_ms, 0));
+                        blank_ms.1 = sample.timestamp_ms;
+                    }
+                    course.max_rise = course.max_rise.max(sample.get_value() - last.get_value());
+                    if entries[index].is_deep_fall() {
+                        course.max_deep_fall = course.max_deep_fall.max(fall);
+                        course.has_daily_fall =
+                            course.has_daily_fall || is_daily_fall(&entries, index);
+                    }
+                    *last = sample;
+                }
+            }
+            if is_kept {
+                self.close_step(facts, sink, |from, to| {
+                    is_jitter(&entries, &glitches, from, to)
+                });
+                self.course.starts_idle = previous.is_some_and(|previous| {
+                    previous.get_value() == sample.get_value()
+                        && sample.timestamp_ms - previous.timestamp_ms <= own_facts.hold_ms
+                });
+                sink.add_kept_reading(sample.timestamp_ms, &context_ms);
+            }
+        }
+        (self.entries, self.next_index) = (entries, day_end);
+    }
+}

@@ -1,0 +1,353 @@
+//! The rule of counters on small histories of hourly readings.
+
+use pastnet_rows::parse_rate;
+
+use super::*;
+use ExceptionKind::{Blank, ExcessFlow, Fall, FlowBeforeReset, HiddenRollover, PossibleReset};
+
+pub(super) const HOUR_MS: u64 = 3_600_000;
+/// A midnight in UTC.
+pub(super) const START_MS: u64 = 20_000 * DAY_MS;
+const UNIT: i128 = 1_000_000_000_000_000_000;
+/// Stands for an hour without a reading.
+const SILENT: i64 = i64::MIN;
+
+impl StepSink for Vec<Step> {
+    fn add_step(&mut self, step: Step) {
+        self.push(step);
+    }
+
+    fn add_decrease(&mut self, _: u64) {}
+
+    fn add_kept_reading(&mut self, _: u64, _: &Range<u64>) {}
+}
+
+/// Returns the facts of a register in litres that is read every `period_ms`.
+pub(super) fn create_facts(period_ms: u64) -> CounterFacts {
+    CounterFacts {
+        hold_ms: period_ms * 3 / 2,
+        unit_sizes: vec![1_000_000_000],
+        ..CounterFacts::default()
+    }
+}
+
+impl CounterFacts {
+    pub(super) fn with_max_flow(mut self, litres_per_hour: i64) -> Self {
+        let (value, size) = (Decimal::new(litres_per_hour, 0), parse_rate("l/h").unwrap());
+        self.max_flows
+            .push(MaxFlow::new(0..u64::MAX, value, size, &self.unit_sizes));
+        self
+    }
+
+    pub(super) fn with_modulus(mut self, modulus: i64) -> Self {
+        self.moduli.push((0, Some(Decimal::new(modulus, 0))));
+        self
+    }
+
+    pub(super) fn with_daily_reset(mut self) -> Self {
+        self.reset_schedules
+            .push((0..u64::MAX, "daily 00:00+00:00".parse().unwrap()));
+        self
+    }
+}
+
+/// `readings` are timestamps and values.
+pub(super) fn list_steps(
+    facts: &CounterFacts,
+    readings: impl IntoIterator<Item = (u64, i64)>,
+) -> Vec<Step> {
+    let (mut register, mut steps, facts) =
+        (Register::default(), Vec::new(), std::slice::from_ref(facts));
+    for (timestamp_ms, value) in readings {
+        let sample = Sample {
+            timestamp_ms,
+            value: Decimal::new(value, 0),
+            device_index: 0,
+            span_index: 0,
+        };
+        register.add_sample(facts, sample, &mut steps);
+    }
+    register.finish(facts, &mut steps);
+    steps
+}
+
+/// The least and the greatest volume in litres, and the kinds of the exceptions.
+type Outcome = (i64, Option<i64>, Vec<ExceptionKind>);
+
+pub(super) fn add_steps(steps: &[Step]) -> Outcome {
+    let round_litres = |fixed: i128| (fixed + UNIT / 2).div_euclid(UNIT) as i64;
+    let (mut maximum, mut kinds) = (Some(0), Vec::new());
+    for step in steps {
+        let step_maximum = match step.certainty {
+            Certainty::Exception { kind, maximum, .. } => {
+                kinds.push(kind);
+                maximum
+            }
+            _ => Some(step.volume),
+        };
+        maximum = maximum.zip(step_maximum).map(|(sum, term)| sum + term);
+    }
+    kinds.dedup();
+    (
+        round_litres(steps.iter().map(|step| step.volume).sum()),
+        maximum.map(round_litres),
+        kinds,
+    )
+}
+
+/// `runs` are values, each with the number of hours for which the register shows it.
+fn evaluate_runs(facts: &CounterFacts, runs: &[(i64, usize)]) -> Outcome {
+    let values = runs
+        .iter()
+        .flat_map(|(value, count)| std::iter::repeat_n(*value, *count));
+    let readings = (START_MS..).step_by(HOUR_MS as usize).zip(values);
+    add_steps(&list_steps(
+        facts,
+        readings.filter(|(_, value)| *value != SILENT),
+    ))
+}
+
+fn evaluate_values(facts: &CounterFacts, values: &[i64]) -> Outcome {
+    evaluate_runs(
+        facts,
+        &Vec::from_iter(values.iter().map(|value| (*value, 1))),
+    )
+}
+
+fn create_exact(volume: i64) -> Outcome {
+    (volume, Some(volume), Vec::new())
+}
+
+#[test]
+fn rise_counts_across_any_silence_at_any_offset() {
+    for first in [1, 5_000_000, 50_000_000] {
+        let runs = [(first, 24), (SILENT, 2000), (first + 2_880_000, 24)];
+        assert_eq!(
+            evaluate_runs(&create_facts(HOUR_MS), &runs),
+            create_exact(2_880_000)
+        );
+    }
+}
+
+#[test]
+fn glitches_that_return_give_the_net_volume() {
+    for values in [
+        &[500, 600, 580, 560, 570, 650, 640, 700][..],
+        &[500, 0, 0, 700],
+        &[500, 9000, 3, 700],
+        &[500, 501, 499, 500, 700],
+        &[500, -9999, 3, 700],
+        &[500, 99_999_999, 600, 99_999_999, 700],
+        &[500, 1_000_000, 99_999_999, 700],
+        &[500, 0, 600, 0, 0, 0, 9_000_000, 700],
+    ] {
+        assert_eq!(
+            evaluate_values(&create_facts(HOUR_MS), values),
+            create_exact(200),
+            "{values:?}"
+        );
+    }
+}
+
+#[test]
+fn glitch_next_to_a_silence_is_left_out() {
+    for glitch in [0, 3, 99_999_999] {
+        for middle in [[(glitch, 2), (SILENT, 500)], [(SILENT, 500), (glitch, 2)]] {
+            let runs = [(500, 1), middle[0], middle[1], (700, 1)];
+            assert_eq!(
+                evaluate_runs(&create_facts(HOUR_MS), &runs),
+                create_exact(200),
+                "{runs:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn spike_does_not_move_the_flow_of_later_hours() {
+    let readings = (START_MS..)
+        .step_by(HOUR_MS as usize)
+        .zip([500, 9000, 520, 520, 9500]);
+    let volumes = Vec::from_iter(
+        list_steps(&create_facts(HOUR_MS), readings)
+            .iter()
+            .map(|it| it.volume / UNIT),
+    );
+    assert_eq!(volumes, [20, 0, 8980]);
+}
+
+#[test]
+fn unexplained_changes_are_exceptions() {
+    let facts = create_facts(HOUR_MS);
+    assert_eq!(
+        evaluate_values(&facts, &[900, 910, 920, 930, 940, 905, 915]),
+        (15, None, vec![Fall])
+    );
+    assert_eq!(
+        evaluate_values(&facts, &[900, 1000, 10, 30]),
+        (120, None, vec![Fall])
+    );
+    assert_eq!(
+        evaluate_runs(&facts, &[(900, 1), (880, 48), (950, 1)]),
+        (50, None, vec![Fall])
+    );
+    assert_eq!(
+        evaluate_runs(&facts, &[(900, 1), (0, 48), (950, 1)]),
+        (50, None, vec![Blank])
+    );
+    assert_eq!(
+        evaluate_values(&facts, &[0, 0, 100, 300]),
+        (200, None, vec![Blank])
+    );
+    assert_eq!(
+        evaluate_values(&facts, &[500, 0, 100, 200, 400, 600]),
+        (100, None, vec![PossibleReset])
+    );
+}
+
+#[test]
+fn max_flow_exposes_jumps_and_bounds_exceptions() {
+    let facts = create_facts(HOUR_MS).with_max_flow(100);
+    assert_eq!(
+        evaluate_values(&facts, &[500, 600, 701, 710]),
+        (109, Some(210), vec![ExcessFlow])
+    );
+    assert_eq!(
+        evaluate_values(&facts, &[900, 1000, 10, 30]),
+        (120, Some(220), vec![Fall])
+    );
+    assert_eq!(
+        evaluate_runs(&facts, &[(900, 1), (880, 48), (950, 1)]),
+        create_exact(50)
+    );
+    assert_eq!(
+        evaluate_runs(&facts, &[(9000, 1), (0, 48), (9500, 1)]),
+        create_exact(500)
+    );
+}
+
+#[test]
+fn modulus_explains_only_a_rollover() {
+    let facts = create_facts(HOUR_MS).with_modulus(1000);
+    for values in [
+        &[980, 990, 10, 20][..],
+        &[980, 990, 0, 20],
+        &[980, 300, 10, 20],
+        &[980, 5, 995, 65535, 20],
+    ] {
+        assert_eq!(
+            evaluate_values(&facts, values),
+            create_exact(40),
+            "{values:?}"
+        );
+    }
+    assert_eq!(
+        evaluate_values(&facts, &[980, 990, 0, 0]),
+        (10, None, vec![Blank])
+    );
+    let silence = [(100, 1), (SILENT, 48), (300, 1)];
+    assert_eq!(
+        evaluate_runs(&facts, &silence),
+        (200, None, vec![HiddenRollover])
+    );
+    assert_eq!(
+        evaluate_runs(&facts.clone().with_max_flow(20), &silence),
+        create_exact(200)
+    );
+    assert_eq!(
+        evaluate_runs(&facts.with_max_flow(30), &silence),
+        (200, Some(1470), vec![HiddenRollover])
+    );
+}
+
+#[test]
+fn daily_reset_is_exact_only_with_its_schedule() {
+    let (facts, runs) = (create_facts(HOUR_MS), [(0, 3), (500, 21)].repeat(3));
+    assert_eq!(
+        evaluate_runs(&facts, &runs),
+        (0, None, vec![Blank, PossibleReset])
+    );
+    let facts = facts.with_daily_reset();
+    assert_eq!(evaluate_runs(&facts, &runs), create_exact(1500));
+    // The reading at midnight shows the day's volume, or 0.
+    assert_eq!(
+        evaluate_runs(&facts, &[(0, 23), (10, 1), (20, 1), (30, 1)]),
+        create_exact(50)
+    );
+    assert_eq!(
+        evaluate_runs(&facts, &[(0, 23), (10, 1), (0, 1), (30, 1)]),
+        (40, None, vec![FlowBeforeReset])
+    );
+}
+
+#[test]
+fn meter_change_joins_two_registers() {
+    let create_facts = |values| CounterFacts {
+        meter_changes: vec![MeterChange {
+            at_ms: START_MS + HOUR_MS + 1,
+            values,
+        }],
+        ..create_facts(HOUR_MS)
+    };
+    let stated = create_facts(Some((Decimal::new(1005, 0), Decimal::new(0, 0))));
+    assert_eq!(
+        evaluate_values(&stated, &[900, 1000, 0, 0, 30]),
+        create_exact(135)
+    );
+    assert_eq!(
+        evaluate_values(&create_facts(None), &[900, 1000, 10, 30]),
+        (120, None, vec![ExceptionKind::MeterChange])
+    );
+}
+
+#[test]
+fn each_resolution_ends_an_exception() {
+    let (facts, values) = (
+        create_facts(HOUR_MS).with_max_flow(100),
+        [500, 600, 900, 910],
+    );
+    let range_ms = || std::iter::once(START_MS + HOUR_MS..START_MS + 2 * HOUR_MS).collect();
+    assert_eq!(
+        evaluate_values(
+            &CounterFacts {
+                accepted_ms: range_ms(),
+                ..facts.clone()
+            },
+            &values
+        ),
+        create_exact(410)
+    );
+    assert_eq!(
+        evaluate_values(
+            &CounterFacts {
+                estimated_ms: range_ms(),
+                ..facts.clone()
+            },
+            &values
+        ),
+        create_exact(110)
+    );
+    assert_eq!(
+        evaluate_values(
+            &CounterFacts {
+                dropped_ms: range_ms(),
+                ..facts
+            },
+            &[500, 7, 690]
+        ),
+        create_exact(190)
+    );
+}
+
+#[test]
+fn extreme_values_do_not_overflow() {
+    let values = [1, i64::MAX, 1, i64::MAX, i64::MIN + 1, i64::MAX, 1];
+    assert_eq!(
+        evaluate_values(&create_facts(HOUR_MS), &values),
+        create_exact(0)
+    );
+    let facts = create_facts(HOUR_MS)
+        .with_max_flow(i64::MAX)
+        .with_daily_reset();
+    assert_eq!(evaluate_values(&facts, &values), create_exact(1));
+}

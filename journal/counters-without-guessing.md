@@ -1,0 +1,52 @@
+# Counters without guessing
+
+## The problem
+
+The classifier of 0.5.0 had over 20 constants and a specification of 2,250 words, and 40 of the journal's bugs were in it. It totalled the same
+2,880,000 gal in full or as 0, depending on the dial's value, and lost 100 of 800 m3 to a little backflow. A glitch and real flow can have the same
+readings, so no classifier can be right. The new rule, in `docs/counters.md`, states bounds wherever the readings and the signed facts leave a choice.
+
+## The invisible kinds, listed before the first seeded run
+
+Each has the same readings as an honest history, so no rule can see it. The generator does not produce them.
+
+1. A lasting rise without flow, such as a jump or an undeclared exchange for a higher register, unless it exceeds a declared maximum flow.
+2. A glitch to a possible value that outlasts the horizon, alone or together with others, or that is the first or last reading of a register, or the last
+   one before a scheduled reset. A declared maximum flow exposes it if both its edges exceed that.
+3. An undeclared reset or exchange that the register makes up for within the horizon or within one silence, if it loses at most half of the value, or if
+   it does not repeat daily and one step regains over half of it. It has the readings of backflow, or of a dropout.
+4. Without a maximum flow, on a register with a modulus: an undeclared reset from the upper half of the dial, half a turn between two readings within the
+   horizon, and a glitch whose values go once around the dial.
+5. Flow that starts after the last reading before a scheduled reset, and a disconnection that reads 0 while a schedule makes 0 a normal value.
+6. Backflow that hides behind another exception.
+7. A signed fact that is false.
+
+## What the seeded histories found
+
+`counter/histories.rs` runs 100,000 histories of 7 to 13 days, and takes about 5 s on a loaded machine. In the last run the truth was between the bounds in all, and 47,953 had no exception.
+
+| Run | Failures | Cause | Change |
+|---|---|---|---|
+| 1 | 1,689 | Most had valid bounds and an unpromised exception: the generator's "backflow" was a stalled register that caught up faster than the maximum flow | The generator has both kinds. Only real backflow must be exact |
+| 2 | 33 of 50 | Jitter of +1 and then -1 on an idle register returns neither to its top nor from its bottom. Three lower bounds were 1 too high | A third interval: a spike followed by a dip |
+| 2 | 16 of 50 | A spike on a register that stands at 0, so that the spike is the only reading with a value | **Not on the list above.** It is now in the specification's, and the generator avoids it |
+| 2 | 1 of 50 | A small spike that the flow overtook sooner than it ended was kept, and exceeded the maximum flow | None: the bounds are right. The generator's spikes are now larger |
+
+The old classifier's tests then showed a fault that the generator had avoided: garbage from a logger that boots after an outage. The horizon ran from the last good
+reading, so it included the silence, and the garbage's return counted. A glitch now lasts from its first to its last reading, and a context has one further reading on each side.
+
+A released exhibit showed another: a register that was exchanged for one 200 lower looked like a spike of 20 hours, and lost that volume without an exception. After a
+small fall, a spike must now start abruptly.
+
+## The options
+
+| Question | Options | Choice |
+|---|---|---|
+| Which readings are the glitch | All between a fall and its return spreads a day's flow evenly around each dropout. Closing and then opening keeps two spikes and drops the truth between them. A median filter shifts its neighbours | The shortest explanation of each fall, repeated |
+| Range independence | Repetition can propagate without bound. Splitting at readings without any inversion finds none under jitter | Each UTC day is judged in a fixed context. It costs five passes, and only on days near a fall |
+| The horizon | 6 hours makes a night's backflow an exception every day. 24 hours bridges a daily reset as a dropout, and totals it as an exact 0 | 24 hours, with the doubt `possible_reset` for falls that repeat daily or are regained gradually |
+| A refused bridge | Keeping its readings counts a spike in the lower bound | Its readings stay out, and the net difference is the lower bound |
+| The lower bound of a fall | Always the signed difference is always valid, but an undeclared reset gives -50,000,000. Always 0 overcounts each backflow | Signed if at most half of the value is lost |
+| The upper bound of an excess | The limit is wrong if the maximum flow is too low, or if a reading's clock is early | The difference itself |
+| A silence across an end of the range | A fixed margin makes days differ from their month | The reader widens its range eightfold until the total is decided, and a verifier refuses evidence that ends sooner |
+| `--same-register` | A new member of a definition needs a record version | An attribute, like `parallel meter` |
