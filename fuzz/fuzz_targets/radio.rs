@@ -13,6 +13,15 @@ const STATE: &[u8] = include_bytes!("../../crates/sensor/tests/state_machine/sta
 
 /// Checks that the blocks of an accepted frame are valid, and survive being encoded again.
 fn check_frame(frame: &Frame<'_>, layout: &WindowLayout) {
+    if let Some(Ok(run)) = frame.run_bytes().map(|bytes| pastnet_protocol::Run::parse(bytes, layout)) {
+        let mut keys = Vec::new();
+        run.for_each_reading(|reading| {
+            assert!(Payload::decode(reading.payload).is_ok());
+            keys.push((reading.index, reading.timestamp_ms));
+        });
+        assert_eq!(keys.len(), run.reading_count());
+        assert!(keys.is_sorted_by(|left, right| left.0 < right.0 && left.1 <= right.1));
+    }
     let mut blocks = Vec::new();
     if frame
         .decode_blocks(layout, |block| blocks.push(block))

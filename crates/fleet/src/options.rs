@@ -68,7 +68,7 @@ define_report! {
     acked_count,
     /// Samples that found the buffer full, or were thinned in a long outage.
     skipped_count,
-    /// Blocks evicted with a custody receipt but without an ack.
+    /// Blocks that no run retains, evicted without an ack.
     evicted_count,
     /// Packets broadcast, each counted once however many stations hear it.
     frame_count,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_protocol::{Decimal, MAX_FRAME_BYTES, Reply, SensorId};
-use pastnet_sensor::{Error, ReplyOutcome};
+use pastnet_sensor::{Error, ReplyOutcome, Sensor};
 
 use crate::clock::{add_duration, get_now};
 use crate::device::Device;
@@ -336,16 +336,17 @@ impl<'a, W: Workload> Worker<'a, W> {
             self.values.len(),
             device.info.channel_count
         );
-        let block_count = device.sensor.buffered_block_count();
+        let get_front_index = |sensor: &Sensor| sensor.next_index() - sensor.buffered_block_count();
+        let front_index = get_front_index(&device.sensor);
         let result = match schedule.pace {
             Pace::Grid => device.sensor.take_sample(now, &self.values),
             _ => device.sensor.take_reading(now, &self.values),
         };
         match result {
             Ok(reading) => {
-                self.report.evicted_count += u64::from(
-                    (block_count + 1).saturating_sub(device.sensor.buffered_block_count()),
-                );
+                let evicted_indices = (front_index..get_front_index(&device.sensor))
+                    .filter(|index| !device.sensor.is_retained(*index));
+                self.report.evicted_count += evicted_indices.count() as u64;
                 self.report.taken_count += 1;
                 self.recorder
                     .queue_reading(device_index, reading, &self.values);
@@ -436,11 +437,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         let schedule = &mut self.schedules[device_index];
         if schedule.phase == Phase::Synchronizing && !sensor.is_synchronizing() {
             let duration = self.context.options.duration;
-            let start_at = match schedule.pace {
-                Pace::Grid => now + sensor.get_key_proof_delay_ms(),
-                _ => now,
-            };
-            let end_at = duration.map_or(u64::MAX, |duration| add_duration(start_at, duration));
+            let end_at = duration.map_or(u64::MAX, |duration| add_duration(now, duration));
             schedule.start_measuring(&self.devices[device_index], now, end_at);
         }
         if schedule.phase == Phase::Closing && sensor.is_drained() {

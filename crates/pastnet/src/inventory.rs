@@ -38,7 +38,8 @@ pub struct InventoryArguments {
     /// Time between a sensor's readings, unless its row gives one [default: 10s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
     sample_period: Option<u64>,
-    /// Readings under one witness, 1 to 7 [default: those of 20 s, such as 3 at a period of 10s]
+    /// Readings under one witness, 1 to 7. With 1, a destroyed sensor leaves no reading without a proof, and frames double
+    /// [default: those of 20 s, such as 3 at a period of 10s]
     #[arg(long, value_name = "N")]
     window_length: Option<u8>,
     /// Number of nearest stations that a sensor hears, unless its row lists them

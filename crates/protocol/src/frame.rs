@@ -46,6 +46,11 @@ impl FrameDigest {
         Self(copy_prefix(hash.as_bytes()))
     }
 
+    /// What the custody receipt of a frame of version 3 quotes. It differs if any byte of the frame does.
+    pub fn get_receipt_code(&self, link_tag: LinkTag) -> LinkTag {
+        core::array::from_fn(|offset| self.0[offset] ^ link_tag[offset])
+    }
+
     pub(crate) fn compute_link_tag(&self, link_key: &LinkKey) -> LinkTag {
         copy_prefix(&hash_fields(&link_key.0, Purpose::LinkTag, &[&self.0]))
     }
@@ -102,6 +107,7 @@ pub struct Frame<'a> {
     link_tag: LinkTag,
     /// The index and timestamp of the only block of a compact frame.
     compact_block: Option<(u32, u64)>,
+    is_run: bool,
     body: &'a [u8],
 }
 
@@ -119,9 +125,15 @@ impl<'a> Frame<'a> {
             origin,
             ..FrameHeader::default()
         };
-        let mut compact_block = None;
-        if matches!(kind, Kind::GeneralFrame | Kind::GeneralBroadcastFrame) {
+        let (mut compact_block, mut options) = (None, 0);
+        if matches!(
+            kind,
+            Kind::GeneralFrame | Kind::GeneralBroadcastFrame | Kind::GeneralFrame3
+        ) {
             header.sensor = SensorId(reader.read_u32()?);
+            if kind == Kind::GeneralFrame3 {
+                options = reader.read_u8()?;
+            }
         } else {
             let fields = compact::unpack(reader.read_array()?);
             (header.sensor, header.key_epoch) = (fields.sensor, fields.key_epoch);
@@ -133,12 +145,23 @@ impl<'a> Frame<'a> {
             Kind::CompactStreamedFrame => {
                 header.mode = FrameMode::Streamed(GapCheck(reader.read_u8()?));
             }
-            Kind::GeneralFrame | Kind::CompactRequest | Kind::GeneralBroadcastFrame => {
+            Kind::GeneralFrame
+            | Kind::CompactRequest
+            | Kind::GeneralBroadcastFrame
+            | Kind::CompactRequest3
+            | Kind::GeneralFrame3 => {
                 read_optional_fields(&mut reader, kind, &mut header)?;
             }
             Kind::Reply | Kind::Fragment => return Err(Error::Malformed),
         }
+        let is_run = options == wire::OPTION_RUN;
+        let has_range =
+            matches!(header.mode, FrameMode::Request(request) if request.range.is_some());
+        if options != 0 && (!is_run || has_range || reader.is_empty()) {
+            return Err(Error::Malformed);
+        }
         Ok(Self {
+            is_run,
             header,
             bytes,
             link_tag,
@@ -185,6 +208,16 @@ impl<'a> Frame<'a> {
         self.header.mode
     }
 
+    /// Whether the frame's custody receipt covers its digest, so that a relay need not doubt its fragments.
+    pub fn is_version_3(&self) -> bool {
+        self.bytes[0] >> 6 == 3
+    }
+
+    /// The bytes for [`crate::Run::parse`], if the frame holds a run instead of blocks.
+    pub fn run_bytes(&self) -> Option<&'a [u8]> {
+        self.is_run.then_some(self.body)
+    }
+
     pub fn requests_ack(&self) -> bool {
         !matches!(self.header.mode, FrameMode::Streamed(_))
     }
@@ -201,6 +234,7 @@ impl<'a> Frame<'a> {
     pub fn first_index(&self) -> Option<u32> {
         match self.compact_block {
             Some((index, _)) => Some(index),
+            None if self.is_run => ByteReader::new(self.body).read_u32().ok(),
             None => ByteReader::new(self.body).read_varint().ok(),
         }
     }
@@ -211,6 +245,9 @@ impl<'a> Frame<'a> {
             return Some(timestamp_ms);
         }
         let mut reader = ByteReader::new(self.body);
+        if self.is_run {
+            return reader.read_u32().and_then(|_| reader.read_varint()).ok();
+        }
         let [_, base_ms, descriptor] = [(); 3].map(|()| reader.read_varint::<u64>().ok());
         match descriptor? & 1 {
             0 => base_ms,
@@ -251,7 +288,7 @@ impl<'a> Frame<'a> {
 
     /// Calls `use_block` for each block. Indices are consecutive, timestamps do not decrease and
     /// are at most [`MAX_TIMESTAMP_MS`], and payloads are valid. On `Err` the caller discards the
-    /// blocks that it has already received.
+    /// blocks that it has already received. A frame with [`Self::run_bytes`] has no blocks, and fails.
     #[inline]
     pub fn decode_blocks(
         &self,
@@ -259,7 +296,7 @@ impl<'a> Frame<'a> {
         mut use_block: impl FnMut(BlockRef<'a>),
     ) -> Result<()> {
         layout.validate()?;
-        if self.header.origin >= layout.slot_count {
+        if self.header.origin >= layout.slot_count || self.is_run {
             return Err(Error::Malformed);
         }
         let mut reader = ByteReader::new(self.body);
@@ -313,7 +350,9 @@ fn read_optional_fields(
     let flags = reader.read_u8()?;
     let allowed_flags = match kind {
         Kind::GeneralFrame => wire::FLAG_RANGE - 1,
-        Kind::CompactRequest => !(wire::FLAG_KEY_EPOCH | wire::FLAG_STREAMED),
+        Kind::CompactRequest | Kind::CompactRequest3 => {
+            !(wire::FLAG_KEY_EPOCH | wire::FLAG_STREAMED)
+        }
         _ if flags & wire::FLAG_STREAMED != 0 => wire::FLAG_KEY_EPOCH | wire::FLAG_STREAMED,
         _ => u8::MAX,
     };

@@ -4,6 +4,7 @@ use crate::bytes::{ByteWriter, get_varint_length};
 use crate::wire::{self, Kind, compact};
 use crate::{
     AckRequest, BlockRef, FrameDigest, FrameHeader, FrameMode, LinkKey, LinkTag, MAX_FRAME_BYTES,
+    Run,
 };
 
 /// The result of [`FrameWriter::finish`].
@@ -19,6 +20,7 @@ pub struct EncodedFrame {
 pub struct FrameWriter<'a> {
     output: &'a mut [u8; MAX_FRAME_BYTES],
     header: FrameHeader,
+    is_version_3: bool,
     length: usize,
     max_length: usize,
     block_count: usize,
@@ -35,14 +37,43 @@ impl<'a> FrameWriter<'a> {
             FrameMode::Unicast => Kind::GeneralFrame,
             FrameMode::Streamed(_) | FrameMode::Request(_) => Kind::GeneralBroadcastFrame,
         };
+        Self::start(output, header, kind, &[])
+    }
+
+    /// Starts a frame of version 3, whose `header.mode` must be a [`FrameMode::Request`].
+    pub fn new_version_3(output: &'a mut [u8; MAX_FRAME_BYTES], header: FrameHeader) -> Self {
+        Self::start(output, header, Kind::GeneralFrame3, &[0])
+    }
+
+    /// Writes a whole frame with `run`. `header.mode` must be a broadcast one, without a range.
+    pub fn write_run(
+        output: &'a mut [u8; MAX_FRAME_BYTES],
+        header: FrameHeader,
+        run: &Run<'_>,
+        link_key: &LinkKey,
+    ) -> EncodedFrame {
+        let mut writer = Self::start(output, header, Kind::GeneralFrame3, &[wire::OPTION_RUN]);
+        ByteWriter::new(&mut writer.output[writer.length..]).write_bytes(run.as_bytes());
+        writer.length += run.as_bytes().len();
+        writer.finish(link_key)
+    }
+
+    fn start(
+        output: &'a mut [u8; MAX_FRAME_BYTES],
+        header: FrameHeader,
+        kind: Kind,
+        options: &[u8],
+    ) -> Self {
         let mut writer = ByteWriter::new(output);
         writer.write_u8(wire::encode_first_byte(kind, header.origin));
         writer.write_bytes(&header.sensor.0.to_le_bytes());
+        writer.write_bytes(options);
         write_optional_fields(&mut writer, &header);
         Self {
             length: writer.offset(),
             output,
             header,
+            is_version_3: kind == Kind::GeneralFrame3,
             max_length: MAX_FRAME_BYTES,
             block_count: 0,
             index: 0,
@@ -135,6 +166,7 @@ impl<'a> FrameWriter<'a> {
             (FrameMode::Unicast, 0) => Kind::CompactFrame,
             (FrameMode::Unicast, _) => Kind::CompactRetransmission,
             (FrameMode::Streamed(_), _) => Kind::CompactStreamedFrame,
+            (FrameMode::Request(_), _) if self.is_version_3 => Kind::CompactRequest3,
             (FrameMode::Request(_), _) => Kind::CompactRequest,
         };
         let mut writer = ByteWriter::new(self.output);

@@ -22,6 +22,7 @@ mod range;
 mod reading;
 mod rekey;
 mod reply;
+mod run;
 mod traffic;
 mod window;
 mod wire;
@@ -53,6 +54,7 @@ pub use reply::{
     encode_ack, encode_custody_receipt, encode_gap_report, encode_negative_ack,
     encode_tagged_receipt,
 };
+pub use run::{MAX_RUN_BYTES, Run, RunExtension};
 pub use traffic::TrafficClass;
 pub use window::{
     MAX_WINDOW_LENGTH, MAX_WITNESS_LENGTH, MIN_WITNESS_LENGTH, WindowLayout,

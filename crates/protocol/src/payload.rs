@@ -12,7 +12,7 @@ pub const MAX_CHANNELS: usize = 16;
 pub const MAX_PAYLOAD_BYTES: usize = 1 + 5 + 1 + MAX_CHANNELS * 11;
 
 /// Forms up to this one are a single value with that scale.
-const MAX_SHORT_SCALE: u8 = 11;
+pub(crate) const MAX_SHORT_SCALE: u8 = 11;
 const FORM_MISSING: u8 = 12;
 const FORM_CLOSING: u8 = 13;
 const FORM_GENERAL: u8 = 14;

@@ -11,6 +11,13 @@ pub struct ReadingRef<'a> {
     pub payload: &'a [u8],
 }
 
+impl ReadingRef<'_> {
+    /// Whether the payload is valid and not that of a closing block.
+    pub fn has_values(&self) -> bool {
+        crate::Payload::decode(self.payload).is_ok_and(|payload| !payload.is_closing())
+    }
+}
+
 /// A reading and the witnesses due at its index, concatenated in slot order.
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub struct BlockRef<'a> {

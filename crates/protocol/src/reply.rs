@@ -110,7 +110,10 @@ pub fn encode_ack(
 pub fn encode_custody_receipt(frame: &Frame<'_>, output: &mut [u8]) -> usize {
     let mut writer = ByteWriter::new(output);
     write_reply_header(&mut writer, TYPE_CUSTODY_RECEIPT, frame.sensor());
-    writer.write_bytes(&frame.link_tag());
+    writer.write_bytes(&match frame.is_version_3() {
+        true => frame.digest().get_receipt_code(frame.link_tag()),
+        false => frame.link_tag(),
+    });
     writer.offset()
 }
 
@@ -161,6 +164,7 @@ pub struct Reply<'a> {
 #[derive(Clone, Copy, Debug)]
 pub enum ReplyBody<'a> {
     Ack(Ack<'a>),
+    /// The frame's link tag, or in version 3 its [`FrameDigest::get_receipt_code`].
     CustodyReceipt(LinkTag),
     TaggedReceipt(LinkTag, ReceiptTag),
     /// The first index to retransmit.

@@ -98,11 +98,23 @@ impl WindowLayout {
         self.get_due_slots(index).len() * usize::from(self.witness_length)
     }
 
+    /// The size of one witness of every slot.
+    #[inline]
+    pub fn get_all_witness_bytes(&self) -> usize {
+        usize::from(self.slot_count) * usize::from(self.witness_length)
+    }
+
+    /// Whether `witnesses` is longer than any block's, as an encoded [`crate::Run`] is.
+    #[inline]
+    pub fn is_run(&self, witnesses: &[u8]) -> bool {
+        witnesses.len() > self.get_all_witness_bytes()
+    }
+
     /// The witness of `slot` among the `witnesses` of the block at `index`, or `None` unless due.
     #[inline]
     pub fn get_witness<'a>(&self, slot: u8, index: u32, witnesses: &'a [u8]) -> Option<&'a [u8]> {
         let due_slots = self.get_due_slots(index);
-        if !due_slots.contains(&slot) {
+        if !due_slots.contains(&slot) || self.is_run(witnesses) {
             return None;
         }
         let length = usize::from(self.witness_length);

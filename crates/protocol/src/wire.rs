@@ -2,11 +2,6 @@
 
 use crate::{Error, Result};
 
-/// Replies, and frames that one relay receives and that always ask for an ack.
-const VERSION_1: u8 = 1;
-/// Broadcast frames and fragments.
-const VERSION_2: u8 = 2;
-
 /// The layout of the rest of a datagram.
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum Kind {
@@ -18,31 +13,48 @@ pub(crate) enum Kind {
     CompactRequest,
     GeneralBroadcastFrame,
     Fragment,
+    CompactRequest3,
+    GeneralFrame3,
 }
 
-/// In the order of their first bytes: four kinds of each version.
-const KINDS: [Kind; 8] = [
-    Kind::CompactFrame,
-    Kind::CompactRetransmission,
-    Kind::GeneralFrame,
-    Kind::Reply,
-    Kind::CompactStreamedFrame,
-    Kind::CompactRequest,
-    Kind::GeneralBroadcastFrame,
-    Kind::Fragment,
+/// The high nibble of the first kind, which is of version 1.
+const FIRST_NIBBLE: u8 = 4;
+const VERSION_3_NIBBLE: u8 = 12;
+
+/// In the order of their first bytes: four kinds of versions 1 and 2, and kinds 1 and 2 of version 3.
+const KINDS: [Option<Kind>; 12] = [
+    Some(Kind::CompactFrame),
+    Some(Kind::CompactRetransmission),
+    Some(Kind::GeneralFrame),
+    Some(Kind::Reply),
+    Some(Kind::CompactStreamedFrame),
+    Some(Kind::CompactRequest),
+    Some(Kind::GeneralBroadcastFrame),
+    Some(Kind::Fragment),
+    None,
+    Some(Kind::CompactRequest3),
+    Some(Kind::GeneralFrame3),
+    None,
 ];
 
 pub(crate) const fn encode_first_byte(kind: Kind, argument: u8) -> u8 {
-    (VERSION_1 * 4 + kind as u8) << 4 | argument & 0x0f
+    let nibble = match kind {
+        Kind::CompactRequest3 => VERSION_3_NIBBLE + 1,
+        Kind::GeneralFrame3 => VERSION_3_NIBBLE + 2,
+        _ => FIRST_NIBBLE + kind as u8,
+    };
+    nibble << 4 | argument & 0x0f
 }
 
 #[inline]
 pub(crate) fn decode_first_byte(byte: u8) -> Result<(Kind, u8)> {
-    match byte >> 6 {
-        VERSION_1 | VERSION_2 => Ok((KINDS[usize::from((byte >> 4) - VERSION_1 * 4)], byte & 0x0f)),
-        version => Err(Error::UnsupportedVersion(version)),
-    }
+    let offset = ((byte >> 4).checked_sub(FIRST_NIBBLE)).ok_or(Error::UnsupportedVersion(0))?;
+    let kind = KINDS[usize::from(offset)].ok_or(Error::Malformed)?;
+    Ok((kind, byte & 0x0f))
 }
+
+/// The option of a general frame of version 3 that holds a run instead of blocks. The other bits are reserved.
+pub(crate) const OPTION_RUN: u8 = 1;
 
 /// Flags of a frame's header. Version 1 has the first four.
 pub(crate) const FLAG_INDIVIDUAL_SHARES: u8 = 1;
@@ -86,6 +98,7 @@ impl CompactHeader {
                 | Kind::CompactRetransmission
                 | Kind::CompactStreamedFrame
                 | Kind::CompactRequest
+                | Kind::CompactRequest3
         )
         .then_some((header, rest))
     }

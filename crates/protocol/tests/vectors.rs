@@ -71,6 +71,31 @@ fn encode_frame(header: FrameHeader, indices: std::ops::Range<u32>, payload: &[u
     output[..length].to_vec()
 }
 
+/// Returns a run with an entry of each code.
+fn encode_run() -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for (index, value) in [
+        (0, "12.34"),
+        (1, "12.34"),
+        (2, "12.33"),
+        (3, "12.60"),
+        (4, "99.99"),
+        (184, "99.99"),
+    ] {
+        let payload = encode_payload(0, &[Some(value)]);
+        let reading = get_reading(index, &payload);
+        let extension = match Run::parse(&bytes, &LAYOUT) {
+            Ok(run) => run.encode_extension(&reading, |_| 0).unwrap(),
+            Err(_) => RunExtension::start_run(&reading, &LAYOUT),
+        };
+        bytes.resize(extension.get_run_length(), 0);
+        let offset = extension.apply(&mut bytes);
+        let tags = (0..7).flat_map(|slot| (compute_tag(slot, &reading) as u64).to_le_bytes());
+        (bytes[offset..].iter_mut().zip(tags)).for_each(|(byte, tag_byte)| *byte ^= tag_byte);
+    }
+    bytes
+}
+
 fn encode_reply(frame: &[u8], range: Option<RangeDigest>, is_ack: bool) -> Vec<u8> {
     let (frame, stated_ms) = (Frame::parse(frame).unwrap(), 1_800_000_020_000);
     let create_share = |slot| {
@@ -148,6 +173,22 @@ fn documented_vectors_match_the_implementation() {
     split_datagram(SENSOR, &general_frame, 51, |fragment| {
         fragments.push(fragment.to_vec())
     });
+    let request_header = FrameHeader {
+        mode: FrameMode::Request(AckRequest::default()),
+        attempt: 6,
+        ..header
+    };
+    let (link_key, mut output) = (get_secret(3).derive_link_key(SENSOR), [0; MAX_FRAME_BYTES]);
+    let mut writer = FrameWriter::new_version_3(&mut output, request_header);
+    writer.push(BlockRef {
+        reading: get_reading(1, &payload),
+        witnesses: &compute_witnesses(1, &payload),
+    });
+    let length = writer.finish(&link_key).length;
+    let request_3 = output[..length].to_vec();
+    let run = encode_run();
+    let run = Run::parse(&run, &LAYOUT).unwrap();
+    let length = FrameWriter::write_run(&mut output, request_header, &run, &link_key).length;
     let vectors: [(&str, &[u8]); _] = [
         ("link_key", &keys.link_key),
         ("index_key", &keys.index_chain[..16]),
@@ -200,6 +241,9 @@ fn documented_vectors_match_the_implementation() {
         ("gap_report", &encode_gap_report(SENSOR, 1)),
         ("tagged_receipt", &tagged_receipt[..tagged_receipt_length]),
         ("first_fragment", &fragments[0]),
+        ("request_3", &request_3),
+        ("receipt_3", &encode_reply(&request_3, None, false)),
+        ("run_frame", &output[..length]),
     ];
     let format_vector = |(name, bytes): (&str, &[u8])| {
         let lines: Vec<_> = bytes.chunks(36).map(hex::encode).collect();

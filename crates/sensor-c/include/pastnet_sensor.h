@@ -40,7 +40,7 @@ enum {
     PASTNET_INVALID_STATE = 2,
     /* The sample was skipped in an outage; a later reading reports the count. */
     PASTNET_BUFFER_FULL = 3,
-    /* The sensor still waits for its first ack after a reset. */
+    /* The sensor still waits for its first ack after a reset, or for that of its key proof. */
     PASTNET_SYNCHRONIZING = 4,
     /* The index counter is used up; replace the sensor. */
     PASTNET_EXHAUSTED = 5,

@@ -1,9 +1,9 @@
-//! The outage buffer: a queue of blocks with consecutive indices.
+//! The queue of the unacked blocks, which have consecutive indices.
 //!
 //! An entry is a header byte, the fields that differ from the previous entry's (the timestamp
 //! interval and the payload's first byte), the rest of the payload, and the witnesses. A regular
-//! reading with a 2-byte value therefore takes 3 bytes plus its witnesses. Deferred witnesses are
-//! not stored.
+//! reading with a 2-byte value therefore takes 3 bytes plus its witnesses. Only the state of
+//! firmware up to release 0.5 has deferred witnesses, which are not stored.
 
 use pastnet_protocol::bytes::{ByteReader, ByteWriter, get_varint_length};
 use pastnet_protocol::{
@@ -12,6 +12,8 @@ use pastnet_protocol::{
 
 pub(crate) const FLAG_ACKED: u8 = 0x80;
 pub(crate) const FLAG_IN_CUSTODY: u8 = 0x40;
+/// The most bytes of an entry besides its payload and witnesses.
+pub(crate) const MAX_ENTRY_HEADER_BYTES: usize = 11;
 const FLAG_INTERVAL: u8 = 0x20;
 const FLAG_FIRST_BYTE: u8 = 0x10;
 /// The header's low nibble is the length of the rest of the payload; this value means that a
@@ -22,13 +24,31 @@ const DEFERRAL_MARK: u8 = 0xff;
 const _: () = assert!(MAX_PAYLOAD_BYTES < DEFERRAL_MARK as usize);
 static DEFERRED_WITNESSES: [u8; MAX_SLOTS * MAX_WITNESS_LENGTH] = [0; _];
 
+/// A timestamp or an interval in 48 bits, because the sensor's state is at its size limit.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Milliseconds([u8; 6]);
+
+impl Milliseconds {
+    /// Limits `value` to 2^48 - 1, which is above every valid timestamp.
+    pub const fn new(value: u64) -> Self {
+        let [a, b, c, d, e, f, ..] =
+            (if value >> 48 == 0 { value } else { u64::MAX }).to_le_bytes();
+        Self([a, b, c, d, e, f])
+    }
+
+    pub fn get(self) -> u64 {
+        let [a, b, c, d, e, f] = self.0;
+        u64::from_le_bytes([a, b, c, d, e, f, 0, 0])
+    }
+}
+
 /// The fields that the next entry is encoded against.
 #[derive(Clone, Copy)]
 #[repr(Rust, packed)]
 pub(crate) struct Context {
     pub next_index: u32,
-    pub timestamp_ms: u64,
-    pub interval_ms: u64,
+    pub timestamp_ms: Milliseconds,
+    pub interval_ms: Milliseconds,
     pub first_byte: u8,
     /// Whether witnesses are deferred wherever [`WindowLayout::can_defer`].
     pub is_deferring: bool,
@@ -39,8 +59,8 @@ impl Context {
     pub const fn new(next_index: u32) -> Self {
         Self {
             next_index,
-            timestamp_ms: 0,
-            interval_ms: 0,
+            timestamp_ms: Milliseconds::new(0),
+            interval_ms: Milliseconds::new(0),
             first_byte: 0,
             is_deferring: false,
         }
@@ -76,15 +96,6 @@ impl<'a> BufferEntry<'a> {
         self.flags & flag != 0
     }
 
-    /// Whether the block is acked or in custody.
-    pub fn is_delivered(&self) -> bool {
-        self.has_flag(FLAG_ACKED | FLAG_IN_CUSTODY)
-    }
-
-    pub fn get_stored_witness_bytes(&self) -> usize {
-        usize::from(!self.is_deferred) * self.witnesses.len()
-    }
-
     pub fn has_values(&self) -> bool {
         !self.payload_tail.is_empty()
             || Payload::decode(&[self.first_byte]).is_ok_and(|payload| !payload.is_closing())
@@ -109,6 +120,14 @@ impl<'a> BufferEntry<'a> {
     }
 }
 
+/// The unacked blocks that may leave the queue to make space.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Eviction {
+    Never,
+    InCustody,
+    Any,
+}
+
 /// An offset between two entries.
 #[derive(Clone, Copy)]
 struct Cursor {
@@ -129,7 +148,7 @@ impl Cursor {
         let mut context = self.context;
         let flags = reader.read_u8().ok()?;
         if flags & FLAG_INTERVAL != 0 {
-            context.interval_ms = reader.read_varint().ok()?;
+            context.interval_ms = Milliseconds::new(reader.read_varint().ok()?);
         }
         if flags & FLAG_FIRST_BYTE != 0 {
             context.first_byte = reader.read_u8().ok()?;
@@ -149,15 +168,16 @@ impl Cursor {
         }
         let index = context.next_index;
         context.next_index = index.checked_add(1)?;
-        context.timestamp_ms = context.timestamp_ms.checked_add(context.interval_ms)?;
+        context.timestamp_ms =
+            Milliseconds::new(context.timestamp_ms.get() + context.interval_ms.get());
         let witness_bytes = layout.get_witness_bytes(index);
         let is_deferred = context.is_deferring && layout.can_defer(index);
         let entry = BufferEntry {
             is_deferred,
             index,
             flags,
-            timestamp_ms: context.timestamp_ms,
-            interval_ms: context.interval_ms,
+            timestamp_ms: context.timestamp_ms.get(),
+            interval_ms: context.interval_ms.get(),
             first_byte: context.first_byte,
             payload_tail: reader.read_bytes(tail_length.into()).ok()?,
             witnesses: match is_deferred {
@@ -214,37 +234,33 @@ impl Buffer {
     }
 
     /// The size of the entry that [`Self::push`] would write for `reading`.
-    pub fn get_entry_bytes(
-        &self,
-        reading: &ReadingRef<'_>,
-        layout: &WindowLayout,
-        is_deferring: bool,
-    ) -> usize {
-        let has_mark = is_deferring != self.back.is_deferring;
-        let has_witnesses = !(is_deferring && layout.can_defer(reading.index));
-        let interval_ms = reading.timestamp_ms - self.back.timestamp_ms;
-        usize::from(interval_ms != self.back.interval_ms) * get_varint_length(interval_ms)
+    pub fn get_entry_bytes(&self, reading: &ReadingRef<'_>, layout: &WindowLayout) -> usize {
+        let has_mark = self.back.is_deferring;
+        let interval_ms = reading.timestamp_ms - self.back.timestamp_ms.get();
+        usize::from(interval_ms != self.back.interval_ms.get()) * get_varint_length(interval_ms)
             + usize::from(reading.payload[0] != self.back.first_byte)
             + usize::from(has_mark)
             + usize::from(has_mark || reading.payload.len() > LONG_LENGTH.into())
             + reading.payload.len()
-            + usize::from(has_witnesses) * layout.get_witness_bytes(reading.index)
+            + layout.get_witness_bytes(reading.index)
     }
 
     /// Appends the block with the next index. It must fit, and its timestamp must not be earlier
-    /// than the newest entry's. `block.witnesses` is empty if they are deferred.
-    pub fn push(&mut self, memory: &mut [u8], block: BlockRef<'_>, is_deferring: bool) {
+    /// than the newest entry's.
+    pub fn push(&mut self, memory: &mut [u8], block: BlockRef<'_>) {
         let payload_tail = &block.reading.payload[1..];
         let context = Context {
             next_index: block.reading.index + 1,
-            timestamp_ms: block.reading.timestamp_ms,
-            interval_ms: block.reading.timestamp_ms - self.back.timestamp_ms,
+            timestamp_ms: Milliseconds::new(block.reading.timestamp_ms),
+            interval_ms: Milliseconds::new(
+                block.reading.timestamp_ms - self.back.timestamp_ms.get(),
+            ),
             first_byte: block.reading.payload[0],
-            is_deferring,
+            is_deferring: false,
         };
         let has_interval = context.interval_ms != self.back.interval_ms;
         let has_first_byte = context.first_byte != self.back.first_byte;
-        let has_mark = is_deferring != self.back.is_deferring;
+        let has_mark = self.back.is_deferring;
         let short_length = match has_mark {
             true => LONG_LENGTH,
             false => LONG_LENGTH.min(payload_tail.len() as u8),
@@ -254,7 +270,7 @@ impl Buffer {
         let mut writer = ByteWriter::new(&mut memory[self.used_bytes.into()..]);
         writer.write_u8(flags | short_length);
         if has_interval {
-            writer.write_varint(context.interval_ms);
+            writer.write_varint(context.interval_ms.get());
         }
         if has_first_byte {
             writer.write_u8(context.first_byte);
@@ -293,28 +309,33 @@ impl Buffer {
         }
     }
 
-    /// Removes the oldest entries while they are acked, and also those in custody until
-    /// `required_bytes` are free. Evicts none of the latter if that does not free enough. Returns
-    /// whether `required_bytes` are free.
+    /// Removes the oldest entries while they are acked, and those that `eviction` allows until
+    /// `missing_bytes` are freed. Returns the indices from the first to the last evicted block, or `None`
+    /// without a change if that does not free enough.
     pub fn release(
         &mut self,
         memory: &mut [u8],
         layout: &WindowLayout,
-        required_bytes: usize,
-    ) -> bool {
+        (missing_bytes, eviction): (usize, Eviction),
+    ) -> Option<core::ops::Range<u32>> {
         let used_bytes = usize::from(self.used_bytes);
-        let missing_bytes = (used_bytes + required_bytes).saturating_sub(memory.len());
         let mut cursor = self.get_front_cursor();
-        let mut new_front = cursor;
+        let (mut new_front, mut evicted_indices) = (cursor, self.front.next_index..0);
         while let Some(entry) = cursor.read_entry(&memory[..used_bytes], layout) {
-            let can_evict = new_front.offset < missing_bytes && entry.has_flag(FLAG_IN_CUSTODY);
-            if !can_evict && !entry.has_flag(FLAG_ACKED) {
-                break;
+            if !entry.has_flag(FLAG_ACKED) {
+                let is_allowed = match eviction {
+                    Eviction::InCustody => entry.has_flag(FLAG_IN_CUSTODY),
+                    _ => eviction == Eviction::Any,
+                };
+                if !is_allowed || new_front.offset >= missing_bytes {
+                    break;
+                }
+                evicted_indices.end = entry.index + 1;
             }
             new_front = cursor;
         }
         if new_front.offset < missing_bytes {
-            return false;
+            return None;
         }
         if new_front.offset > 0 {
             let retained_bytes = used_bytes - new_front.offset;
@@ -323,6 +344,6 @@ impl Buffer {
             self.front = new_front.context;
             self.used_bytes = retained_bytes as u16;
         }
-        true
+        Some(evicted_indices)
     }
 }

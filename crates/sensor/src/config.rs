@@ -48,9 +48,6 @@ pub struct SensorConfig {
     pub erases_keys_ahead: bool,
     /// Reserves about 190 bytes of the buffer for [`crate::Sensor::report_tamper`].
     pub has_tamper_input: bool,
-    /// Makes the sensor transmit as the firmware of release 0.2.0 does, which stays in the field, so
-    /// that stations can be tested against it. It is not stored, and no device gains from it.
-    pub emulates_release_0_2: bool,
 }
 
 /// A gap is reported with the next frame. Above a period of 10 s that is too late to verify within
@@ -82,7 +79,6 @@ impl SensorConfig {
             duty_cycle_permille: 0,
             erases_keys_ahead: false,
             has_tamper_input: false,
-            emulates_release_0_2: false,
         }
     }
 

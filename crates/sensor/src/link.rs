@@ -57,6 +57,8 @@ pub(crate) enum AttemptKind {
     /// Stations save old blocks with the rate that fresh ones leave, so the time of this frame's ack
     /// is only an upper bound of the link's round trip.
     Backlog,
+    /// The run that starts at `first_index`, which counts as a backlog and as no block.
+    Run,
 }
 
 /// One transmitted frame that asks for an ack.
@@ -102,8 +104,12 @@ impl Attempt {
         matches!(self.state, AttemptState::InFlight | AttemptState::InCustody)
     }
 
+    fn is_backlog(&self) -> bool {
+        matches!(self.kind, AttemptKind::Backlog | AttemptKind::Run)
+    }
+
     fn is_active_backlog(&self) -> bool {
-        self.is_active() && self.kind == AttemptKind::Backlog
+        self.is_active() && self.is_backlog()
     }
 
     fn deadline(&self) -> u64 {
@@ -151,7 +157,6 @@ impl Link {
 
     pub fn has_synchronization_failed(&self, config: &SensorConfig) -> bool {
         let timeout_ms = match config.spreading_factor {
-            _ if config.emulates_release_0_2 => SYNCHRONIZATION_WAIT_MS,
             0 => MAX_SYNCHRONIZATION_TIMEOUT_MS,
             _ => get_backoff_period_ms(config).max(MAX_SYNCHRONIZATION_TIMEOUT_MS),
         };
@@ -184,15 +189,6 @@ impl Link {
             > 0
     }
 
-    /// While the link is down, stops waiting for the frame in flight without counting a failure, and returns it.
-    pub fn cancel_outage_attempt(&mut self) -> Option<Attempt> {
-        let is_down = self.is_down();
-        let attempt = (self.attempts.iter_mut())
-            .find(|attempt| is_down && attempt.state == AttemptState::InFlight)?;
-        attempt.state = AttemptState::TimedOut;
-        Some(*attempt)
-    }
-
     /// The slots that the next frame excludes. Individual shares are requested from all slots,
     /// because a captured relay can get honest ones excluded by corrupting their shares.
     pub fn get_excluded_slots(&self) -> u16 {
@@ -213,6 +209,11 @@ impl Link {
         let newest = self.attempts.iter().max_by_key(|attempt| attempt.sent_at);
         !(self.attempts.iter()).any(|attempt| attempt.is_active() && attempt.block_count == 0)
             && (!self.is_down() || newest.is_some_and(|attempt| attempt.link_tag[1] < 64))
+    }
+
+    pub fn has_run_in_flight(&self) -> bool {
+        (self.attempts.iter())
+            .any(|attempt| attempt.is_active() && attempt.kind == AttemptKind::Run)
     }
 
     pub fn is_in_flight(&self, index: u32) -> bool {
@@ -271,8 +272,9 @@ impl Link {
     pub fn get_failed_backlog_slots(&self, index: u32) -> u16 {
         (self.attempts.iter())
             .filter(|attempt| {
-                (attempt.kind, attempt.state) == (AttemptKind::Backlog, AttemptState::TimedOut)
-                    && attempt.indices().contains(&index)
+                attempt.is_backlog()
+                    && attempt.state == AttemptState::TimedOut
+                    && (attempt.indices().contains(&index) || attempt.first_index == index)
             })
             .fold(0, |slots, attempt| slots | 1 << attempt.origin)
     }
@@ -305,7 +307,6 @@ impl Link {
         let base_ms = self.round_trip.get_timeout_ms(is_lossy)
             + INDIVIDUAL_SHARES_DELAY_MS * u32::from(self.requests_individual_shares);
         let backoff_limit_ms = match attempt.block_count {
-            0 if config.emulates_release_0_2 => MAX_BACKOFF_TIMEOUT_MS,
             0 => MAX_SYNCHRONIZATION_TIMEOUT_MS,
             _ => (2 * period_ms).clamp(MIN_BACKOFF_LIMIT_MS, MAX_BACKOFF_TIMEOUT_MS),
         };
@@ -318,7 +319,7 @@ impl Link {
             })
             .max(base_ms.max(min_timeout_ms));
         let timeout_ms = match attempt.kind {
-            AttemptKind::Backlog => {
+            AttemptKind::Backlog | AttemptKind::Run => {
                 let backoff_ms =
                     BACKLOG_TIMEOUTS_MS.start << (self.backlog_failure_count.min(8) / 2);
                 timeout_ms.max(backoff_ms.min(BACKLOG_TIMEOUTS_MS.end))
@@ -344,7 +345,7 @@ impl Link {
             return;
         }
         attempt.state = AttemptState::TimedOut;
-        if attempt.kind == AttemptKind::Backlog {
+        if attempt.is_backlog() {
             self.backlog_failure_count = self.backlog_failure_count.saturating_add(1);
             self.requests_individual_shares |= self.excluded_slots != 0;
             return;
@@ -359,7 +360,7 @@ impl Link {
     /// backoff may have started.
     pub fn handle_negative_ack(&mut self, attempt_index: usize) {
         let failure_count = match self.attempts[attempt_index].kind {
-            AttemptKind::Backlog => self.backlog_failure_count,
+            AttemptKind::Backlog | AttemptKind::Run => self.backlog_failure_count,
             _ => self.failure_count,
         };
         if failure_count < RANDOM_LOSS_FAILURES {
@@ -367,13 +368,13 @@ impl Link {
         }
     }
 
-    /// Records the custody receipt of an attempt. A captured relay can send one too, so it never extends
+    /// Records the custody receipt of an attempt. Anybody can send one, so it never extends
     /// the timeout. If `avoids_origin`, a backlog frame counts as a failure of its origin until it is acked.
     pub fn record_custody(&mut self, attempt_index: usize, avoids_origin: bool) {
         let attempt = &mut self.attempts[attempt_index];
         if attempt.state == AttemptState::InFlight {
             attempt.state = AttemptState::InCustody;
-            if attempt.kind == AttemptKind::Backlog && avoids_origin {
+            if attempt.is_backlog() && avoids_origin {
                 self.router.record_failure(attempt.origin);
             }
         }
@@ -382,7 +383,10 @@ impl Link {
     /// Stops waiting for the acks of frames whose blocks are all before `index`, and of empty frames.
     pub fn cancel_attempts_before(&mut self, index: u32) {
         for attempt in &mut self.attempts {
-            if attempt.is_active() && attempt.indices().end <= index {
+            if attempt.is_active()
+                && attempt.kind != AttemptKind::Run
+                && attempt.indices().end <= index
+            {
                 attempt.state = AttemptState::TimedOut;
             }
         }
@@ -400,7 +404,9 @@ impl Link {
         self.attempts[attempt_index].state = AttemptState::Unused;
         self.router.record_ack(attempt.origin, valid_slots, config);
         match attempt.kind {
-            AttemptKind::Backlog => self.record_backlog_ack(&attempt, round_trip_ms, config),
+            AttemptKind::Backlog | AttemptKind::Run => {
+                self.record_backlog_ack(&attempt, round_trip_ms, config)
+            }
             _ => self.round_trip.record_sample(round_trip_ms),
         }
         self.requests_individual_shares = false;

@@ -1,5 +1,5 @@
-//! The fixed memory that holds the per-slot secrets, followed by the outage buffer. Fewer slots
-//! leave more room for the buffer.
+//! The fixed memory that holds the per-slot secrets, followed by the outage buffer with the runs and
+//! then the block queue. Fewer slots leave more room for the buffer.
 
 use pastnet_protocol::chain::{CHAIN_STATE_BYTES, ChainState};
 use pastnet_protocol::{Key, MAX_REPLY_BYTES, REASSEMBLY_HEADER_BYTES, WindowLayout};

@@ -2,15 +2,15 @@
 
 use pastnet_protocol::chain::advance_chains;
 use pastnet_protocol::{
-    Ack, Fragment, LinkTag, MAX_RANGE_BLOCKS, MAX_REPLY_BYTES, REKEY_MESSAGE_BYTES, ReceiptTag,
-    Reply, ReplyBody,
+    Ack, Fragment, LinkTag, MAX_RANGE_BLOCKS, MAX_REPLY_BYTES, REKEY_MESSAGE_BYTES, Reply,
+    ReplyBody,
 };
 
 use crate::Sensor;
-use crate::buffer::{FLAG_ACKED, FLAG_IN_CUSTODY};
+use crate::buffer::{Eviction, FLAG_ACKED, FLAG_IN_CUSTODY};
 use crate::clock::Clock;
 use crate::link::{AttemptKind, AttemptState};
-use crate::stream::{HAS_ACKED_BLOCK, HAS_RECEIPT};
+use crate::stream::{HAS_ACKED_BLOCK, HAS_RECENT_ACK, IS_PAUSED};
 
 /// The effect of a received datagram.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -59,10 +59,8 @@ impl Sensor {
             .filter(|reply| reply.sensor == self.config.sensor)
             .and_then(|reply| match reply.body {
                 ReplyBody::Ack(ack) => self.handle_ack(now, &ack, on_acked),
-                ReplyBody::CustodyReceipt(link_tag) => self.handle_custody_receipt(link_tag, None),
-                ReplyBody::TaggedReceipt(link_tag, tag) => {
-                    self.handle_custody_receipt(link_tag, Some(tag))
-                }
+                ReplyBody::CustodyReceipt(code) => self.handle_custody_receipt(code),
+                ReplyBody::TaggedReceipt(..) => None,
                 ReplyBody::GapReport(index) => self.handle_gap_report(index),
                 ReplyBody::Fragment(fragment) => self.handle_fragment(now, &fragment, on_acked),
                 ReplyBody::Rekey(message) => self.handle_rekey(now, message),
@@ -128,16 +126,19 @@ impl Sensor {
             self.link.handle_negative_ack(attempt_index);
             return Some(ReplyOutcome::NegativeAck);
         }
-        let (attempt, was_synchronizing) =
-            (self.link.attempts[attempt_index], self.is_synchronizing());
+        let attempt = self.link.attempts[attempt_index];
+        let (was_waiting, had_unproved_slots) =
+            (self.is_synchronizing(), self.unproved_key_slots != 0);
         let (layout, quorum) = (self.config.layout(), self.config.quorum);
-        let regions = self.memory.split_mut(&layout);
-        let valid_slots = ack.get_valid_slots(regions.link_keys, &attempt.digest);
+        let untagged_slots = self.clock.unproven_slots;
+        let valid_slots =
+            ack.get_valid_slots(self.memory.split(&layout).link_keys, &attempt.digest);
         let round_trip_ms = now.saturating_sub(attempt.sent_at);
         if (valid_slots.count_ones() as usize) < quorum.size() {
             if attempt.kind == AttemptKind::Challenge {
                 let times_ms = (ack.stated_time_ms, round_trip_ms);
                 (self.clock).apply_time_proof(now, times_ms, valid_slots, &self.config);
+                self.separate_runs(untagged_slots);
             }
             // A captured relay hears every frame and answers first. If each of its forgeries caused
             // a retransmission, they would displace the frames whose genuine acks are on their way.
@@ -146,19 +147,20 @@ impl Sensor {
             }
             return Some(ReplyOutcome::InvalidAck);
         }
-        self.buffer.set_flag(
-            regions.buffer,
-            &layout,
-            (attempt.indices(), FLAG_ACKED),
-            |entry| {
-                if entry.has_values() {
-                    on_acked(entry.index);
-                }
-            },
-        );
-        self.buffer.release(regions.buffer, &layout, 0);
+        let (buffer, bytes) = self.split_queue();
+        buffer.set_flag(bytes, &layout, (attempt.indices(), FLAG_ACKED), |entry| {
+            if entry.has_values() {
+                on_acked(entry.index);
+            }
+        });
+        buffer.release(bytes, &layout, (0, Eviction::Never));
+        if attempt.kind == AttemptKind::Run {
+            self.release_acked_run(attempt.first_index, on_acked);
+        }
+        self.release_redundant_runs();
+        self.stream.set_flag(HAS_RECENT_ACK, true);
         if self.buffer.block_count() == 0 {
-            self.stream.set_flag(HAS_RECEIPT, false);
+            self.stream.set_recent_receipt(false);
         }
         if attempt.block_count > 0 {
             self.stream.set_flag(HAS_ACKED_BLOCK, true);
@@ -185,54 +187,56 @@ impl Sensor {
             round_trip_ms,
             &self.config,
         );
+        self.separate_runs(untagged_slots);
         if let Some(estimate_ms) = self.get_wall_ms(now)
             && estimate_ms.abs_diff(previous_estimate_ms) > self.config.clock_tolerance_ms.into()
         {
+            // A pause ends at a time on the previous clock.
+            self.stream.set_flag(IS_PAUSED, false);
             self.schedule_sample(estimate_ms);
         }
-        if !self.clock.needs_synchronization() && !self.config.emulates_release_0_2 {
+        if !self.clock.needs_synchronization() {
             // Their timeouts would count as failures.
             self.link
                 .cancel_attempts_before(self.buffer.front.next_index);
         }
-        self.finish_key_proof(now);
-        self.emit_key_proof_blocks(now, was_synchronizing);
+        self.advance_key_proof(now, was_waiting, had_unproved_slots);
         self.emit_closing_blocks(now);
         Some(ReplyOutcome::Acked)
     }
 
-    /// A valid `tag` proves only that some station sent the receipt, so the frame still times out and is
-    /// retransmitted. Anybody can send a receipt without one, which only makes later frames ask for tags.
-    fn handle_custody_receipt(
-        &mut self,
-        link_tag: LinkTag,
-        tag: Option<ReceiptTag>,
-    ) -> Option<ReplyOutcome> {
-        let attempt_index = self.find_attempt(link_tag)?;
+    /// Starts a new run if the slots without tags are no longer `untagged_slots`, so that the other
+    /// slots' witnesses of it are valid.
+    fn separate_runs(&mut self, untagged_slots: u16) {
+        if untagged_slots != { self.clock.unproven_slots } {
+            self.close_run();
+            self.distrust_windows(self.next_index());
+        }
+    }
+
+    /// Anybody can send a receipt, so the frame still times out and is retransmitted. A receipt only lets
+    /// the sensor take samples that no run retains. That of an earlier frame version does not show that the
+    /// relay has the intact frame, and only makes later requests use version 3.
+    fn handle_custody_receipt(&mut self, code: LinkTag) -> Option<ReplyOutcome> {
+        let covering_index = (self.link.attempts.iter()).position(|attempt| {
+            attempt.state != AttemptState::Unused && { attempt.digest }
+                .get_receipt_code(attempt.link_tag)
+                == code
+        });
+        let attempt_index = covering_index.or_else(|| self.find_attempt(code))?;
         let attempt = self.link.attempts[attempt_index];
         if attempt.range_count > 0 {
             return None;
         }
-        let layout = self.config.layout();
-        let link_keys = self.memory.split(&layout).link_keys;
-        let is_authentic =
-            tag.is_some_and(|tag| tag.is_valid(link_keys, &attempt.digest, link_tag));
-        if !self.config.emulates_release_0_2 {
-            self.stream.set_flag(HAS_RECEIPT, true);
-            if !is_authentic {
-                return None;
-            }
-        }
+        self.stream.set_recent_receipt(true);
         // On a small radio a backlog takes many frames, possibly with no fresh one to reveal a failed origin.
         let avoids_origin = self.is_backlog_long() && self.config.has_small_radio();
         self.link.record_custody(attempt_index, avoids_origin);
-        let buffer = self.memory.split_mut(&layout).buffer;
-        self.buffer.set_flag(
-            buffer,
-            &layout,
-            (attempt.indices(), FLAG_IN_CUSTODY),
-            |_| {},
-        );
+        if covering_index.is_some() {
+            let layout = self.config.layout();
+            let (buffer, bytes) = self.split_queue();
+            buffer.set_flag(bytes, &layout, (attempt.indices(), FLAG_IN_CUSTODY), |_| {});
+        }
         Some(ReplyOutcome::CustodyReceipt)
     }
 
@@ -241,8 +245,8 @@ impl Sensor {
         self.buffer.block_count() > MAX_RANGE_BLOCKS.into()
     }
 
-    /// The slot's open window mixes tags of both generations and fails at the new holder; the
-    /// other slots still cover its readings.
+    /// The slot's open window mixes tags of both generations and fails at both holders, so the runs
+    /// around it need acks of their own.
     fn handle_rekey(
         &mut self,
         now: u64,
@@ -276,10 +280,8 @@ impl Sensor {
         let time_chain = &mut regions.time_chains[slot_index..=slot_index];
         advance_chains(time_chain, keys.time_period, self.time_period);
         self.rekey_chain = rekey_chain;
-        if !self.config.emulates_release_0_2 {
-            self.clock.record_rekey(slot);
-            self.stream.record_rekey();
-        }
+        self.clock.record_rekey(slot);
+        self.record_new_keys(slot);
         self.link.reset_slot(slot);
         self.link.resume();
         self.is_dirty = true;

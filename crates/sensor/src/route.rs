@@ -19,7 +19,8 @@ const MAX_PENALTY: u8 = 7;
 #[derive(Clone, Copy)]
 #[repr(Rust, packed)]
 pub(crate) struct Router {
-    failure_counts: [u8; MAX_SLOTS],
+    /// Four bits per slot, because the sensor's state is at its size limit.
+    failure_counts: u64,
     backoff_s: [u8; MAX_SLOTS],
     /// The slots of the last three valid acks, without their origins, whose own shares always come
     /// first. A dead or slow slot is in none.
@@ -31,7 +32,7 @@ pub(crate) struct Router {
 impl Router {
     pub const fn new() -> Self {
         Self {
-            failure_counts: [0; MAX_SLOTS],
+            failure_counts: 0,
             backoff_s: [0; MAX_SLOTS],
             recent_slots: [u16::MAX; 3],
             previous_origin: u8::MAX,
@@ -66,7 +67,7 @@ impl Router {
                 let bias = UNRESPONSIVE_SLOT_BIAS * (avoided_slots >> slot & 1) as u8;
                 // After its backoff an origin is probed, but not with a retransmission.
                 let is_probed = failure_count == 0 && self.backoff_s[slot] == 0;
-                let penalty = self.failure_counts[slot] * u8::from(!is_probed) + bias;
+                let penalty = self.get_failure_count(slot) * u8::from(!is_probed) + bias;
                 (slot == previous_origin, penalty.min(MAX_PENALTY), bias)
             };
             let slots =
@@ -77,16 +78,20 @@ impl Router {
         self.previous_origin
     }
 
+    fn get_failure_count(&self, slot: usize) -> u8 {
+        (self.failure_counts >> (4 * slot)) as u8 & 0x0f
+    }
+
     /// Records that a frame for `origin` was not saved.
     pub fn record_failure(&mut self, origin: u8) {
-        let failure_count = &mut self.failure_counts[usize::from(origin)];
-        self.backoff_s[usize::from(origin)] = (FIRST_BACKOFF_S << *failure_count).min(255) as u8;
-        *failure_count = (*failure_count + 1).min(MAX_PENALTY);
+        let failure_count = self.get_failure_count(origin.into());
+        self.backoff_s[usize::from(origin)] = (FIRST_BACKOFF_S << failure_count).min(255) as u8;
+        self.failure_counts += u64::from(failure_count < MAX_PENALTY) << (4 * origin);
     }
 
     /// Clears the failures of `origin`.
     pub fn record_success(&mut self, origin: u8) {
-        self.failure_counts[usize::from(origin)] = 0;
+        self.failure_counts &= !(0x0f << (4 * origin));
         self.backoff_s[usize::from(origin)] = 0;
     }
 
@@ -94,9 +99,8 @@ impl Router {
     pub fn record_ack(&mut self, origin: u8, valid_slots: u16, config: &SensorConfig) {
         // After an outage the failures say nothing about origins, and would keep each sensor at its
         // own for minutes, in batches of their own.
-        let failure_counts = &self.failure_counts[..config.quorum.slot_count()];
-        if !config.emulates_release_0_2 && failure_counts.iter().all(|count| *count > 1) {
-            (self.failure_counts, self.backoff_s) = ([0; MAX_SLOTS], [0; MAX_SLOTS]);
+        if (0..config.quorum.slot_count()).all(|slot| self.get_failure_count(slot) > 1) {
+            (self.failure_counts, self.backoff_s) = (0, [0; MAX_SLOTS]);
         }
         self.record_success(origin);
         // The first ack stands for all three, because a sensor that streams gets few. Its origin
@@ -105,7 +109,7 @@ impl Router {
         let has_spare_share = valid_slots.count_ones() as usize > config.quorum.size();
         let fast_slots = if has_spare_share { valid_slots } else { slots };
         self.recent_slots = match self.recent_slots {
-            [u16::MAX, ..] if !config.emulates_release_0_2 => [slots, fast_slots, fast_slots],
+            [u16::MAX, ..] => [slots, fast_slots, fast_slots],
             [first, second, _] => [slots, first, second],
         };
     }

@@ -2,22 +2,17 @@
 
 use pastnet_protocol::chain::advance_chains;
 use pastnet_protocol::{
-    BlockRef, Decimal, KEY_PERIOD_MS, MAX_PAYLOAD_BYTES, MAX_WINDOW_LENGTH, Payload, ReadingRef,
-    TAMPER_MARK, compute_slot_tags, get_time_period,
+    BlockRef, ClockError, Decimal, KEY_PERIOD_MS, MAX_PAYLOAD_BYTES, MAX_WINDOW_LENGTH, Payload,
+    ReadingRef, TAMPER_MARK, compute_slot_tags, get_time_period,
 };
 
-use crate::buffer::FLAG_ACKED;
-use crate::stream::AWAITS_KEY_PROOF;
+use crate::buffer::{Eviction, MAX_ENTRY_HEADER_BYTES};
+use crate::stream::{HAS_RECENT_ACK, IS_THINNING};
 use crate::thinning::SampleRate;
 use crate::{Error, Result, Sensor};
 
 /// A sample taken later than this after its grid point carries the present time instead.
 const MAX_SAMPLE_DELAY_MS: u64 = 1_000;
-/// The time from the ack of a key proof's blocks until the successors' recorded second has passed on
-/// the sensor's clock, which may be ahead.
-const KEY_PROOF_DELAY_MS: u64 = 3_000;
-/// Without that ack, the first sample is postponed by this time.
-const KEY_PROOF_TIMEOUT_MS: u64 = 30_000;
 /// The indices after this one are reserved for the blocks that close the last windows.
 const LAST_VALUE_INDEX: u32 = u32::MAX - 2 * MAX_WINDOW_LENGTH as u32;
 
@@ -28,6 +23,17 @@ pub struct TakenReading {
     pub timestamp_ms: u64,
 }
 
+/// Where a new block is kept.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Storage {
+    /// In a run and in the queue. Without space in the runs, as [`Self::BestEffort`].
+    Retained,
+    /// In the queue, and only while stations answer. It displaces only blocks in custody.
+    BestEffort,
+    /// In the free space of the queue.
+    Queued,
+}
+
 impl Sensor {
     /// The local time at which to call [`Self::take_sample`], or `None` while the sensor is
     /// synchronizing its clock or after its index counter is exhausted.
@@ -36,10 +42,10 @@ impl Sensor {
         Some(self.clock.to_local_time(self.next_sample_ms))
     }
 
-    /// Takes the scheduled sample and schedules the next. With a full buffer it evicts the oldest
-    /// blocks if they have custody receipts. Otherwise, and for most samples of a long outage, it
-    /// returns [`Error::BufferFull`] without consuming an index. The first reading at the full rate
-    /// reports the number of skipped samples.
+    /// Takes the scheduled sample and schedules the next. Most samples of a long outage are not retained
+    /// until their ack, and are taken only while stations give custody receipts. Otherwise this returns
+    /// [`Error::BufferFull`] without consuming an index. The first reading at the full rate reports the
+    /// number of skipped samples.
     pub fn take_sample(&mut self, now: u64, values: &[Option<Decimal>]) -> Result<TakenReading> {
         self.ensure_started(now);
         self.check_can_measure()?;
@@ -51,18 +57,23 @@ impl Sensor {
         }
         self.schedule_sample(timestamp_ms + 1);
         self.is_ack_urgent = false;
-        let result = match self.get_sample_rate(timestamp_ms) {
-            SampleRate::Full => self.append_values(now, timestamp_ms, values),
-            SampleRate::Thinned { is_due: true } => {
-                // The count would make each of these blocks a third larger.
+        let get_payload_bytes =
+            || Payload::encode(ClockError::UNKNOWN, 0, values).map_or(0, |payload| payload.len());
+        let rate = self.get_sample_rate(timestamp_ms, get_payload_bytes);
+        self.stream.set_flag(IS_THINNING, rate != SampleRate::Full);
+        let result = match rate {
+            SampleRate::Full => self.append_values(now, timestamp_ms, values, Storage::Retained),
+            SampleRate::Thinned { is_due } => {
+                let storage = if is_due {
+                    Storage::Retained
+                } else {
+                    Storage::BestEffort
+                };
+                // The count would double the size of each of these readings.
                 let skipped_count = core::mem::take(&mut self.skipped_count);
-                let result = self.append_values(now, timestamp_ms, values);
+                let result = self.append_values(now, timestamp_ms, values, storage);
                 self.count_skipped_samples(skipped_count.into());
                 result
-            }
-            SampleRate::Thinned { is_due: false } => {
-                self.count_skipped_samples(1);
-                Err(Error::BufferFull)
             }
         };
         if self.config.erases_keys_ahead && self.clock.is_known {
@@ -77,7 +88,12 @@ impl Sensor {
         self.ensure_started(now);
         self.check_can_measure()?;
         self.is_ack_urgent = !(self.stream.record_burst_reading(now) && self.can_stream_bursts());
-        self.append_values(now, self.clock.get_estimate_ms(now), values)
+        self.append_values(
+            now,
+            self.clock.get_estimate_ms(now),
+            values,
+            Storage::Retained,
+        )
     }
 
     /// Whether any reading with `channel_count` channels can be taken now without skipping or
@@ -85,10 +101,19 @@ impl Sensor {
     pub fn can_take_reading(&self, channel_count: usize) -> bool {
         let layout = self.config.layout();
         let max_payload_bytes = (7 + 11 * channel_count).min(MAX_PAYLOAD_BYTES);
-        let max_entry_bytes = 11 + max_payload_bytes + layout.get_witness_bytes(self.next_index());
-        let used_bytes = usize::from(self.buffer.used_bytes);
-        self.check_can_measure().is_ok()
-            && used_bytes + max_entry_bytes <= self.get_buffer_capacity()
+        let max_entry_bytes = MAX_ENTRY_HEADER_BYTES
+            + max_payload_bytes
+            + layout.get_witness_bytes(self.next_index());
+        let max_run_bytes = self.get_run_overhead_bytes() as usize + max_payload_bytes;
+        let can_retain = usize::from(self.runs.used_bytes) + max_run_bytes
+            <= self.get_run_capacity()
+            && self.get_used_bytes() + max_run_bytes + max_entry_bytes
+                <= self.get_buffer_capacity();
+        // Only further blocks release the runs of the newest readings.
+        let needs_block = self.buffer.block_count() == 0
+            && self.stream.has_flag(HAS_RECENT_ACK)
+            && !self.has_unproven_runs();
+        self.check_can_measure().is_ok() && (can_retain || needs_block)
     }
 
     /// Starts a planned shutdown: emits blocks without values until every reading has all its
@@ -109,9 +134,14 @@ impl Sensor {
         self.next_index() > LAST_VALUE_INDEX
     }
 
-    /// Whether the sensor still waits for its first ack before it marks readings `clock_unknown`.
+    /// Whether the sensor takes no reading yet, because it waits for the time or proves new keys.
     pub fn is_synchronizing(&self) -> bool {
-        (self.clock.is_waiting() && !self.config.emulates_release_0_2)
+        self.awaits_clock() || self.awaits_key_proof()
+    }
+
+    /// Whether the sensor still waits for its first ack before it marks readings `clock_unknown`.
+    pub(crate) fn awaits_clock(&self) -> bool {
+        self.clock.is_waiting()
             || !(self.clock.is_known || self.link.has_synchronization_failed(&self.config))
     }
 
@@ -139,7 +169,7 @@ impl Sensor {
 
     /// The earliest timestamp that keeps the order of the readings and has a time key.
     pub(crate) fn get_earliest_timestamp_ms(&self) -> u64 {
-        (self.buffer.back.timestamp_ms).max(u64::from(self.time_period) * KEY_PERIOD_MS)
+        (self.buffer.back.timestamp_ms.get()).max(u64::from(self.time_period) * KEY_PERIOD_MS)
     }
 
     fn count_skipped_samples(&mut self, count: u64) {
@@ -153,18 +183,16 @@ impl Sensor {
         now: u64,
         timestamp_ms: u64,
         values: &[Option<Decimal>],
+        storage: Storage,
     ) -> Result<TakenReading> {
         if values.is_empty() {
             return Err(Error::NoChannels);
         }
-        self.stream.set_flag(AWAITS_KEY_PROOF, false);
-        let result = self.append_block(now, timestamp_ms, values);
+        let result = self.append_block(now, timestamp_ms, values, storage);
         match result {
             Ok(_) => {
                 self.skipped_count = 0;
-                let is_deferred = self.buffer.back.is_deferring
-                    && self.config.layout().can_defer(self.next_index() - 1);
-                self.open_block_count = self.config.window_length - u8::from(!is_deferred);
+                self.open_block_count = self.config.window_length - 1;
                 self.is_closing = self.is_exhausted();
                 self.emit_closing_blocks(now);
             }
@@ -175,7 +203,7 @@ impl Sensor {
     }
 
     pub(crate) fn emit_closing_blocks(&mut self, now: u64) {
-        if !self.has_closing_blocks() || self.is_synchronizing() {
+        if !self.has_closing_blocks() || self.awaits_clock() {
             return;
         }
         let estimate_ms = self.clock.get_estimate_ms(now);
@@ -185,68 +213,12 @@ impl Sensor {
         self.append_closing_blocks(now, estimate_ms);
     }
 
-    /// Makes the first sample verifiable by the quorum whose ack ends the synchronization, since the
-    /// keys of the other slots may still be missing. After a rekey message, closing blocks end the windows
-    /// that hold tags of retired keys, and give each successor a valid witness. A successor vouches for
-    /// earlier readings only after `k + 1` other slots, so after `f` messages the sample waits for that.
-    pub(crate) fn emit_key_proof_blocks(&mut self, now: u64, was_synchronizing: bool) {
-        if !self.clock.is_known {
-            return;
-        }
-        let applied_count = self.stream.take_rekey_count();
-        let is_unused = self.next_index() == 0;
-        // A state that was issued after a replacement has its keys, but the successor still has a message.
-        let rekey_count = match is_unused {
-            true => self.key_epoch(),
-            false => applied_count.into(),
-        };
-        let needs_delay = rekey_count >= self.config.quorum.f.into();
-        let has_mixed_windows = rekey_count > 0 && !is_unused;
-        let estimate_ms = self.clock.get_estimate_ms(now);
-        if !was_synchronizing
-            || !(needs_delay || has_mixed_windows)
-            || self.is_closing
-            || self.config.emulates_release_0_2
-            || (self.config.erases_keys_ahead && estimate_ms < self.get_earliest_timestamp_ms())
-            || self.check_can_measure().is_err()
-        {
-            return;
-        }
-        self.open_block_count = 2 * self.config.window_length - 1;
-        self.append_closing_blocks(now, estimate_ms);
-        self.open_block_count = self.open_block_count.min(self.config.window_length);
-        self.is_ack_urgent = true;
-        if needs_delay {
-            self.stream.set_flag(AWAITS_KEY_PROOF, true);
-            self.schedule_sample(estimate_ms + KEY_PROOF_TIMEOUT_MS);
-        }
-    }
-
-    /// The least time by which the first sample will follow the awaited ack of a key proof, or 0 if the
-    /// sensor awaits none.
-    pub fn get_key_proof_delay_ms(&self) -> u64 {
-        match self.stream.has_flag(AWAITS_KEY_PROOF) {
-            true => u64::from(self.config.clock_tolerance_ms) + KEY_PROOF_DELAY_MS,
-            false => 0,
-        }
-    }
-
-    /// Schedules the first sample once the blocks of [`Self::emit_key_proof_blocks`] are acked.
-    pub(crate) fn finish_key_proof(&mut self, now: u64) {
-        if !self.stream.has_flag(AWAITS_KEY_PROOF) {
-            return;
-        }
-        let block_count = 2 * u32::from(self.config.window_length) - 1;
-        let first_index = self.next_index().saturating_sub(block_count);
-        if (self.iter_buffer()).all(|entry| entry.index < first_index || entry.has_flag(FLAG_ACKED))
-        {
-            self.schedule_sample(self.clock.get_estimate_ms(now) + self.get_key_proof_delay_ms());
-            self.stream.set_flag(AWAITS_KEY_PROOF, false);
-        }
-    }
-
     pub(crate) fn append_closing_blocks(&mut self, now: u64, timestamp_ms: u64) {
-        while self.open_block_count > 0 && self.append_block(now, timestamp_ms, &[]).is_ok() {
+        while self.open_block_count > 0
+            && self
+                .append_block(now, timestamp_ms, &[], Storage::Queued)
+                .is_ok()
+        {
             self.open_block_count -= 1;
         }
     }
@@ -261,6 +233,7 @@ impl Sensor {
         now: u64,
         timestamp_ms: u64,
         values: &[Option<Decimal>],
+        storage: Storage,
     ) -> Result<TakenReading> {
         let index = self.next_index();
         let timestamp_ms = timestamp_ms.max(self.get_earliest_timestamp_ms());
@@ -276,27 +249,25 @@ impl Sensor {
         };
         self.advance_time_chains(timestamp_ms);
 
-        let (layout, capacity) = (self.config.layout(), self.get_buffer_capacity());
-        let is_deferring = !values.is_empty() && self.needs_deferral();
+        let run_offset = self.allocate_block(&reading, storage)?;
+
+        let layout = self.config.layout();
         let regions = self.memory.split_mut(&layout);
-        let entry_bytes = self.buffer.get_entry_bytes(&reading, &layout, is_deferring);
-        let has_space = usize::from(self.buffer.used_bytes) + entry_bytes <= capacity;
-        let free_bytes = entry_bytes + regions.buffer.len() - capacity;
-        // A closing block carries no data, so it never justifies an eviction.
-        if !has_space
-            && (values.is_empty() || !self.buffer.release(regions.buffer, &layout, free_bytes))
-        {
-            return Err(Error::BufferFull);
-        }
         let witness_length = usize::from(layout.witness_length);
         let unproven_slots = self.clock.unproven_slots;
         let accumulate = |slot: usize, tag: u128| {
             if unproven_slots >> slot & 1 != 0 {
                 return;
             }
-            let accumulator = &mut regions.accumulators[slot * witness_length..][..witness_length];
-            for (byte, tag_byte) in accumulator.iter_mut().zip(tag.to_le_bytes()) {
-                *byte ^= tag_byte;
+            let run_witnesses = run_offset.map(|offset| &mut regions.buffer[offset..]);
+            for witnesses in [Some(&mut *regions.accumulators), run_witnesses]
+                .into_iter()
+                .flatten()
+            {
+                let witness = &mut witnesses[slot * witness_length..][..witness_length];
+                for (byte, tag_byte) in witness.iter_mut().zip(tag.to_le_bytes()) {
+                    *byte ^= tag_byte;
+                }
             }
         };
         let sensor = self.config.sensor;
@@ -308,16 +279,12 @@ impl Sensor {
             accumulate,
         );
         advance_chains(regions.index_chains, index, index + 1);
-        let due_slots = match is_deferring && layout.can_defer(index) {
-            true => 0..0,
-            false => layout.get_due_slots(index),
-        };
+        let due_slots = layout.get_due_slots(index);
         let witnesses = &mut regions.accumulators[usize::from(due_slots.start) * witness_length..]
             [..due_slots.len() * witness_length];
         self.buffer.push(
-            regions.buffer,
+            &mut regions.buffer[self.runs.used_bytes.into()..],
             BlockRef { reading, witnesses },
-            is_deferring,
         );
         witnesses.fill(0);
         self.is_dirty = true;
@@ -325,6 +292,44 @@ impl Sensor {
             index,
             timestamp_ms,
         })
+    }
+
+    /// Makes space in the queue for the block of `reading`. If that is retained, adds it to a run and
+    /// returns the offset of the run's witnesses in the buffer.
+    fn allocate_block(
+        &mut self,
+        reading: &ReadingRef<'_>,
+        storage: Storage,
+    ) -> Result<Option<usize>> {
+        let retention = (storage == Storage::Retained)
+            .then(|| self.prepare_retention(reading))
+            .filter(|retention| retention.get_used_bytes() <= self.get_run_capacity());
+        let is_answered = self.stream.has_recent_receipt() || self.stream.has_flag(HAS_RECENT_ACK);
+        let eviction = match retention {
+            // The witnesses of the largest layouts can leave no space for any run.
+            None if storage == Storage::Queued || self.runs.used_bytes == 0 => Eviction::Never,
+            None if !(is_answered && reading.has_values()) => return Err(Error::BufferFull),
+            _ if self.has_unretained_blocks => Eviction::Never,
+            None => Eviction::InCustody,
+            Some(_) => Eviction::Any,
+        };
+        let layout = self.config.layout();
+        let run_bytes = (retention.as_ref()).map_or(self.runs.used_bytes.into(), |retention| {
+            retention.get_used_bytes()
+        });
+        let queue_bytes =
+            usize::from(self.buffer.used_bytes) + self.buffer.get_entry_bytes(reading, &layout);
+        let missing_bytes = (run_bytes + queue_bytes).saturating_sub(self.get_buffer_capacity());
+        if missing_bytes > 0 {
+            let (buffer, bytes) = self.split_queue();
+            let evicted = (buffer.release(bytes, &layout, (missing_bytes, eviction)))
+                .ok_or(Error::BufferFull)?;
+            if !evicted.is_empty() {
+                self.runs.first_evicted_index = evicted.start.min(self.runs.first_evicted_index);
+                self.distrust_windows(evicted.end);
+            }
+        }
+        Ok(retention.map(|retention| self.store_retention(&retention)))
     }
 
     fn advance_time_chains(&mut self, timestamp_ms: u64) {
@@ -365,9 +370,9 @@ impl Sensor {
         let period_end_ms = period_start_ms + KEY_PERIOD_MS;
         let is_waiting_for_key = self.config.erases_keys_ahead
             && self.has_closing_blocks()
-            && self.buffer.back.timestamp_ms < period_start_ms
+            && self.buffer.back.timestamp_ms.get() < period_start_ms
             && self.buffer.block_count() == 0
-            && !self.is_synchronizing();
+            && !self.awaits_clock();
         let timeout_ms = if is_waiting_for_key {
             period_start_ms
         } else if self.time_period == u32::MAX || self.is_tampered() {

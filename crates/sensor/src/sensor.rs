@@ -10,6 +10,7 @@ use crate::buffer::{Buffer, BufferEntry, Context};
 use crate::clock::Clock;
 use crate::link::Link;
 use crate::memory::{MEMORY_BYTES, Memory, REASSEMBLY_BYTES, get_secret_bytes};
+use crate::runs::Runs;
 use crate::stream::Stream;
 use crate::tamper::TamperState;
 use crate::{Error, MAX_STATE_BYTES, Result, SensorConfig, tamper};
@@ -34,6 +35,11 @@ pub struct Sensor {
     pub(crate) config: SensorConfig,
     pub(crate) memory: Memory,
     pub(crate) buffer: Buffer,
+    pub(crate) runs: Runs,
+    /// Whether the queue may hold readings of earlier firmware, which no run retains.
+    pub(crate) has_unretained_blocks: bool,
+    /// The bitmap of the slots whose new keys have not been in an acked witness yet.
+    pub(crate) unproved_key_slots: u16,
     pub(crate) rekey_chain: RekeyChain,
     /// The position of the time chains. That of the index chains is `buffer.back.next_index`.
     pub(crate) time_period: u32,
@@ -97,6 +103,7 @@ impl Sensor {
         for (link_key, secret) in regions.link_keys.iter_mut().zip(secrets.slot_secrets) {
             *link_key = secret.derive_link_key(config.sensor).0;
         }
+        sensor.unproved_key_slots = sensor.get_initial_unproved_slots();
         Ok(sensor)
     }
 
@@ -105,6 +112,9 @@ impl Sensor {
         config: SensorConfig::new(SensorId(0), Quorum { f: 1, k: 0 }, 10_000),
         memory: Memory([0; MEMORY_BYTES]),
         buffer: Buffer::new(Context::new(0)),
+        runs: Runs::EMPTY,
+        has_unretained_blocks: false,
+        unproved_key_slots: 0,
         rekey_chain: RekeyChain {
             key: [0; 16],
             key_epoch: 0,
@@ -178,7 +188,9 @@ impl Sensor {
     pub fn handle_timeout(&mut self, now: u64) {
         self.ensure_started(now);
         self.advance_link(now);
+        self.advance_pause(now);
         self.erase_time_keys(now);
+        self.emit_key_proof(now);
         self.emit_closing_blocks(now);
     }
 
@@ -189,6 +201,7 @@ impl Sensor {
         }
         let deadline = self.link.get_next_deadline().unwrap_or(u64::MAX);
         (deadline.min(self.get_next_key_timeout()))
+            .min(self.get_pause_timeout())
             .min(self.get_stream_timeout())
             .min(self.get_transmit_timeout())
     }
@@ -226,14 +239,15 @@ impl Sensor {
         self.rekey_chain.key_epoch
     }
 
-    /// The number of blocks from the oldest unacked one to the newest.
+    /// The number of blocks in the queue, from the oldest unacked one to the newest. Runs may retain
+    /// earlier readings.
     pub fn buffered_block_count(&self) -> u32 {
         self.buffer.block_count()
     }
 
     /// Whether the buffer is empty and every reading with values has all its witnesses.
     pub fn is_drained(&self) -> bool {
-        self.buffer.block_count() == 0 && self.open_block_count == 0
+        self.buffer.block_count() == 0 && self.open_block_count == 0 && self.runs.used_bytes == 0
     }
 
     /// The current keys of `slot`, as anyone who opens the device would find them.
@@ -280,7 +294,18 @@ impl Sensor {
             .for_each(|entry| use_block(entry.to_block(&mut scratch)));
     }
 
-    /// The bytes that buffered blocks may take.
+    /// The bytes of the runs and the block queue.
+    pub(crate) fn get_used_bytes(&self) -> usize {
+        usize::from(self.runs.used_bytes + self.buffer.used_bytes)
+    }
+
+    /// The bookkeeping of the block queue, and the memory from its start.
+    pub(crate) fn split_queue(&mut self) -> (&mut Buffer, &mut [u8]) {
+        let bytes = self.memory.split_mut(&self.config.layout()).buffer;
+        (&mut self.buffer, &mut bytes[self.runs.used_bytes.into()..])
+    }
+
+    /// The bytes that the runs and the block queue may take.
     pub(crate) fn get_buffer_capacity(&self) -> usize {
         let layout = self.config.layout();
         let is_armed = self.config.has_tamper_input && !self.is_tampered();
@@ -291,12 +316,12 @@ impl Sensor {
 
     /// Whether the reassembly buffer is needed, and free of blocks from an earlier configuration.
     pub(crate) fn can_reassemble(&self) -> bool {
-        self.config.has_small_radio()
-            && usize::from(self.buffer.used_bytes) <= self.get_buffer_capacity()
+        self.config.has_small_radio() && self.get_used_bytes() <= self.get_buffer_capacity()
     }
 
     pub(crate) fn iter_buffer(&self) -> impl Iterator<Item = BufferEntry<'_>> + Clone {
         let layout = self.config.layout();
-        self.buffer.iter(self.memory.split(&layout).buffer, layout)
+        let bytes = &self.memory.split(&layout).buffer[self.runs.used_bytes.into()..];
+        self.buffer.iter(bytes, layout)
     }
 }

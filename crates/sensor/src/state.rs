@@ -5,20 +5,24 @@ use crc::{CRC_32_ISCSI, Crc};
 use pastnet_protocol::bytes::{ByteReader, ByteWriter};
 use pastnet_protocol::{MAX_TIMESTAMP_MS, Quorum, RekeyChain, SensorId};
 
-use crate::buffer::{Buffer, Context};
+use crate::buffer::{Buffer, Context, Milliseconds};
 use crate::memory::{MEMORY_BYTES, get_secret_bytes};
+use crate::runs::{Runs, validate_runs};
 use crate::tamper::TamperState;
 use crate::{Error, Result, Sensor, SensorConfig};
 
 /// The limit on both the size of a [`Sensor`] in memory and its stored form.
 pub const MAX_STATE_BYTES: usize = 4_096;
 
-/// Version 2 lacks the last field. Version 1 also lacks the two before it and the last four settings.
-const VERSION: u8 = 3;
-/// Version 3 in [`TamperState::RelativeService`]. Released firmware cannot load it, and no exported
-/// state has it.
+const VERSION: u8 = 5;
+/// A state that needs none of the last [`RUN_FIELD_COUNT`] fields, such as a new sensor's, has this version,
+/// so that released firmware loads it. Version 2 also lacks the field before them, and version 1 the two
+/// before that and the last four settings.
+const RELEASED_VERSION: u8 = 3;
+/// Version 3 in [`TamperState::RelativeService`].
 const RELATIVE_SERVICE_VERSION: u8 = 4;
-const FIELD_COUNT: usize = 30;
+const FIELD_COUNT: usize = 35;
+const RUN_FIELD_COUNT: usize = 5;
 const CHECKSUM_BYTES: usize = 4;
 const _: () = assert!(1 + FIELD_COUNT * 10 + 16 + MEMORY_BYTES + CHECKSUM_BYTES <= MAX_STATE_BYTES);
 /// Each stored state reserves this many attempt counter values, so a retransmission needs no write.
@@ -77,8 +81,8 @@ impl Sensor {
             config.duty_cycle_permille.into(),
             config.has_tamper_input.into(),
             front.next_index.into(),
-            front.timestamp_ms,
-            front.interval_ms,
+            front.timestamp_ms.get(),
+            front.interval_ms.get(),
             front.first_byte.into(),
             self.time_period.into(),
             self.skipped_count.into(),
@@ -89,17 +93,25 @@ impl Sensor {
             self.service_end_period.into(),
             self.is_tampered().into(),
             front.is_deferring.into(),
+            (self.tamper_state == TamperState::RelativeService).into(),
+            self.runs.used_bytes.into(),
+            self.runs.unproven_end_index.into(),
+            self.has_unretained_blocks.into(),
+            self.unproved_key_slots.into(),
         ];
-        let used_bytes = get_secret_bytes(&config.layout()) + usize::from(self.buffer.used_bytes);
+        let used_bytes = get_secret_bytes(&config.layout()) + self.get_used_bytes();
         let mut header = [0; 1 + FIELD_COUNT * 10];
         let mut writer = ByteWriter::new(&mut header);
-        writer.write_u8(match self.tamper_state {
-            TamperState::RelativeService => RELATIVE_SERVICE_VERSION,
-            TamperState::Intact | TamperState::Tampered => VERSION,
-        });
-        fields
-            .into_iter()
-            .for_each(|field| writer.write_varint(field));
+        let fits_released_version = self.is_drained()
+            && self.runs.unproven_end_index <= self.next_index()
+            && self.tamper_state != TamperState::RelativeService
+            && self.unproved_key_slots == self.get_initial_unproved_slots();
+        let (version, field_count) = match fits_released_version {
+            true => (RELEASED_VERSION, FIELD_COUNT - RUN_FIELD_COUNT),
+            false => (VERSION, FIELD_COUNT),
+        };
+        writer.write_u8(version);
+        (fields[..field_count].iter()).for_each(|field| writer.write_varint(*field));
         let mut checksum = CHECKSUM.digest();
         for bytes in [
             writer.written(),
@@ -125,7 +137,7 @@ impl Sensor {
         let (bytes, checksum) = bytes.split_last_chunk().ok_or(Error::CorruptState)?;
         match bytes.split_first() {
             _ if CHECKSUM.checksum(bytes).to_le_bytes() != *checksum => Err(Error::CorruptState),
-            Some((&version @ 1..=RELATIVE_SERVICE_VERSION, fields)) => self
+            Some((&version @ 1..=VERSION, fields)) => self
                 .read_fields(ByteReader::new(fields), version)
                 .map_err(|_| Error::CorruptState),
             Some((&version, _)) => Err(Error::UnsupportedStateVersion(version)),
@@ -137,8 +149,8 @@ impl Sensor {
         let config = read_config(&mut reader, version)?;
         let mut front = Context {
             next_index: reader.read_varint()?,
-            timestamp_ms: reader.read_varint()?,
-            interval_ms: reader.read_varint()?,
+            timestamp_ms: Milliseconds::new(reader.read_varint()?),
+            interval_ms: Milliseconds::new(reader.read_varint()?),
             first_byte: reader.read_varint()?,
             is_deferring: false,
         };
@@ -153,15 +165,30 @@ impl Sensor {
             _ => (reader.read_varint()?, reader.read_u8()? != 0),
         };
         front.is_deferring = version >= 3 && reader.read_u8()? != 0;
+        let mut runs = Runs {
+            first_evicted_index: 0,
+            ..Runs::EMPTY
+        };
+        let mut is_service_relative = version == RELATIVE_SERVICE_VERSION;
+        let mut added_fields = None;
+        if version == VERSION {
+            is_service_relative = reader.read_u8()? != 0;
+            runs.used_bytes = reader.read_varint()?;
+            runs.unproven_end_index = reader.read_varint()?;
+            added_fields = Some((reader.read_u8()? != 0, reader.read_varint()?));
+        }
         let rekey_chain = RekeyChain {
             key_epoch,
             key: reader.read_array()?,
         };
         let memory = reader.remaining();
         reader.read_bytes(get_secret_bytes(&config.layout()))?;
+        let run_bytes = reader.read_bytes(runs.used_bytes.into())?;
         let buffer = Buffer::restore(front, reader.remaining(), &config.layout())
             .filter(|buffer| {
-                memory.len() <= MEMORY_BYTES && buffer.back.timestamp_ms <= MAX_TIMESTAMP_MS
+                memory.len() <= MEMORY_BYTES
+                    && validate_runs(run_bytes, config.layout())
+                    && buffer.back.timestamp_ms.get() <= MAX_TIMESTAMP_MS
             })
             .ok_or(Error::CorruptState)?;
         self.reset(config, buffer, rekey_chain);
@@ -172,11 +199,21 @@ impl Sensor {
         self.save_count = save_count;
         self.attempt = attempt;
         self.service_end_period = service_end_period;
-        self.tamper_state = match version {
-            _ if is_tampered => TamperState::Tampered,
-            RELATIVE_SERVICE_VERSION => TamperState::RelativeService,
-            _ => TamperState::Intact,
+        self.tamper_state = match (is_tampered, is_service_relative) {
+            (true, _) => TamperState::Tampered,
+            (false, true) => TamperState::RelativeService,
+            (false, false) => TamperState::Intact,
         };
+        self.runs = runs;
+        (self.has_unretained_blocks, self.unproved_key_slots) =
+            added_fields.unwrap_or_else(|| (!self.is_drained(), self.get_initial_unproved_slots()));
+        if !self.has_unproven_runs() {
+            self.runs.first_evicted_index = u32::MAX;
+        }
+        // The open run may lack the tags of slots that had no time proof.
+        if self.unproved_key_slots != 0 {
+            self.close_run();
+        }
         Ok(())
     }
 }
@@ -199,7 +236,6 @@ fn read_config(reader: &mut ByteReader<'_>, version: u8) -> Result<SensorConfig>
         spreading_factor: 0,
         duty_cycle_permille: 0,
         has_tamper_input: false,
-        emulates_release_0_2: false,
     };
     if version == 1 {
         let defaults = SensorConfig::new(config.sensor, config.quorum, config.sample_period_ms);

@@ -13,12 +13,16 @@ pub(crate) const MIN_FRAME_INTERVAL_MS: u64 = 5_000;
 const RECORDED_ORIGINS: u32 = u32::BITS / 4;
 /// A block has been acked since the restart.
 pub(crate) const HAS_ACKED_BLOCK: u8 = 1;
-/// A custody receipt, authentic or not, has arrived since the buffer was last empty.
-pub(crate) const HAS_RECEIPT: u8 = 2;
-/// The first sample waits for the ack of the closing blocks that prove new keys.
-pub(crate) const AWAITS_KEY_PROOF: u8 = 4;
-/// The bits of `Stream::flags` from this one upwards count the rekey messages that await a key proof.
-const REKEY_COUNT_SHIFT: u32 = 3;
+/// An ack has arrived, and requests have not been failing since.
+pub(crate) const HAS_RECENT_ACK: u8 = 2;
+/// The sensor takes no reading until `next_sample_ms`, because of a key proof.
+pub(crate) const IS_PAUSED: u8 = 4;
+/// The last sample was thinned, or none has been taken since the restart.
+pub(crate) const IS_THINNING: u8 = 8;
+/// The bits of `Stream::flags` from this one upwards count the requests for which a receipt is recent.
+const RECEIPT_CREDIT_SHIFT: u32 = 4;
+/// With 40% loss each way, this many requests in a row get no receipt once in a thousand times.
+const RECEIPT_CREDIT: u8 = 15;
 
 /// What a repetition needs besides the sensor's other state.
 #[derive(Clone, Copy)]
@@ -30,8 +34,6 @@ pub(crate) enum NewestFrame {
         is_retry: bool,
         is_retransmission: bool,
     },
-    /// A fragmented request in an outage, whose second copy is due.
-    FirstCopy,
 }
 
 #[derive(Clone, Copy)]
@@ -48,7 +50,7 @@ pub(crate) struct Stream {
     pub newest_frame: NewestFrame,
     /// The local time of the last reading off the grid, in seconds modulo 2^16.
     burst_reading_s: u16,
-    /// One byte for the flags and the rekey count, because the sensor's state is at its size limit.
+    /// One byte for the flags and the receipt credit, because the sensor's state is at its size limit.
     flags: u8,
 }
 
@@ -60,7 +62,7 @@ impl Stream {
         loss_countdown: 0,
         newest_frame: NewestFrame::Streamed { block_count: 0 },
         burst_reading_s: u16::MAX / 2,
-        flags: 0,
+        flags: IS_THINNING,
     };
 
     pub fn has_flag(&self, flag: u8) -> bool {
@@ -71,15 +73,19 @@ impl Stream {
         self.flags = self.flags & !flag | (flag * u8::from(is_set));
     }
 
-    pub fn record_rekey(&mut self) {
-        self.flags = (self.flags.checked_add(1 << REKEY_COUNT_SHIFT)).unwrap_or(self.flags);
+    /// Whether one of the last [`RECEIPT_CREDIT`] requests got a custody receipt.
+    pub fn has_recent_receipt(&self) -> bool {
+        self.flags >> RECEIPT_CREDIT_SHIFT > 0
     }
 
-    /// Returns the number of [`Self::record_rekey`] calls, at most 31, and resets it.
-    pub fn take_rekey_count(&mut self) -> u8 {
-        let rekey_count = self.flags >> REKEY_COUNT_SHIFT;
-        self.flags &= (1 << REKEY_COUNT_SHIFT) - 1;
-        rekey_count
+    pub fn set_recent_receipt(&mut self, is_recent: bool) {
+        let credit = RECEIPT_CREDIT * u8::from(is_recent);
+        self.flags =
+            self.flags & ((1 << RECEIPT_CREDIT_SHIFT) - 1) | credit << RECEIPT_CREDIT_SHIFT;
+    }
+
+    pub fn record_request(&mut self) {
+        self.flags -= u8::from(self.has_recent_receipt()) << RECEIPT_CREDIT_SHIFT;
     }
 
     /// Records the frame of the blocks at `indices`, to be repeated at `repeat_at` while losses last.

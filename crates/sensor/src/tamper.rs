@@ -4,6 +4,7 @@ use pastnet_protocol::{KEY_PERIOD_MS, MAX_CHANNELS, TAMPER_MARK, WindowLayout};
 use zeroize::Zeroize;
 
 use crate::buffer::FLAG_ACKED;
+use crate::sampling::Storage;
 use crate::{Error, Result, Sensor};
 
 const SERVICE_MS: u64 = 3_600_000;
@@ -53,9 +54,15 @@ impl Sensor {
         self.stream.truncate(self.next_index().saturating_sub(1));
         // This also frees the reserved bytes.
         self.tamper_state = TamperState::Tampered;
+        self.close_run();
         self.append_closing_blocks(now, timestamp_ms);
         self.skipped_count = TAMPER_MARK;
-        let result = self.append_block(now, timestamp_ms, &[None; MAX_CHANNELS][..channel_count]);
+        let result = self.append_block(
+            now,
+            timestamp_ms,
+            &[None; MAX_CHANNELS][..channel_count],
+            Storage::Queued,
+        );
         self.open_block_count = self.config.window_length - 1;
         self.append_closing_blocks(now, timestamp_ms);
         // The keys go even if a buffer that was filled without the reserve had no room.
@@ -109,14 +116,15 @@ impl Sensor {
     }
 
     /// The index from which blocks must not be sent yet. The event taints what arrives after it, so
-    /// it waits until the earlier blocks are acked. A custody receipt does not say when they arrive.
+    /// it waits until the earlier blocks and runs are acked. A custody receipt does not say when they arrive.
     pub(crate) fn get_withheld_index(&self) -> u32 {
         let event_index = self
             .next_index()
             .saturating_sub(self.config.window_length.into());
         let is_waiting = self.is_tampered()
-            && (self.iter_buffer())
-                .any(|entry| entry.index < event_index && !entry.has_flag(FLAG_ACKED));
+            && (self.has_unproven_runs()
+                || (self.iter_buffer())
+                    .any(|entry| entry.index < event_index && !entry.has_flag(FLAG_ACKED)));
         if is_waiting { event_index } else { u32::MAX }
     }
 }

@@ -13,7 +13,8 @@ use crate::Sensor;
 use crate::buffer::{BufferEntry, FLAG_ACKED, FLAG_IN_CUSTODY};
 use crate::link::{Attempt, AttemptKind};
 use crate::route::ORIGIN_TURN_MS;
-use crate::stream::{HAS_ACKED_BLOCK, HAS_RECEIPT, MIN_FRAME_INTERVAL_MS, NewestFrame};
+use crate::runs::StoredRun;
+use crate::stream::{HAS_ACKED_BLOCK, HAS_RECENT_ACK, MIN_FRAME_INTERVAL_MS, NewestFrame};
 
 /// A frame is repeated at least this long after its first transmission, and up to 40% later.
 const REPEAT_DELAY_MS: u32 = 1_250;
@@ -63,11 +64,17 @@ impl RequestTimer {
     }
 }
 
-/// The blocks that a frame starts with and may at most hold.
+/// The blocks that a frame starts with and may at most hold. A backlog without blocks is a run.
 struct FrameBlocks {
     first_index: u32,
     max_block_count: u8,
     is_backlog: bool,
+}
+
+impl FrameBlocks {
+    fn is_run(&self) -> bool {
+        self.is_backlog && self.max_block_count == 0
+    }
 }
 
 impl Sensor {
@@ -85,9 +92,6 @@ impl Sensor {
         self.advance_link(now);
         if now < self.get_airtime_release_time() {
             return None;
-        }
-        if let Some(transmission) = self.send_second_copy(now, output) {
-            return Some(transmission);
         }
         let is_repeat_due = now >= self.stream.repeat_at;
         let selection = self.select_blocks(now);
@@ -114,6 +118,9 @@ impl Sensor {
     pub(crate) fn advance_link(&mut self, now: u64) {
         self.link.advance(now);
         self.clock.advance_wait(now);
+        if self.link.is_failing() {
+            self.stream.set_flag(HAS_RECENT_ACK, false);
+        }
         if self.link.is_failing() && self.can_assume_delivery(now) {
             if !self.link.has_active_attempt() {
                 self.stream.extend(self.unsent_index);
@@ -133,13 +140,15 @@ impl Sensor {
         self.config.spreading_factor != 0
             && self.config.blocks_per_ack > 1
             && self.buffer.block_count() <= MAX_RANGE_BLOCKS.into()
+            && !self.has_unproven_runs()
             && now < self.get_idle_time()
             && !self.is_closing
     }
 
     /// The local time from which the next sample is overdue.
     fn get_idle_time(&self) -> u64 {
-        (self.clock).to_local_time(self.buffer.back.timestamp_ms + 2 * self.config.sample_period_ms)
+        (self.clock)
+            .to_local_time(self.buffer.back.timestamp_ms.get() + 2 * self.config.sample_period_ms)
     }
 
     /// The local time at which the newest block is sent again to get the stream acked, because no
@@ -190,7 +199,6 @@ impl Sensor {
         let config = &self.config;
         (2..=config.max_blocks_per_frame).contains(&config.blocks_per_ack)
             && usize::from(config.max_frame_bytes) >= MAX_FRAME_BYTES
-            && !config.emulates_release_0_2
     }
 
     /// The local time until which the unsent blocks wait, if they closely follow a streamed block.
@@ -215,7 +223,7 @@ impl Sensor {
     /// that start together would otherwise ask for all their acks together.
     fn get_blocks_per_ack(&self) -> u32 {
         let block_count = u32::from(self.config.blocks_per_ack);
-        let is_first = !(self.stream.has_flag(HAS_ACKED_BLOCK) || self.config.emulates_release_0_2);
+        let is_first = !self.stream.has_flag(HAS_ACKED_BLOCK);
         let block_count =
             block_count - u32::from(is_first) * (self.config.sensor.number() % block_count);
         // On a small radio, a request with the largest block of a short window would take two packets.
@@ -226,7 +234,7 @@ impl Sensor {
             - u32::from(
                 is_next_larger
                     && self.config.has_small_radio()
-                    && self.can_defer()
+                    && self.config.layout().has_double_windows()
                     && block_count > 3,
             )
     }
@@ -241,7 +249,10 @@ impl Sensor {
             && selection.max_block_count > 0
             && self.config.min_blocks_per_frame == 1
             && usize::from(self.buffer.used_bytes) < self.get_stream_capacity()
-            && !(self.is_ack_urgent || self.is_closing || self.is_tampered())
+            && !(self.is_ack_urgent
+                || self.is_closing
+                || self.is_tampered()
+                || self.has_unproven_runs())
             && !(self.link.is_retrying() || self.clock.needs_synchronization())
     }
 
@@ -257,10 +268,8 @@ impl Sensor {
         let indices = self.unsent_index..self.next_index();
         let origin = self.choose_origin(now, indices.len() > 1, 0);
         let frame = self.encode_streamed_frame(indices.clone(), origin, output);
-        let factor = 1 + u32::from(self.config.emulates_release_0_2);
-        let delay_ms = (self.charge_airtime(now, &output[..frame.length]))
-            .max(factor * REPEAT_DELAY_MS)
-            + factor * 2 * u32::from(frame.link_tag[0]);
+        let delay_ms = (self.charge_airtime(now, &output[..frame.length])).max(REPEAT_DELAY_MS)
+            + 2 * u32::from(frame.link_tag[0]);
         self.unsent_index = indices.end;
         self.stream.push(indices, origin, now + u64::from(delay_ms));
         Transmission {
@@ -308,7 +317,6 @@ impl Sensor {
                 });
                 (frame?, None)
             }
-            NewestFrame::FirstCopy => return None,
         };
         self.charge_airtime(now, &output[..frame.length]);
         Some(Transmission {
@@ -360,7 +368,10 @@ impl Sensor {
                 && self.next_index() - first_index > MAX_REGULAR_BLOCKS);
         let failed_slots = self.link.get_failed_backlog_slots(first_index);
         let mut origin = self.choose_origin(now, is_burst, failed_slots);
-        if selection.max_block_count == 0 && self.clock.needs_time_proof(&self.config) {
+        if selection.max_block_count == 0
+            && !selection.is_run()
+            && self.clock.needs_time_proof(&self.config)
+        {
             // The holders of the unproven slots may not run yet.
             let (slot_count, unproven_slots) = (
                 self.config.quorum.slot_count() as u8,
@@ -373,8 +384,7 @@ impl Sensor {
         let is_retransmission = selection.max_block_count == 0 || first_index < self.unsent_index;
         // A challenge that queues for longer than the clock tolerance gets no shares, and a sensor that
         // closes takes no further reading.
-        let may_skip_challenge = self.is_closing
-            && !(self.clock.needs_synchronization() || self.config.emulates_release_0_2);
+        let may_skip_challenge = self.is_closing && !self.clock.needs_synchronization();
         let has_challenge =
             self.clock.needs_challenge(now) && !selection.is_backlog && !may_skip_challenge;
         if is_retransmission || has_challenge {
@@ -388,7 +398,7 @@ impl Sensor {
         .take(selection.max_block_count.into())
         .take_while(|entry| entry.index < withheld_index && self.is_pending(entry))
         .count() as u8;
-        let has_range = first_index == self.stream.end_index;
+        let has_range = first_index == self.stream.end_index && !selection.is_run();
         let planned_attempt = Attempt {
             sent_at: now,
             first_index,
@@ -401,6 +411,7 @@ impl Sensor {
             origin,
             kind: match (has_challenge, selection.is_backlog) {
                 (true, _) => AttemptKind::Challenge,
+                (false, true) if selection.is_run() => AttemptKind::Run,
                 (false, true) => AttemptKind::Backlog,
                 (false, false) => AttemptKind::Fresh,
             },
@@ -410,16 +421,17 @@ impl Sensor {
             self.link.is_retrying() || (selection.is_backlog && self.link.is_backlog_failing());
         let (frame, attempt) =
             self.encode_request(&planned_attempt, is_retry, is_retransmission, output);
-        self.unsent_index = self.unsent_index.max(attempt.indices().end);
+        if !selection.is_run() {
+            self.unsent_index = self.unsent_index.max(attempt.indices().end);
+        }
+        self.stream.record_request();
         let window_ms = self.charge_airtime(now, &output[..frame.length]);
-        let is_lossy = self.stream.is_lossy() && !self.config.emulates_release_0_2;
+        let is_lossy = self.stream.is_lossy();
         (self.link).start_attempt(attempt, window_ms, is_lossy, &self.config);
         // A timeout can take a quarter of the 60 s in which a reading should verify.
         let may_repeat = self.config.spreading_factor == 0
             && frame.length <= MAX_REPEATED_REQUEST_BYTES
-            && !(selection.is_backlog
-                || self.link.is_failing()
-                || self.config.emulates_release_0_2);
+            && !(selection.is_backlog || self.link.is_failing());
         let repeat_at = match may_repeat {
             true => now + u64::from(REPEAT_DELAY_MS + 2 * u32::from(frame.link_tag[0])),
             false => u64::MAX,
@@ -431,49 +443,11 @@ impl Sensor {
             },
             repeat_at,
         );
-        if self.needs_second_copy(&attempt, frame.length) {
-            self.stream.newest_frame = NewestFrame::FirstCopy;
-        }
         Transmission {
             length: frame.length,
             is_retransmission,
             streamed_index: None,
         }
-    }
-
-    /// Whether `attempt` is a fragmented frame that needs a custody receipt, which a relay gives only
-    /// for the second reassembly of a block. LoRa lacks the airtime for a copy.
-    fn needs_second_copy(&self, attempt: &Attempt, frame_bytes: usize) -> bool {
-        self.link.is_down()
-            && frame_bytes > self.config.max_frame_bytes.into()
-            && self.config.spreading_factor == 0
-            && !self.config.emulates_release_0_2
-            && (self.iter_buffer()).any(|entry| {
-                attempt.indices().contains(&entry.index) && !entry.has_flag(FLAG_IN_CUSTODY)
-            })
-    }
-
-    /// Sends the blocks of a [`NewestFrame::FirstCopy`] again without waiting for its timeout. The copy is
-    /// a new request, because relays drop an identical frame.
-    fn send_second_copy(
-        &mut self,
-        now: u64,
-        output: &mut [u8; MAX_FRAME_BYTES],
-    ) -> Option<Transmission> {
-        if !matches!(self.stream.newest_frame, NewestFrame::FirstCopy) {
-            return None;
-        }
-        let transmission = self.link.cancel_outage_attempt().map(|attempt| {
-            let selection = FrameBlocks {
-                first_index: attempt.first_index,
-                max_block_count: attempt.block_count,
-                is_backlog: false,
-            };
-            self.request_ack(now, &selection, output)
-        });
-        // The second copy is not repeated.
-        (self.stream).schedule_repetition(NewestFrame::Streamed { block_count: 0 }, u64::MAX);
-        transmission
     }
 
     /// Encodes as many blocks of `attempt` as fit. Returns the frame, and the attempt that awaits its ack.
@@ -502,16 +476,39 @@ impl Sensor {
                 range: range_digest.map(RangeDigest::to_range),
                 is_retry,
                 needs_fragments: self.can_reassemble(),
-                needs_receipt_tag: self.needs_receipt_tag(attempt),
+                needs_receipt_tag: false,
             }),
         };
-        let mut writer = FrameWriter::new(output, header);
+        let link_key = self.get_link_key(attempt.origin);
+        let is_sent = |stored: &StoredRun<'_>| stored.first_index() == first_index;
+        if attempt.kind == AttemptKind::Run
+            && let Some(stored) = self.iter_runs().find(is_sent)
+        {
+            let frame = FrameWriter::write_run(output, header, &stored.run, &link_key);
+            let (digest, link_tag) = (frame.digest, frame.link_tag);
+            return (
+                frame,
+                Attempt {
+                    digest,
+                    link_tag,
+                    ..*attempt
+                },
+            );
+        }
+        // Only a frame that a relay is likely to spool needs version 3, which earlier relays drop.
+        let mut writer = match self.stream.has_recent_receipt()
+            && attempt.block_count > 0
+            && attempt.range_count == 0
+        {
+            true => FrameWriter::new_version_3(output, header),
+            false => FrameWriter::new(output, header),
+        };
         writer.set_max_length(self.config.max_frame_bytes.into());
         let block_count = (self.iter_buffer())
             .filter(|entry| (first_index..indices.end).contains(&entry.index))
             .take_while(|entry| writer.push(entry.to_block(&mut [0; MAX_PAYLOAD_BYTES])))
             .count() as u8;
-        let frame = writer.finish(&self.get_link_key(attempt.origin));
+        let frame = writer.finish(&link_key);
         let attempt = Attempt {
             digest: range_digest.map_or(frame.digest, |range| range.bind_frame(&frame.digest)),
             link_tag: frame.link_tag,
@@ -519,15 +516,6 @@ impl Sensor {
             ..*attempt
         };
         (frame, attempt)
-    }
-
-    /// Whether a relay is likely to spool the frame of `attempt`. Other frames save the request's byte.
-    fn needs_receipt_tag(&self, attempt: &Attempt) -> bool {
-        let is_long_backlog = attempt.kind == AttemptKind::Backlog && self.is_backlog_long();
-        (self.stream.has_flag(HAS_RECEIPT) || is_long_backlog)
-            && attempt.block_count > 0
-            && attempt.range_count == 0
-            && !self.config.emulates_release_0_2
     }
 
     /// Charges `frame` to the duty cycle. Returns the time until the end of its last receive
@@ -579,12 +567,12 @@ impl Sensor {
             is_backlog,
         };
         // LoRa lacks the airtime for separate frames.
-        let has_priorities = self.config.spreading_factor == 0 && !self.config.emulates_release_0_2;
+        let has_priorities = self.config.spreading_factor == 0;
         // An empty frame synchronizes the clock.
         let synchronization = (self.clock.needs_synchronization()
             && !self.link.has_active_attempt())
         .then(|| select(0, 0, false));
-        if has_priorities && self.is_synchronizing() {
+        if has_priorities && self.awaits_clock() {
             return synchronization;
         }
         if self.clock.needs_time_proof(&self.config) && self.link.has_time_request_capacity() {
@@ -613,6 +601,14 @@ impl Sensor {
         if let Some(entry) = fresh_entry.filter(|entry| !self.is_batching(now, entry.index)) {
             return Some(select(entry.index, max_block_count, false));
         }
+        // While no station answers, blocks are the smaller probes.
+        let may_send_run = (self.stream.has_flag(HAS_RECENT_ACK)
+            || pending_entries.clone().next().is_none() && !self.link.has_active_attempt())
+            && !(self.clock.needs_synchronization() || self.link.has_run_in_flight())
+            && self.link.has_backlog_capacity();
+        if may_send_run && let Some(first_index) = self.find_due_run() {
+            return Some(select(first_index, 0, true));
+        }
         if let Some(entry) = old_entry {
             // While requests fail, any frame that goes unanswered extends their backoff.
             let is_backlog = !self.link.is_failing() && !self.clock.needs_synchronization();
@@ -635,7 +631,7 @@ impl Sensor {
         first_index >= self.unsent_index
             && ((is_too_short && !self.is_closing)
                 || self.get_burst_frame_time().is_some_and(|time| now < time))
-            && usize::from(self.buffer.used_bytes) < self.get_buffer_capacity() / 2
+            && self.get_used_bytes() < self.get_buffer_capacity() / 2
             && !self.is_tampered()
     }
 }

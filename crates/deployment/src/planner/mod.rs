@@ -6,6 +6,7 @@ mod cells;
 mod load;
 mod radio;
 mod report;
+mod window_cost;
 
 use std::collections::{BTreeMap, HashMap};
 

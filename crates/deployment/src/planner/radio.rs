@@ -281,7 +281,7 @@ impl RadioPlan {
 }
 
 /// The mean size of a frame whose values take two bytes each.
-fn estimate_frame_bytes(config: &SensorConfig, channel_count: usize) -> usize {
+pub(super) fn estimate_frame_bytes(config: &SensorConfig, channel_count: usize) -> usize {
     let payload_bytes = match channel_count {
         1 => 3,
         _ => 3 + 4 * channel_count,

@@ -36,6 +36,8 @@ pub(crate) use self::series::repair::RepairBudget;
 pub(crate) use self::series::resolved::{
     MAX_TESTIMONY_BYTES, MAX_TESTIMONY_READINGS, ResolvedLeaves,
 };
+use self::series::runs::RunBudget;
+pub(crate) use self::series::runs::list_run_rows;
 pub(crate) use self::series::testimony::SignerScope;
 pub(crate) use self::series::uncertified::{FORK_MARKER, encode_uncertified_leaves};
 use self::series::vouch::UnsignedVouches;
@@ -98,6 +100,7 @@ pub(crate) struct CellState {
     counters: Counters,
     quotas: Quotas,
     reputation: Reputation,
+    run_budget: RunBudget,
     row_count: usize,
     /// Rows with a certificate and no seal.
     certified_count: usize,
@@ -133,6 +136,7 @@ impl Ledger {
             counters: Counters::default(),
             quotas: Quotas::default(),
             reputation: Reputation::default(),
+            run_budget: RunBudget::default(),
             row_count: 0,
             certified_count: 0,
             raised_quota: 0,

@@ -24,10 +24,11 @@ pub struct Receipts {
 impl Receipts {
     /// Prepares the receipt of a `frame` that the spool has just taken, with a tag if there is a `key`.
     ///
-    /// A relay cannot tell whether fragments belong together. A tag covers all bytes, so the sensor can.
-    /// Without one, only the second reassembly of a block gets a receipt.
+    /// A relay cannot tell whether fragments belong together. A tag covers all bytes, as does any receipt
+    /// of version 3, so the sensor can. Otherwise only the second reassembly of a block gets a receipt.
     pub fn add_receipt(&mut self, sender: Sender, frame: &Frame<'_>, key: Option<CustodyKey>) {
-        let is_confirmed = !sender.is_reassembled || self.record_reassembly(frame);
+        let is_confirmed =
+            frame.is_version_3() || !sender.is_reassembled || self.record_reassembly(frame);
         let mut receipt = [0; MAX_REPLY_BYTES];
         let length = match key {
             Some(key) => encode_tagged_receipt(frame, &key, &mut receipt),

@@ -3,8 +3,8 @@
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{SlotId, is_certified};
 use pastnet_protocol::{
-    BlockRef, Frame, FrameDigest, MAX_SLOTS, RangeDigest, Share, WindowLayout, compute_digests,
-    compute_shares,
+    BlockRef, Frame, FrameDigest, MAX_SLOTS, RangeDigest, Run, Share, WindowLayout,
+    compute_digests, compute_shares,
 };
 use pastnet_storage::Leaf;
 
@@ -16,7 +16,7 @@ use super::{MIN_CHALLENGE, SPOOL_REFUSAL};
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S};
 use crate::clock::MAX_CLOCK_OFFSET_MS;
 use crate::context::{Actions, SlotIo};
-use crate::ledger::{Admission, Arrival, Ledger, Row, RowAccess, Series, Source};
+use crate::ledger::{Admission, Arrival, Ledger, Row, RowAccess, Series, Source, list_run_rows};
 use crate::message::{CellMessage, SaveBatch};
 use crate::packed::{iterate_items, push_item};
 use crate::store::{LogRecord, Store, push_stored_block};
@@ -253,6 +253,7 @@ impl Saver {
         let is_valid = self.decode_frame(frame, layout, arrival.stored_s);
         if is_valid {
             self.drop_sealed_blocks(store, series, None);
+            self.attach_run(store.ledger(), series, frame);
             (store.ledger_mut()).admit_blocks(sensor, &mut self.blocks, None, now_ms);
         }
         is_valid
@@ -302,6 +303,9 @@ impl Saver {
                 && self.decode_frame(frame, series.layout(), arrival.stored_s)
                 && self.drop_sealed_blocks(store, series, Some(SlotId(frame.origin())))
         });
+        if let Some(series) = store.ledger().get_series(sensor).filter(|_| is_valid) {
+            self.attach_run(store.ledger(), series, frame);
+        }
         let limit = Some(MAX_PER_ORIGIN_AND_INDEX);
         match is_valid {
             true => (store.ledger_mut()).admit_blocks(sensor, &mut self.blocks, limit, now_ms),
@@ -346,10 +350,27 @@ impl Saver {
     fn decode_frame(&mut self, frame: &Frame<'_>, layout: WindowLayout, stored_s: u32) -> bool {
         let source = Source::Origin(SlotId(frame.origin()));
         self.blocks.clear();
+        if let Some(bytes) = frame.run_bytes() {
+            let run = Run::parse(bytes, &layout).ok();
+            (self.blocks).extend(
+                run.iter()
+                    .flat_map(|run| list_run_rows(run, source, stored_s)),
+            );
+            return run.is_some() && frame.origin() < layout.slot_count;
+        }
         let push_block = |BlockRef { reading, witnesses }| {
             (self.blocks).push(Row::new(reading, Some(witnesses), source, stored_s))
         };
         frame.decode_blocks(&layout, push_block).is_ok()
+    }
+
+    /// Makes one of `self.blocks` the carrier of the run in `frame`, if that has one.
+    fn attach_run(&mut self, ledger: &Ledger, series: &Series, frame: &Frame<'_>) {
+        if let Some(Ok(run)) =
+            (frame.run_bytes()).map(|bytes| Run::parse_header(bytes, &series.layout()))
+        {
+            series.attach_run(&run, &mut self.blocks, ledger.rules());
+        }
     }
 
     /// Removes the decoded blocks whose readings were pruned into a segment. Returns false if that
@@ -391,6 +412,10 @@ impl Saver {
         if let Some(spent_bytes) = spent_bytes {
             *spent_bytes += cost_bytes.max(MIN_LOOKUP_BYTES);
         }
+        // A run can span days of segments. Its readings at closed indices are sealed unless a thief forked them.
+        (self.blocks).retain(|block| {
+            block.witnesses().is_some() || block.timestamp_ms < page.until_ms || !is_pruned(block)
+        });
         let mut leaves = page.sealed;
         leaves.extend(page.uncertified);
         drop_blocks(&mut self.blocks, &leaves);

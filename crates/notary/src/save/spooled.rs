@@ -1,7 +1,7 @@
 //! Converts spooled frames to streamed ones, which are shorter in a list and need no shares.
 
 use pastnet_protocol::{
-    BlockRef, Frame, FrameHeader, FrameMode, FrameWriter, GapCheck, LinkTag, MAX_FRAME_BYTES,
+    BlockRef, Frame, FrameHeader, FrameMode, FrameWriter, GapCheck, LinkTag, MAX_FRAME_BYTES, Run,
 };
 
 use crate::context::Context;
@@ -9,13 +9,19 @@ use crate::ledger::{Ledger, OrphanAction, Series};
 
 /// Passes the blocks of the authentic `frame` to `use_frame`. One frame suffices unless `frame` is full.
 pub fn remove_request(ledger: &Ledger, frame: &Frame<'_>, use_frame: impl FnMut(&Frame<'_>)) {
-    if let Some((series, blocks)) = decode_blocks(ledger, frame) {
+    if let Some(series) = ledger.get_series(frame.sensor())
+        && let Some(Ok(run)) = (frame.run_bytes()).map(|bytes| Run::parse(bytes, &series.layout()))
+    {
+        let (mut buffer, header) = ([0; MAX_FRAME_BYTES], create_header(frame, frame.origin()));
+        let length = FrameWriter::write_run(&mut buffer, header, &run, series.link_key()).length;
+        Frame::parse(&buffer[..length]).iter().for_each(use_frame);
+    } else if let Some((series, blocks)) = decode_blocks(ledger, frame) {
         encode_frames(series, frame, frame.origin(), &blocks, use_frame);
     }
 }
 
 /// Passes to `use_frame` the blocks to store of a `frame` whose link tag this slot cannot check. Returns
-/// false if the relay must offer the frame again.
+/// false if the relay must offer the frame again. A run is dropped, because its sensor keeps it until an ack.
 pub fn convert_orphaned_frame(
     context: &Context<'_>,
     ledger: &Ledger,
@@ -47,6 +53,16 @@ fn decode_blocks<'a, 'b>(
     Some((series, blocks))
 }
 
+fn create_header(source: &Frame<'_>, origin: u8) -> FrameHeader {
+    FrameHeader {
+        sensor: source.sensor(),
+        origin,
+        key_epoch: source.key_epoch(),
+        mode: FrameMode::Streamed(GapCheck(0)),
+        ..FrameHeader::default()
+    }
+}
+
 fn encode_frames(
     series: &Series,
     source: &Frame<'_>,
@@ -54,13 +70,7 @@ fn encode_frames(
     mut blocks: &[BlockRef<'_>],
     mut use_frame: impl FnMut(&Frame<'_>),
 ) {
-    let header = FrameHeader {
-        sensor: source.sensor(),
-        origin,
-        key_epoch: source.key_epoch(),
-        mode: FrameMode::Streamed(GapCheck(0)),
-        ..FrameHeader::default()
-    };
+    let header = create_header(source, origin);
     let mut buffer = [0; MAX_FRAME_BYTES];
     while !blocks.is_empty() {
         let mut writer = FrameWriter::new(&mut buffer, header);

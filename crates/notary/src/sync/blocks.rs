@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_evidence::read::LeafColumns;
 use pastnet_evidence::{LeafRef, LeafWriter, UNCERTIFIED, is_valid_reading};
-use pastnet_protocol::SensorId;
+use pastnet_protocol::{Run, SensorId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
@@ -12,7 +12,7 @@ use self::BlockClass::{Recent, Volatile, Witnessed};
 use super::reconciler::*;
 use crate::Result;
 use crate::context::SlotIo;
-use crate::ledger::{Admission, IndexRange, RepairBudget, Row, Series, Source};
+use crate::ledger::{Admission, IndexRange, RepairBudget, Row, Series, Source, list_run_rows};
 use crate::message::{Block, decode_value, encode_value};
 use crate::packed::{MAX_EXPANDED_BYTES, compress, decompress, iterate_items, push_item};
 use crate::store::{LogRecord, push_stored_block};
@@ -85,6 +85,24 @@ fn store_blocks<'a>(
             _ => is_stale || ledger.has_spare_repair_capacity(slot, block.sensor),
         };
         let witness_bytes = series.layout().get_witness_bytes(block.reading.index);
+        let run = (block
+            .witnesses
+            .filter(|bytes| series.layout().is_run(bytes)))
+        .and_then(|bytes| Run::parse(bytes, &series.layout()).ok());
+        if let Some(run) = run.filter(|run| is_expected && !series.has_run(run)) {
+            rows = list_run_rows(&run, Source::Repair(slot), arrival.stored_s);
+            rows.retain(|row| !series.is_pruned(row.reading()));
+            series.attach_run(&run, &mut rows, ledger.rules());
+            let (logged_rows, limit) = (rows.clone(), Some(max_per_index));
+            if ledger.admit_blocks(block.sensor, &mut rows, limit, arrival.monotonic_ms)
+                == Admission::Stored
+            {
+                (logged_rows.iter())
+                    .for_each(|row| push_stored_block(&mut record, block.sensor, row));
+                stored_count += 1;
+            }
+            continue;
+        }
         // A block that `is_pruned` is useless, but a stale disk may have acked it.
         if !is_expected
             || (block.witnesses).is_some_and(|witnesses| witnesses.len() != witness_bytes)

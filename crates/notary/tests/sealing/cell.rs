@@ -347,6 +347,7 @@ impl TestCell {
             if self.is_sampling
                 && self.sampled_sensors.contains(&number)
                 && self.now_ms.is_multiple_of(1000)
+                && !self.sensors[number].is_synchronizing()
             {
                 let value = Decimal::new((self.now_ms / 1000 % 97) as i64, 1);
                 self.sensors[number]

@@ -13,7 +13,7 @@ use pastnet_protocol::{
     BlockRef, Decimal, FrameHeader, FrameWriter, LinkKey, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES,
     ReadingRef, Reply, ReplyBody, SensorId, StationId, split_datagram,
 };
-use pastnet_sensor::{ReplyOutcome, Sensor};
+use pastnet_sensor_0_5::{MAX_STATE_BYTES, ReplyOutcome, Sensor};
 use pastnet_storage::MemoryFileSystem;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -22,6 +22,13 @@ use crate::captured::{MISSING_VALUE, SENSOR};
 use crate::cell::{CELL, STATION_COUNT, Station, TestCell};
 use crate::replacement::{put_records, revoke_retiring_station};
 use crate::{create_replacement, start_cell};
+
+/// Returns the `issued` state in the firmware of release 0.5, which alone needs custody keys.
+fn load_released_firmware(mut issued: pastnet_sensor::Sensor) -> Sensor {
+    let mut state = [0; MAX_STATE_BYTES];
+    let length = issued.save_state(&mut state);
+    Sensor::load_state(&state[..length]).unwrap()
+}
 
 /// The sensors of a test cell use the first live station.
 const RELAY: usize = 0;
@@ -49,7 +56,7 @@ fn assert_every_reading_sealed(cell: &mut TestCell) {
     cell.is_sampling = false;
     cell.run_for(120_000);
     let sealed = cell.read_segments(RELAY, true);
-    let list_readings = |(sensor, number): (&Sensor, u32)| {
+    let list_readings = |(sensor, number): (&pastnet_sensor::Sensor, u32)| {
         (0..sensor.next_index()).map(move |index| (SensorId::new(CELL, number), index))
     };
     let taken = cell.sensors.iter().zip(0..).flat_map(list_readings);
@@ -310,10 +317,12 @@ impl OutsideRelay {
         let id = (registry.list_stations().map(|station| station.id))
             .find(|it| registry.get_slot(sensor_id.cell(), *it).is_none())
             .unwrap();
-        let mut sensor = (provisioned
-            .issuer
-            .issue_state(registry, sensor_id, start_ms))
-        .unwrap();
+        let mut sensor = load_released_firmware(
+            (provisioned
+                .issuer
+                .issue_state(registry, sensor_id, start_ms))
+            .unwrap(),
+        );
         sensor.set_clock(start_ms, start_ms, 1);
         let (data, now) = (
             MemoryFileSystem::new(0),
@@ -528,7 +537,8 @@ fn assert_fragmented_frame_gets_a_receipt(is_member: bool) {
     };
     let data = Arc::new(MemoryFileSystem::new(0));
     let mut relay = Node::open(config, Arc::new(keys), data, now).unwrap();
-    let mut sensor = (provisioned.issuer.issue_state(registry, id, start_ms)).unwrap();
+    let mut sensor =
+        load_released_firmware((provisioned.issuer.issue_state(registry, id, start_ms)).unwrap());
     sensor.set_clock(start_ms, start_ms, 1);
     let values = [Some(Decimal::new(i64::MAX / 2, 0)); 8];
     sensor.take_reading(now.wall_ms, &values).unwrap();

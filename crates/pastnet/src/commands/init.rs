@@ -132,6 +132,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if let Some(plan) = &radio_plan {
         println!("{plan}\n");
     }
+    if let Some(cost) = RadioPlan::describe_window_cost(&spec, radio_plan.as_ref()) {
+        println!("{cost}\n");
+    }
     if arguments.dry_run {
         println!("{}", PlanReport::preview(&spec)?);
         eprintln!("Dry run: nothing was written.");

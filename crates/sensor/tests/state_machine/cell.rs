@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_protocol::{
     BlockDigest, BlockRef, CustodyKey, Frame, FrameMode, GapCheck, MAX_REPLY_BYTES, Payload,
-    RangeDigest, ReadingRef, STATED_TIME_UNIT_MS, SlotSecret, compute_share, encode_ack,
+    RangeDigest, ReadingRef, Run, STATED_TIME_UNIT_MS, SlotSecret, compute_share, encode_ack,
     encode_custody_receipt, encode_gap_report, encode_tagged_receipt,
 };
 use pastnet_sensor::SensorConfig;
@@ -30,6 +30,10 @@ pub struct MockCell {
     pub config: SensorConfig,
     pub secrets: Vec<SlotSecret>,
     pub blocks: BTreeMap<u32, StoredBlock>,
+    /// The timestamp and the payload of each reading of a block or a run.
+    pub readings: BTreeMap<u32, (u64, Vec<u8>)>,
+    /// The Unix time at which each run was first stored.
+    pub runs: BTreeMap<Vec<u8>, u64>,
     /// The Unix time at which each block was first stored.
     pub stored_at_ms: BTreeMap<u32, u64>,
     pub dead_slots: u16,
@@ -59,6 +63,8 @@ impl MockCell {
                 .map(|slot| SlotSecret([slot as u8; 32]))
                 .collect(),
             blocks: BTreeMap::new(),
+            readings: BTreeMap::new(),
+            runs: BTreeMap::new(),
             stored_at_ms: BTreeMap::new(),
             dead_slots: 0,
             slow_slots: 0,
@@ -72,6 +78,16 @@ impl MockCell {
         }
     }
 
+    fn store_reading(&mut self, reading: ReadingRef<'_>) {
+        let stored = (reading.timestamp_ms, reading.payload.to_vec());
+        let index = reading.index;
+        assert_eq!(
+            *self.readings.entry(index).or_insert(stored.clone()),
+            stored,
+            "index {index} was reused"
+        );
+    }
+
     /// Panics if the sensor issues two blocks under one index.
     pub fn handle_frame(&mut self, wall_ms: u64, datagram: &[u8]) -> Option<Vec<u8>> {
         let frame = Frame::parse(datagram).unwrap();
@@ -80,14 +96,21 @@ impl MockCell {
             let length = forge_reply(&frame, &mut reply);
             return Some(reply[..length].to_vec());
         }
-        let get_link_key =
-            |slot: u8| self.secrets[usize::from(slot)].derive_link_key(frame.sensor());
+        let secrets = self.secrets.clone();
+        let get_link_key = |slot: u8| secrets[usize::from(slot)].derive_link_key(frame.sensor());
         if self.dead_slots >> frame.origin() & 1 != 0
             || !frame.verify_link_tag(&get_link_key(frame.origin()))
         {
             return None;
         }
+        let run =
+            (frame.run_bytes()).map(|bytes| Run::parse(bytes, &self.config.layout()).unwrap());
+        if let Some(run) = run {
+            self.runs.entry(run.as_bytes().to_vec()).or_insert(wall_ms);
+            run.for_each_reading(|reading| self.store_reading(reading));
+        }
         let result = frame.decode_blocks(&self.config.layout(), |block| {
+            self.store_reading(block.reading);
             let stored = StoredBlock {
                 timestamp_ms: block.reading.timestamp_ms,
                 payload: block.reading.payload.to_vec(),
@@ -101,7 +124,7 @@ impl MockCell {
             );
             self.stored_at_ms.entry(index).or_insert(wall_ms);
         });
-        result.unwrap();
+        assert!(result.is_ok() || run.is_some());
 
         let range = frame.ack_request().range;
         let prior_count = match frame.mode() {
@@ -137,11 +160,11 @@ impl MockCell {
             None => frame.digest(),
         };
         let mut reply = [0; MAX_REPLY_BYTES];
-        let is_backlog =
-            !frame.is_empty() && self.blocks[&first_index].timestamp_ms + 60_000 < wall_ms;
+        let is_backlog = !frame.is_empty() && self.readings[&first_index].0 + 60_000 < wall_ms;
         let is_origin_spooling = self.spooling_slots >> frame.origin() & 1 != 0;
         if self.is_spooling || is_origin_spooling || (self.spools_backlog && is_backlog) {
             if datagram.len() > self.config.max_frame_bytes.into()
+                && !frame.is_version_3()
                 && self.reassembled_indices.insert(first_index)
             {
                 return None;
@@ -176,7 +199,7 @@ impl MockCell {
         Some(reply[..length].to_vec())
     }
 
-    /// For each index that `slot` can vouch for, the time at which its window was complete.
+    /// For each index that `slot` can vouch for, the time at which its window or its run was complete.
     /// `first_index` is the sensor's first.
     pub fn list_vouch_times(&self, slot: u8, first_index: u32) -> BTreeMap<u32, u64> {
         let (layout, sensor) = (self.config.layout(), self.config.sensor);
@@ -216,6 +239,21 @@ impl MockCell {
                     .max()
                     .unwrap();
                 times.extend(window.map(|index| (index, complete_ms)));
+            }
+        }
+        for (bytes, &stored_ms) in &self.runs {
+            let run = Run::parse(bytes, &layout).unwrap();
+            let mut cursor = self.secrets[usize::from(slot)].derive_cursor(sensor);
+            let (mut xor, mut indices) = (0, Vec::new());
+            run.for_each_reading(|reading| {
+                xor ^= cursor.compute_tag(slot, sensor, &reading).unwrap();
+                indices.push(reading.index);
+            });
+            if layout.truncate_tag(xor) == run.get_witness(slot, &layout) {
+                for index in indices {
+                    let time_ms = times.entry(index).or_insert(stored_ms);
+                    *time_ms = stored_ms.min(*time_ms);
+                }
             }
         }
         times

@@ -58,12 +58,16 @@ pub fn create_harnesses(count: u32) -> impl Iterator<Item = Harness> {
     })
 }
 
+pub type ValueSource = fn(u64) -> Vec<Option<Decimal>>;
+
 pub struct Harness {
     pub sensor: Sensor,
     pub cell: MockCell,
     pub rng: SmallRng,
     pub wall_ms: u64,
     pub is_sampling: bool,
+    /// The values of the sample at a Unix time, instead of [`get_value`].
+    pub read_values: Option<ValueSource>,
     pub loss: f64,
     pub reply_delay_ms: u64,
     /// The rate error of the sensor's monotonic clock.
@@ -110,6 +114,7 @@ impl Harness {
             rng: SmallRng::seed_from_u64(0),
             wall_ms: START_MS,
             is_sampling: true,
+            read_values: None,
             loss: 0.0,
             reply_delay_ms: 120,
             drift_ppm: 0,
@@ -198,7 +203,7 @@ impl Harness {
         self.sensor
             .handle_datagram(self.get_now(), datagram, |index| {
                 assert!(
-                    self.cell.blocks.contains_key(&index),
+                    self.cell.readings.contains_key(&index),
                     "index {index} is acked but not stored"
                 );
                 self.acked.insert(index);
@@ -302,10 +307,11 @@ impl Harness {
             let now = self.get_now();
             self.sensor.handle_timeout(now);
             if sample_time.is_some_and(|time| time <= now) {
-                match self
-                    .sensor
-                    .take_sample(now, &[get_value(self.sensor.next_index())])
-                {
+                let values = (self.read_values).map_or_else(
+                    || vec![get_value(self.sensor.next_index())],
+                    |read| read(self.wall_ms),
+                );
+                match self.sensor.take_sample(now, &values) {
                     Ok(reading) => self.record_reading(reading),
                     Err(Error::BufferFull) => self.skipped_count += 1,
                     Err(error) => panic!("{error}"),
@@ -331,10 +337,7 @@ impl Harness {
             .map(|slot| self.cell.list_vouch_times(slot, self.first_index))
             .collect();
         let get_delay = |reading: &TakenReading| {
-            assert_eq!(
-                self.cell.blocks[&reading.index].timestamp_ms,
-                reading.timestamp_ms
-            );
+            assert_eq!(self.cell.readings[&reading.index].0, reading.timestamp_ms);
             let mut times: Vec<_> = vouch_times
                 .iter()
                 .filter_map(|times| times.get(&reading.index))

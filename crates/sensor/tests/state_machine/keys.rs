@@ -22,7 +22,7 @@ fn used_keys_leave_the_stored_state_even_while_samples_are_skipped() {
     let mut harness = Harness::new();
     harness.run_for(1_000);
     harness.loss = 1.0;
-    for _ in 0..300 {
+    for _ in 0..2_400 {
         let (index, [index_keys, time_keys]) =
             (harness.sensor.next_index(), list_chain_keys(&harness));
         assert!(is_in_flash(&harness, &index_keys[0]) && is_in_flash(&harness, &time_keys[0]));
@@ -307,6 +307,51 @@ fn first_sample_after_one_rekey_message_per_frame_has_a_quorum_of_usable_witness
                 witnesses.len() >= 5 && independent_count >= 3,
                 "{replacement_count} replacements after {earlier_ms} ms, jam of {jam_ms} ms: {witnesses:?}"
             );
+        }
+    }
+}
+
+#[test]
+fn spare_sensor_takes_no_reading_before_its_key_proof_despite_a_full_buffer_a_jam_or_a_restart() {
+    for (outage_ms, jam_ms, has_restart) in [
+        (80 * 3_600_000, 0, false),
+        (0, 3_600_000, false),
+        (0, 0, true),
+        (0, 0, false),
+    ] {
+        let mut harness = Harness::new();
+        harness.run_for(60_000);
+        harness.loss = 1.0;
+        harness.run_for(outage_ms);
+        harness.restart(86_400_000);
+        (harness.loss, harness.is_sampling) = (0.0, false);
+        let (since_ms, first_index) = (harness.wall_ms, harness.sensor.next_index());
+        for slot in 0..7 {
+            let message = replace_slot(&mut harness, slot, slot.into(), since_ms);
+            assert_eq!(harness.deliver_datagram(&message), ReplyOutcome::Rekeyed);
+        }
+        // The ack of the challenge is then in flight.
+        harness.run_for(10);
+        harness.loss = 1.0;
+        harness.run_for(1_000);
+        if has_restart {
+            harness.restart(0);
+        }
+        for second in 0..jam_ms / 1000 + 90 {
+            harness.loss = f64::from(second * 1000 < jam_ms);
+            harness.take_reading(&[get_value(0)]).ok();
+            harness.run_for(1_000);
+        }
+        harness.shut_down();
+        assert!(harness.taken.range(first_index..).count() > 30);
+        for slot in 0..7 {
+            let vouch_times_ms = harness.cell.list_vouch_times(slot, 0);
+            let proof_ms = vouch_times_ms.values().min().unwrap();
+            for (index, reading) in harness.taken.range(first_index..) {
+                assert!(
+                    proof_ms + 3_000 <= reading.timestamp_ms && vouch_times_ms.contains_key(index)
+                );
+            }
         }
     }
 }

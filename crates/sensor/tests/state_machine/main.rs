@@ -26,6 +26,7 @@ mod cumulative_acks {
     mod outage;
     mod power_loss;
     mod releases;
+    mod retention;
     mod routing;
     mod streaming;
     mod tamper;

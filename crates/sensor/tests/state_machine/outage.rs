@@ -1,7 +1,8 @@
 //! The outage buffer and custody receipts.
 
 use pastnet_protocol::{
-    CustodyKey, Frame, Quorum, SensorId, encode_custody_receipt, encode_tagged_receipt, lora,
+    CustodyKey, Frame, Quorum, SensorId, count_skipped_samples, encode_custody_receipt,
+    encode_tagged_receipt, lora,
 };
 use pastnet_sensor::SensorConfig;
 
@@ -131,27 +132,14 @@ fn sensors_that_wait_for_airtime_do_not_keep_transmitting_together() {
 fn a_full_buffer_skips_samples_without_an_index_hole() {
     let mut harness = create_synchronized_harness();
     harness.loss = 1.0;
-    harness.run_for(3_600_000);
-    println!(
-        "the buffer holds {} readings",
-        harness.sensor.buffered_block_count()
-    );
+    harness.run_for(6 * 3_600_000);
     harness.loss = 0.0;
     harness.run_for(60_000);
     harness.assert_all_verified();
-    assert!(
-        harness
-            .cell
-            .blocks
-            .keys()
-            .copied()
-            .eq(0..harness.sensor.next_index())
-    );
-    let reported_count: u32 = harness
-        .cell
-        .blocks
-        .values()
-        .map(|block| block.decode_payload().skipped_count())
+    let readings = &harness.cell.readings;
+    assert!(readings.keys().copied().eq(0..harness.sensor.next_index()));
+    let reported_count: u32 = (readings.values())
+        .map(|(_, payload)| count_skipped_samples(payload))
         .sum();
     assert!(reported_count > 170);
     assert_eq!(reported_count, harness.skipped_count);

@@ -1,9 +1,9 @@
-//! The states and the behaviour of released firmware, which stays in the field.
+//! The states of released firmware, which stays in the field.
 
-use pastnet_protocol::{Quorum, get_long_window_length};
-use pastnet_sensor::SensorConfig;
+use pastnet_protocol::MAX_FRAME_BYTES;
+use pastnet_sensor::{MAX_STATE_BYTES, SensorConfig};
 
-use super::harness::{Harness, create_config, get_value};
+use super::harness::{Harness, START_MS, create_config, get_value};
 
 #[test]
 fn states_of_earlier_versions_still_load() {
@@ -25,43 +25,28 @@ fn states_of_earlier_versions_still_load() {
     }
 }
 
-/// Returns a checksum of the times and the bytes of all frames of a run with losses, dead slots, a
-/// burst, a jam and a restart without stations.
-fn trace_frames(config: SensorConfig) -> (usize, u32) {
-    let mut harness = Harness::with_config(config, 0);
-    (harness.loss, harness.cell.dead_slots) = (0.1, 0b1010);
-    harness.run_for(3_600_000);
-    for _ in 0..20 {
-        harness.take_reading(&[get_value(0)]).unwrap();
-        harness.run_for(2_500);
-    }
-    harness.loss = 1.0;
-    harness.run_for(900_000);
-    harness.loss = 0.1;
-    harness.run_for(600_000);
-    harness.restart(60_000);
-    harness.sensor.reconfigure(config).unwrap();
-    harness.loss = 1.0;
-    harness.run_for(120_000);
-    harness.loss = 0.1;
-    harness.run_for(600_000);
-    let times = harness.packets.iter().flat_map(|(ms, _)| ms.to_le_bytes());
-    let bytes: Vec<u8> = times.chain(harness.frames.concat()).collect();
-    let checksum = crc::Crc::<u32>::new(&crc::CRC_32_ISCSI).checksum(&bytes);
-    (harness.frames.len(), checksum)
-}
-
-/// The expected values are those of `trace_frames` on the sensor crate of release 0.2.0.
 #[test]
-fn the_emulation_of_release_0_2_sends_the_same_frames_at_the_same_times() {
-    for (sample_period_ms, expected_trace) in
-        [(10_000, (1086, 4196295225)), (30_000, (302, 2533324102))]
-    {
-        let config = SensorConfig {
-            window_length: get_long_window_length(sample_period_ms),
-            emulates_release_0_2: true,
-            ..SensorConfig::new(create_config().sensor, Quorum::default(), sample_period_ms)
-        };
-        assert_eq!(trace_frames(config), expected_trace);
+fn a_full_buffer_of_release_0_5_outlasts_forged_receipts_after_an_upgrade() {
+    let mut harness = Harness::new();
+    let mut released = pastnet_sensor_0_5::Sensor::load_state(&harness.flash).unwrap();
+    released.set_clock(0, START_MS, 2_000);
+    for now in (0..86_400_000).step_by(10_000) {
+        released.take_sample(now, &[get_value(0)]).ok();
+        released.skip_persist();
+        while (released.poll_transmit(now, &mut [0; MAX_FRAME_BYTES])).is_some() {}
+    }
+    let (block_count, mut state) = (released.next_index(), [0; MAX_STATE_BYTES]);
+    let length = released.save_state(&mut state);
+    assert!(length > 3_700 && (0..block_count).any(|index| released.is_deferred(index)));
+    harness.flash = state[..length].to_vec();
+    harness.restart(86_400_000);
+    harness.cell.forge_reply = Some(pastnet_protocol::encode_custody_receipt);
+    harness.run_for(3_600_000);
+    harness.cell.forge_reply = None;
+    harness.run_for(120_000);
+    harness.shut_down();
+    for slot in 0..7 {
+        let vouch_times = harness.cell.list_vouch_times(slot, 0);
+        assert!((0..block_count).all(|index| vouch_times.contains_key(&index)));
     }
 }

@@ -213,7 +213,8 @@ impl Device {
         let name = self.plan.name.clone();
         let first_buffered_index = sensor.get_first_buffered_index();
         let result = take(sensor.as_mut(), local_ms, &values);
-        for index in first_buffered_index..sensor.get_first_buffered_index() {
+        let evicted_indices = first_buffered_index..sensor.get_first_buffered_index();
+        for index in evicted_indices.filter(|index| !sensor.is_retained(*index)) {
             recorder.record_event(Event::Evicted {
                 sensor: name.clone(),
                 index,

@@ -12,22 +12,32 @@ macro_rules! define_firmware {
         pub trait Firmware: Send {
             $(fn $name(self: $receiver $(, $argument: $type)*) -> $output;)*
 
+            /// Whether the sensor still holds the reading at `index` outside its block queue.
+            fn is_retained(&self, _index: u32) -> bool {
+                false
+            }
+
             fn get_first_buffered_index(&self) -> u32 {
                 self.next_index() - self.buffered_block_count()
             }
         }
     };
-    (@impl $sensor:ty, $(fn $name:ident(self: $receiver:ty $(, $argument:ident: $type:ty)*) -> $output:ty;)*) => {
+    (@impl $sensor:ty, { $($extra:item)* }, $(fn $name:ident(self: $receiver:ty $(, $argument:ident: $type:ty)*) -> $output:ty;)*) => {
         impl Firmware for $sensor {
             $(fn $name(self: $receiver $(, $argument: $type)*) -> $output {
                 <$sensor>::$name(self $(, $argument)*)
             })*
+            $($extra)*
         }
     };
     ($($methods:tt)*) => {
         define_firmware!(@trait $($methods)*);
-        define_firmware!(@impl pastnet_sensor::Sensor, $($methods)*);
-        define_firmware!(@impl pastnet_sensor_0_5::Sensor, $($methods)*);
+        define_firmware!(@impl pastnet_sensor::Sensor, {
+            fn is_retained(&self, index: u32) -> bool {
+                Self::is_retained(self, index)
+            }
+        }, $($methods)*);
+        define_firmware!(@impl pastnet_sensor_0_5::Sensor, {}, $($methods)*);
     };
 }
 

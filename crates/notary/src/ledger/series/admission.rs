@@ -101,7 +101,13 @@ impl Series {
     /// binding row does not count, and this slot's origin, which has checked the link tags, gets one more.
     fn check_block(&self, block: &Row, max_per_index: usize, rules: &Rules) -> Admission {
         let rows = self.get_index_rows(block.index);
-        let is_counted = |row: &&Row| row.source == block.source && !rules.is_binding(row);
+        // One reading can come alone, in its block and as the carrier of a run.
+        let get_form = |row: &Row| row.witnesses().map(|bytes| self.layout.is_run(bytes));
+        let is_counted = |row: &&Row| {
+            row.source == block.source
+                && !rules.is_binding(row)
+                && (get_form(row) == get_form(block) || row.reading() != block.reading())
+        };
         let limit =
             max_per_index.saturating_add((block.source == Source::Origin(rules.slot)).into());
         let has_capacity = rows.iter().filter(is_counted).count() < limit;
@@ -119,6 +125,9 @@ impl Series {
     /// `gap` is the result of [`Self::find_gap`].
     fn store_blocks(&mut self, state: &mut CellState, blocks: &mut Vec<Row>, gap: Option<usize>) {
         let last = (blocks.last()).map(|last| (last.source.get_slot(), last.index));
+        if let Some(carrier) = blocks.iter().find(|block| self.is_carrier(block)) {
+            self.add_run(state, carrier);
+        }
         if let Some(row_offset) = gap {
             self.insert_blocks(state, row_offset, blocks);
         }
@@ -148,7 +157,7 @@ impl Series {
     }
 
     /// Stores a block whose index may have rows already. A row with the same block takes its source.
-    fn store_alternative(&mut self, state: &mut CellState, mut block: Row) {
+    pub(super) fn store_alternative(&mut self, state: &mut CellState, mut block: Row) {
         let mut row_offsets = self.find_range(block.index, block.index);
         let same_block = row_offsets.find(|offset| is_same_block(&self.rows[*offset], &block));
         let row_offset = match (same_block, self.find_reading(block.reading())) {

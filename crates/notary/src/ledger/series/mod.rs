@@ -15,6 +15,7 @@ pub mod pruning;
 mod refused;
 pub mod repair;
 pub mod resolved;
+pub mod runs;
 pub mod testimony;
 #[cfg(test)]
 mod tests;
@@ -69,6 +70,7 @@ pub struct Series {
     is_queued: bool,
     /// This slot's windows that have rows but no vouch, in ascending order.
     open_windows: SmallVec<[OpenWindow; 2]>,
+    runs: Vec<runs::StoredRun>,
     usage: SensorUsage,
     /// The stored testimony that covers the rows.
     evidence: ReferenceList,

@@ -70,6 +70,9 @@ impl Ledger {
         state.reputation.update_suspects(monotonic_ms, quorum.k);
         let (earlier, later) = table.split_at_mut(budget.next_number.min(table.len()));
         for series in later.iter_mut().chain(earlier) {
+            if !series.runs.is_empty() {
+                series.maintain_runs(state);
+            }
             let mut windows = std::mem::take(&mut series.open_windows);
             let tail_delay_ms = (series.sample_period_ms + NEXT_BLOCK_GRACE_MS + transit_ms)
                 .min(MAX_REPAIR_INTERVAL_MS);

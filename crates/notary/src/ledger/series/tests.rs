@@ -1,6 +1,7 @@
 //! The vouching rules of one slot, driven with blocks that a sensor or its thief can produce.
 
 mod inheritance;
+mod runs;
 
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{LeafRef, LeafWriter, Registry, RootFingerprint, WITNESS_MISMATCH};

@@ -188,7 +188,8 @@ impl Ledger {
         let is_decided = series.is_closed(index)
             || series.has_packed_rows(index, index)
             || (rows.iter()).any(|row| row.witnesses().is_none() && row.attested.len() > k.into());
-        (!is_decided).then_some(rows.iter().filter_map(|row| {
+        let blocks = rows.iter().filter(|row| !series.is_carrier(row));
+        (!is_decided).then_some(blocks.filter_map(|row| {
             let (reading, witnesses) = (row.reading(), row.witnesses()?);
             Some((row.source.get_slot(), BlockRef { reading, witnesses }))
         }))

@@ -42,6 +42,12 @@ impl Ledger {
     pub fn vouch_changed_windows(&mut self, wall_ms: u64) {
         for numbers in std::mem::take(&mut self.state.changed_series).chunks(SENSORS_PER_PASS) {
             self.prefetch_changed_windows(numbers);
+            for number in numbers {
+                let series = &mut self.series[*number as usize];
+                if !series.runs.is_empty() {
+                    series.vouch_runs(&mut self.state, wall_ms);
+                }
+            }
             let checks = self.check_unambiguous_windows(numbers, wall_ms);
             let (mut checks, state) = (checks.into_iter().peekable(), &mut self.state);
             for &number in numbers {

@@ -193,3 +193,18 @@ fn inherited_secret_keeps_the_order_and_proves_no_fork() {
         );
     }
 }
+
+#[test]
+fn run_under_an_inherited_secret_is_vouched_for_within_its_range_after_its_delay() {
+    let mut ledger = create_successor(7);
+    let bytes = runs::encode_run(&[1, 10, 25].map(get_sample), EARLIER_SECRET);
+    runs::deliver_run(&mut ledger, &bytes, 1, START_MS + 250_000);
+    assert_eq!(take_indices(&mut ledger), [1, 10]);
+    let bytes = runs::encode_run(&[19].map(get_sample), EARLIER_SECRET);
+    runs::deliver_run(&mut ledger, &bytes, 1, START_MS + 200_000);
+    assert_eq!(take_vouches(&mut ledger), []);
+    assert_eq!(
+        take_vouches_at(&mut ledger, START_MS + 260_000),
+        [(19, 250)]
+    );
+}

@@ -1,0 +1,288 @@
+//! Stores and checks runs, in which one witness per slot covers up to 256 readings.
+//!
+//! Each reading of a run becomes a row without witnesses. One of them, the *carrier*, holds the whole
+//! run as its witnesses, so that the log, checkpoints, repair and catch-up treat it as a block. They
+//! keep a block only until its own reading is certified, so the run then moves to another carrier.
+
+use pastnet_protocol::{KEY_PERIOD_MS, MAX_SLOTS, MAX_WINDOW_LENGTH, Run, SlotSecret};
+
+use super::Series;
+use super::vouch::VouchOutcome;
+use super::witness::ValidWindow;
+use crate::ledger::row::{Row, Source};
+use crate::ledger::{CellState, Rules};
+
+/// The chain steps per second for the runs from one slot, about 40 ms of hashing. A day of thinned
+/// samples takes 17,000.
+const MAX_STEPS_PER_SECOND: u64 = 500_000;
+/// The steps of one chain from one reading to the next, whatever their distance.
+const MAX_SEEK_STEPS: u64 = 1024;
+
+/// A run with a reading that has no certificate.
+#[derive(Clone)]
+pub(super) struct StoredRun {
+    /// A copy of the carrier, which outlasts the packing or pruning of its row.
+    carrier: Row,
+    progress: Progress,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Progress {
+    Unchecked,
+    /// The witness is valid under the secret with this number, and a vouch is still due.
+    Valid {
+        secret_number: usize,
+        is_deferred: bool,
+    },
+    /// The run is kept only for the other slots.
+    Finished,
+}
+
+/// The hashing that each slot's runs have caused in the present second.
+#[derive(Default)]
+pub struct RunBudget {
+    second: u64,
+    spent_steps: [u64; MAX_SLOTS],
+}
+
+impl RunBudget {
+    /// Charges the check of `rows` with `secret_count` secrets, unless the budget of their source is spent.
+    fn charge_check(&mut self, rows: &[Row], secret_count: usize, wall_ms: u64) -> bool {
+        if std::mem::replace(&mut self.second, wall_ms / 1000) != wall_ms / 1000 {
+            self.spent_steps = Default::default();
+        }
+        let spent_steps = &mut self.spent_steps[rows[0].source.get_slot()];
+        let has_budget = *spent_steps < MAX_STEPS_PER_SECOND;
+        let count_steps = |pair: &[Row]| {
+            let periods = (pair[1].timestamp_ms - pair[0].timestamp_ms) / KEY_PERIOD_MS;
+            u64::from(pair[1].index - pair[0].index).min(MAX_SEEK_STEPS)
+                + periods.min(MAX_SEEK_STEPS)
+                + 1
+        };
+        let steps = MAX_SEEK_STEPS + rows.windows(2).map(count_steps).sum::<u64>();
+        *spent_steps += steps * secret_count as u64 * u64::from(has_budget);
+        has_budget
+    }
+}
+
+impl CellState {
+    /// Iterates over this station's secret and the inherited ones, by their numbers.
+    fn list_secrets(&self) -> impl Iterator<Item = &SlotSecret> {
+        let inherited = self.inherited.secrets.iter().map(|earlier| &earlier.secret);
+        std::iter::once(&self.secret).chain(inherited)
+    }
+}
+
+/// Returns a row without witnesses for each reading of `run`.
+pub fn list_run_rows(run: &Run<'_>, source: Source, stored_s: u32) -> Vec<Row> {
+    let mut rows = Vec::with_capacity(run.reading_count());
+    run.for_each_reading(|reading| rows.push(Row::new(reading, None, source, stored_s)));
+    rows
+}
+
+impl Series {
+    pub(super) fn is_carrier(&self, row: &Row) -> bool {
+        row.witnesses()
+            .is_some_and(|bytes| self.layout.is_run(bytes))
+    }
+
+    pub fn has_run(&self, run: &Run<'_>) -> bool {
+        (self.runs.iter()).any(|stored| stored.carrier.witnesses() == Some(run.as_bytes()))
+    }
+
+    /// Makes one of `rows`, which are readings of `run`, its carrier, unless all have certificates.
+    pub fn attach_run(&self, run: &Run<'_>, rows: &mut [Row], rules: &Rules) {
+        // Peers get no witnesses from a block that arrived before its timestamp.
+        let is_premature = |row: &Row| row.stored_s != 0 && !rules.is_dated_by(row, row.stored_s);
+        let get_rank = |row: &&mut Row| {
+            let is_decided =
+                self.is_closed(row.index) || self.has_packed_rows(row.index, row.index);
+            (!is_premature(row), is_decided)
+        };
+        let open_rows = rows
+            .iter_mut()
+            .filter(|row| !self.is_settled_reading(row, rules));
+        if let Some(row) = open_rows.min_by_key(get_rank) {
+            *row = Row::new(
+                row.reading(),
+                Some(run.as_bytes()),
+                row.source,
+                row.stored_s,
+            );
+        }
+    }
+
+    fn is_settled_reading(&self, row: &Row, rules: &Rules) -> bool {
+        (self.find_reading(row.reading()))
+            .is_ok_and(|offset| self.rows[offset].is_settled(rules.quorum))
+    }
+
+    /// Has the run in `carrier`, which is about to be stored, checked.
+    #[cold]
+    pub(super) fn add_run(&mut self, state: &mut CellState, carrier: &Row) {
+        let run = Run::parse(carrier.witnesses().unwrap_or_default(), &self.layout);
+        if run.is_ok_and(|run| !self.has_run(&run)) {
+            let (carrier, progress) = (carrier.clone(), Progress::Unchecked);
+            self.runs.push(StoredRun { carrier, progress });
+            self.enqueue(state);
+        }
+    }
+
+    /// Moves the runs whose carriers are certified, drops those without an open reading, and requeues
+    /// those that wait for the clock or a budget. Runs once a second.
+    #[cold]
+    pub(super) fn maintain_runs(&mut self, state: &mut CellState) {
+        let mut runs = std::mem::take(&mut self.runs);
+        runs.retain_mut(|stored| self.renew_carrier(state, &mut stored.carrier).is_some());
+        let is_waiting = |stored: &StoredRun| {
+            matches!(
+                stored.progress,
+                Progress::Unchecked
+                    | Progress::Valid {
+                        is_deferred: true,
+                        ..
+                    }
+            )
+        };
+        if runs.iter().any(is_waiting) {
+            self.enqueue(state);
+        }
+        self.runs = runs;
+    }
+
+    /// Returns the offset of the row of `carrier`, which it replaces unless its reading is open. Returns
+    /// `None` if no reading of the run is.
+    fn renew_carrier(&mut self, state: &mut CellState, carrier: &mut Row) -> Option<usize> {
+        let find_carrier = |series: &Self, carrier: &Row| {
+            let mut row_offsets = series.find_range(carrier.index, carrier.index);
+            row_offsets.find(|offset| series.rows[*offset].witnesses() == carrier.witnesses())
+        };
+        if !self.is_settled_reading(carrier, &state.rules)
+            && let Some(row_offset) = find_carrier(self, carrier)
+        {
+            return Some(row_offset);
+        }
+        let run = Run::parse_header(carrier.witnesses()?, &self.layout).ok()?;
+        let mut rows = list_run_rows(&run, carrier.source, carrier.stored_s);
+        rows.retain(|row| !self.is_closed(row.index) && self.find_reading(row.reading()).is_ok());
+        self.attach_run(&run, &mut rows, &state.rules);
+        *carrier = rows.into_iter().find(|row| self.is_carrier(row))?;
+        self.store_alternative(state, carrier.clone());
+        find_carrier(self, carrier)
+    }
+
+    /// Checks the new runs, and vouches for the readings of the valid ones.
+    #[cold]
+    pub(super) fn vouch_runs(&mut self, state: &mut CellState, wall_ms: u64) {
+        let mut runs = std::mem::take(&mut self.runs);
+        for stored in runs
+            .iter_mut()
+            .filter(|stored| stored.progress != Progress::Finished)
+        {
+            stored.progress = self
+                .advance_run(state, stored, wall_ms)
+                .unwrap_or(Progress::Finished);
+        }
+        self.runs = runs;
+    }
+
+    /// Returns `None` if the run needs no further work.
+    fn advance_run(
+        &mut self,
+        state: &mut CellState,
+        stored: &mut StoredRun,
+        wall_ms: u64,
+    ) -> Option<Progress> {
+        let witness = self.renew_carrier(state, &mut stored.carrier)?;
+        let run = Run::parse_header(stored.carrier.witnesses()?, &self.layout).ok()?;
+        let rows = list_run_rows(&run, stored.carrier.source, 0);
+        let secret_number = match stored.progress {
+            Progress::Valid { secret_number, .. } => secret_number,
+            _ if (state.run_budget).charge_check(
+                &rows,
+                1 + state.inherited.secrets.len(),
+                wall_ms,
+            ) =>
+            {
+                let number = (state.list_secrets())
+                    .position(|secret| self.check_run(secret, &run, &state.rules));
+                (self.guesses).record_search(1, number.is_some());
+                number?
+            }
+            _ => return Some(Progress::Unchecked),
+        };
+        state.list_secrets().nth(secret_number)?;
+        let outcome = match state.quotas.has_vouch_capacity(&self.usage) {
+            true => self.vouch_run_rows(state, &rows, (witness, secret_number), wall_ms),
+            false => VouchOutcome::Deferred,
+        };
+        let is_deferred = outcome == VouchOutcome::Deferred;
+        (outcome >= VouchOutcome::AwaitingTestimony).then_some(Progress::Valid {
+            secret_number,
+            is_deferred,
+        })
+    }
+
+    /// Returns true if this slot's witness in `run` is valid under `secret`.
+    fn check_run(&self, secret: &SlotSecret, run: &Run<'_>, rules: &Rules) -> bool {
+        let (mut cursor, mut sum) = (secret.derive_cursor(self.sensor), Some(0));
+        run.for_each_reading(|reading| {
+            let tag = cursor.compute_tag(rules.slot.0, self.sensor, &reading);
+            sum = sum.zip(tag).map(|(sum, tag)| sum ^ tag);
+        });
+        sum.map(|sum| self.layout.truncate_tag(sum))
+            == Some(run.get_witness(rules.slot.0, &self.layout))
+    }
+
+    /// Vouches for each stretch of consecutive `rows` of a valid run that agrees with the binding ones.
+    /// `witness` is the offset of its carrier.
+    fn vouch_run_rows(
+        &mut self,
+        state: &mut CellState,
+        rows: &[Row],
+        (witness, secret_number): (usize, usize),
+        wall_ms: u64,
+    ) -> VouchOutcome {
+        let rules = state.rules;
+        let create_window = |row_offsets: &[usize]| ValidWindow {
+            secret_numbers: vec![secret_number; row_offsets.len() * usize::from(secret_number > 0)],
+            ..ValidWindow::new(row_offsets.into(), witness)
+        };
+        // A reading without a row is sealed or packed, and so has a certificate.
+        let row_offsets = rows
+            .iter()
+            .filter_map(|row| self.find_reading(row.reading()).ok());
+        let (mut conflicts, open_offsets): (Vec<_>, Vec<_>) = row_offsets.partition(|offset| {
+            let row = &self.rows[*offset];
+            !rules.is_binding(row)
+                && (self.is_closed(row.index)
+                    || self.has_packed_rows(row.index, row.index)
+                    || self
+                        .get_index_rows(row.index)
+                        .iter()
+                        .any(|other| rules.is_binding(other)))
+        });
+        let is_adjacent =
+            |left: &usize, right: &usize| self.rows[*left].index + 1 == self.rows[*right].index;
+        let mut outcome = VouchOutcome::Closed;
+        for stretch in Vec::from_iter(open_offsets.chunk_by(is_adjacent)) {
+            match self.is_consistent(stretch, &rules) {
+                true => {
+                    outcome =
+                        outcome.max(self.vouch_readings(state, &create_window(stretch), wall_ms))
+                }
+                false if conflicts.is_empty() => {
+                    conflicts.extend([stretch[0], stretch[stretch.len() - 1]])
+                }
+                false => {}
+            }
+        }
+        // One witness is one piece of evidence, however many of its readings contradict others.
+        conflicts.dedup();
+        conflicts.truncate(MAX_WINDOW_LENGTH);
+        if !conflicts.is_empty() && secret_number == 0 {
+            self.add_suspect_window(state, &create_window(&conflicts));
+        }
+        outcome
+    }
+}

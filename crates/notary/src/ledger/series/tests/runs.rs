@@ -1,0 +1,172 @@
+//! Runs, in which one witness covers many readings.
+
+use pastnet_protocol::{Run, RunExtension};
+
+use super::*;
+use crate::ledger::list_run_rows;
+
+const WALL_MS: u64 = START_MS + 80_000_000;
+
+/// Returns the run of `samples`, with slot 0's witness under `secret`.
+pub(super) fn encode_run(samples: &[Sample], secret: [u8; 32]) -> Vec<u8> {
+    let (mut bytes, mut cursor) = (Vec::new(), SlotSecret(secret).derive_cursor(SENSOR));
+    for row in create_window(samples, SlotId(1)) {
+        let extension = match Run::parse(&bytes, &LAYOUT) {
+            Ok(run) => run.encode_extension(&row.reading(), |_| 0).unwrap(),
+            Err(_) => RunExtension::start_run(&row.reading(), &LAYOUT),
+        };
+        bytes.resize(extension.get_run_length(), 0);
+        let offset = extension.apply(&mut bytes);
+        let tag = cursor.compute_tag(0, SENSOR, &row.reading()).unwrap() as u64;
+        (bytes[offset..].iter_mut().zip(tag.to_le_bytes())).for_each(|(byte, it)| *byte ^= it);
+    }
+    bytes
+}
+
+pub(super) fn deliver_run(
+    ledger: &mut Ledger,
+    bytes: &[u8],
+    origin: u8,
+    wall_ms: u64,
+) -> Admission {
+    let run = Run::parse(bytes, &LAYOUT).unwrap();
+    let mut rows = list_run_rows(
+        &run,
+        Source::Origin(SlotId(origin)),
+        (wall_ms / 1000) as u32,
+    );
+    ledger.series[0].attach_run(&run, &mut rows, ledger.rules());
+    deliver(ledger, &rows, wall_ms)
+}
+
+fn take_indices(ledger: &mut Ledger) -> Vec<u32> {
+    Vec::from_iter(take_vouches(ledger).into_iter().map(|(index, _)| index))
+}
+
+#[test]
+fn run_is_vouched_for_among_forged_candidates_at_every_index() {
+    let (mut ledger, indices) = (
+        create_ledger(),
+        Vec::from_iter((1..200).chain([380, 560, 740])),
+    );
+    let genuine = Vec::from_iter(indices.iter().map(|index| get_sample(*index)));
+    let forged = Vec::from_iter(genuine.iter().map(|it| (it.0, it.1, it.2 + 1)));
+    for origin in [2, 3] {
+        deliver_run(
+            &mut ledger,
+            &encode_run(&forged, [origin; 32]),
+            origin,
+            WALL_MS,
+        );
+    }
+    deliver_run(&mut ledger, &encode_run(&genuine, [9; 32]), 4, WALL_MS);
+    assert!(take_indices(&mut ledger).is_empty());
+    assert_eq!(
+        deliver_run(&mut ledger, &encode_run(&genuine, SECRET), 1, WALL_MS),
+        Admission::Stored
+    );
+    assert_eq!(
+        take_vouches(&mut ledger),
+        Vec::from_iter(indices.iter().map(|index| (*index, 80_000)))
+    );
+}
+
+#[test]
+fn one_origin_supplies_a_reading_in_a_run_and_in_its_block_but_no_second_run() {
+    let (mut ledger, samples) = (create_ledger(), [1, 2, 3].map(get_sample));
+    assert_eq!(
+        deliver_run(&mut ledger, &encode_run(&samples, [9; 32]), 1, WALL_MS),
+        Admission::Stored
+    );
+    assert_eq!(
+        deliver_run(&mut ledger, &encode_run(&samples, [8; 32]), 1, WALL_MS),
+        Admission::Refused
+    );
+    assert_eq!(
+        deliver(&mut ledger, &create_window(&samples, SlotId(1)), WALL_MS),
+        Admission::Stored
+    );
+    assert_eq!(take_indices(&mut ledger), [1, 2, 3]);
+}
+
+#[test]
+fn run_of_a_thief_replaces_no_vouch_keeps_the_order_and_is_one_suspect() {
+    let mut ledger = create_ledger();
+    deliver_promptly(&mut ledger, 4..=6);
+    assert_eq!(take_indices(&mut ledger), [4, 5, 6]);
+    let late_ms = get_sample(8).1;
+    let fork = [
+        (2, late_ms, 0),
+        (5, late_ms, 0),
+        (6, late_ms, 0),
+        (9, late_ms, 0),
+    ];
+    deliver_run(&mut ledger, &encode_run(&fork, SECRET), 2, WALL_MS);
+    assert_eq!(take_indices(&mut ledger), [9]);
+    assert_eq!(ledger.state.alarms.suspects[&SENSOR].len(), 1);
+}
+
+#[test]
+fn run_that_arrives_before_its_timestamps_is_neither_vouched_for_nor_offered() {
+    let (mut ledger, samples) = (create_ledger(), [1, 100].map(get_sample));
+    deliver_run(&mut ledger, &encode_run(&samples, SECRET), 1, samples[0].1);
+    ledger.collect_repairs(0, 1000, (0, &mut RepairBudget::default()));
+    ledger.vouch_changed_windows(WALL_MS);
+    assert_eq!(take_indices(&mut ledger), [1]);
+    let offer = |row| crate::message::Block::offer_row(SENSOR, row, ledger.rules());
+    assert!(
+        ledger.series[0]
+            .rows
+            .iter()
+            .all(|row| offer(row).witnesses.is_none())
+    );
+}
+
+#[test]
+fn run_moves_to_an_open_reading_and_is_dropped_with_the_last() {
+    let (mut ledger, samples) = (create_ledger(), [1, 100].map(get_sample));
+    let bytes = encode_run(&samples, SECRET);
+    deliver_run(&mut ledger, &bytes, 1, WALL_MS);
+    for (block, has_run) in create_window(&samples, SlotId(1))
+        .chunks(1)
+        .zip([true, false])
+    {
+        (1..=5).for_each(|signer| add_peer_testimony(&mut ledger, block, signer, WALL_MS));
+        ledger.collect_repairs(0, 1000, (0, &mut RepairBudget::default()));
+        let series = &ledger.series[0];
+        let offers = series.list_offers(ledger.rules(), series.create_range(100, 102));
+        assert_eq!(offers[0].witnesses(), Some(&bytes[..]));
+        assert_eq!(series.runs.len(), usize::from(has_run));
+    }
+}
+
+#[test]
+fn runs_from_one_origin_exhaust_only_its_budget_of_hashes() {
+    let mut ledger = create_ledger();
+    let list_samples =
+        |first: u32| Vec::from_iter((0..250).map(|step| (first + 2_000 * step, START_MS, 0)));
+    for first_index in [1, 2, 3] {
+        deliver_run(
+            &mut ledger,
+            &encode_run(&list_samples(first_index), [9; 32]),
+            2,
+            WALL_MS,
+        );
+    }
+    deliver_run(
+        &mut ledger,
+        &encode_run(&[(4, START_MS, 0)], SECRET),
+        2,
+        WALL_MS,
+    );
+    deliver_run(
+        &mut ledger,
+        &encode_run(&[(5, START_MS, 0)], SECRET),
+        1,
+        WALL_MS,
+    );
+    assert_eq!(take_indices(&mut ledger), [5]);
+    ledger.collect_repairs(0, 1000, (0, &mut RepairBudget::default()));
+    ledger.vouch_changed_windows(WALL_MS + 1_000);
+    assert_eq!(take_indices(&mut ledger), [4]);
+}

@@ -1,0 +1,258 @@
+//! What a sensor retains in runs through an outage, whatever receipts it gets.
+
+use pastnet_protocol::{Decimal, Quorum, Run, encode_custody_receipt};
+use pastnet_sensor::SensorConfig;
+
+use super::harness::{Harness, ValueSource, create_config};
+
+const HOUR_MS: u64 = 3_600_000;
+
+fn hash_time(wall_ms: u64) -> i64 {
+    let mix = |value: u64| (value ^ value >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    (mix(mix(wall_ms / 10_000)) >> 33) as i64
+}
+
+/// A stage in centimetres with a slow rise, and noise of up to 2 cm.
+fn read_gauge(wall_ms: u64) -> Vec<Option<Decimal>> {
+    let mantissa = 1_000 + (wall_ms / 600_000 % 5_000) as i64 + hash_time(wall_ms) % 3;
+    vec![Some(Decimal::new(mantissa, 2))]
+}
+
+/// Values of two bytes that do not compress.
+fn read_noise(wall_ms: u64) -> Vec<Option<Decimal>> {
+    vec![Some(Decimal::new(128 + hash_time(wall_ms) % 32_000, 2))]
+}
+
+fn read_three_channels(wall_ms: u64) -> Vec<Option<Decimal>> {
+    Vec::from_iter((0..3).flat_map(|channel| read_gauge(wall_ms + channel * HOUR_MS)))
+}
+
+fn create_harness(config: SensorConfig, read_values: ValueSource, streamed_count: u64) -> Harness {
+    let mut harness = Harness::with_config(config, 0);
+    harness.read_values = Some(read_values);
+    harness.run_for((60 + streamed_count) * config.sample_period_ms);
+    harness
+}
+
+/// Returns the timestamps of the readings for which every slot has a valid witness.
+fn list_proved_timestamps(harness: &Harness) -> Vec<u64> {
+    let vouch_times = Vec::from_iter((0..7).map(|slot| harness.cell.list_vouch_times(slot, 0)));
+    (harness.taken.values())
+        .filter(|reading| {
+            vouch_times
+                .iter()
+                .all(|times| times.contains_key(&reading.index))
+        })
+        .map(|reading| reading.timestamp_ms)
+        .collect()
+}
+
+/// Returns the time from `start_ms` to the first skipped sample, and the longest gap.
+fn measure_coverage(timestamps_ms: &[u64], start_ms: u64, period_ms: u64) -> (u64, u64) {
+    let mut pairs = timestamps_ms.windows(2);
+    let max_gap_ms = pairs.clone().map(|pair| pair[1] - pair[0]).max().unwrap();
+    let first_gap = pairs.find(|pair| pair[1] - pair[0] > period_ms);
+    (
+        first_gap.map_or(u64::MAX, |pair| pair[0] - start_ms),
+        max_gap_ms,
+    )
+}
+
+#[test]
+fn a_72_hour_jam_keeps_every_sample_for_hours_and_then_one_every_30_minutes() {
+    for (read_values, max_frame_bytes, min_minutes, max_gap_minutes) in [
+        (read_gauge as fn(_) -> _, 1200, 180, 30),
+        (read_noise, 1200, 60, 30),
+        (read_gauge, 51, 60, 30),
+        (read_three_channels, 1200, 21, 60),
+    ] {
+        for streamed_count in [0, 9, 18] {
+            let config = SensorConfig {
+                max_frame_bytes,
+                ..create_config()
+            };
+            let mut harness = create_harness(config, read_values, streamed_count);
+            let start_ms = harness.wall_ms;
+            harness.loss = 1.0;
+            harness.run_for(72 * HOUR_MS);
+            harness.loss = 0.0;
+            harness.run_for(120_000);
+            harness.assert_all_verified();
+            let (full_rate_ms, max_gap_ms) =
+                measure_coverage(&list_proved_timestamps(&harness), start_ms, 10_000);
+            println!(
+                "{max_frame_bytes} B: every sample for {} s, longest gap {} s",
+                full_rate_ms / 1000,
+                max_gap_ms / 1000
+            );
+            assert!(full_rate_ms >= min_minutes * 60_000 && max_gap_ms <= max_gap_minutes * 60_000);
+        }
+    }
+}
+
+#[test]
+fn a_fast_sensor_with_three_channels_skips_no_sample_in_a_short_jam() {
+    let config = SensorConfig::new(create_config().sensor, Quorum::default(), 1_000);
+    let mut harness = create_harness(config, |wall_ms| read_three_channels(10 * wall_ms), 0);
+    harness.loss = 1.0;
+    harness.run_for(110_000);
+    harness.loss = 0.0;
+    harness.run_for(30_000);
+    harness.assert_all_verified();
+    assert_eq!(harness.skipped_count, 0);
+}
+
+#[test]
+fn forged_receipts_cost_no_reading_that_a_jam_keeps() {
+    // Whether the forger answers in each 10 minutes of the outage.
+    let patterns: [fn(u64) -> bool; 4] = [
+        |_| false,
+        |_| true,
+        |step| step % 3 == 0,
+        |step| hash_time(step * 10_000) % 2 == 0,
+    ];
+    for (read_values, max_frame_bytes) in
+        [(read_noise as fn(_) -> _, 1200), (read_three_channels, 51)]
+    {
+        let [jam, forgeries @ ..] = patterns.map(|is_forging| {
+            let config = SensorConfig {
+                max_frame_bytes,
+                ..create_config()
+            };
+            let mut harness = create_harness(config, read_values, 0);
+            harness.cell.forge_reply = Some(encode_custody_receipt);
+            for step in 0..72 * 6 {
+                harness.loss = f64::from(!is_forging(step));
+                harness.run_for(600_000);
+            }
+            let end_ms = harness.wall_ms;
+            (harness.loss, harness.cell.forge_reply) = (0.0, None);
+            harness.run_for(120_000);
+            harness.shut_down();
+            let mut timestamps_ms = list_proved_timestamps(&harness);
+            timestamps_ms.retain(|timestamp_ms| *timestamp_ms < end_ms);
+            (timestamps_ms, harness.taken.len())
+        });
+        for (timestamps_ms, taken_count) in forgeries {
+            assert!(
+                taken_count > 5 * jam.1,
+                "the sensor must believe the receipts"
+            );
+            assert!(
+                jam.0
+                    .iter()
+                    .all(|timestamp_ms| timestamps_ms.contains(timestamp_ms))
+            );
+        }
+    }
+}
+
+#[test]
+fn a_72_hour_outage_with_honest_relays_and_a_lossy_radio_skips_no_sample() {
+    for (window_length, max_frame_bytes) in [(3, 1200), (1, 51)] {
+        let config = SensorConfig {
+            window_length,
+            max_frame_bytes,
+            ..create_config()
+        };
+        let mut harness = create_harness(config, read_noise, 0);
+        (harness.cell.is_spooling, harness.loss) = (true, 0.02);
+        harness.run_for(if window_length == 1 { 12 } else { 72 } * HOUR_MS);
+        (harness.cell.is_spooling, harness.loss) = (false, 0.0);
+        harness.shut_down();
+        assert_eq!(harness.skipped_count, 0);
+        assert_eq!(list_proved_timestamps(&harness).len(), harness.taken.len());
+    }
+}
+
+#[test]
+fn a_lora_sensor_with_fragmented_frames_skips_no_sample_while_stations_spool_them() {
+    let config =
+        SensorConfig::new(create_config().sensor, Quorum::default(), 900_000).with_lora(12);
+    let mut harness = create_harness(
+        SensorConfig {
+            window_length: 2,
+            ..config
+        },
+        read_three_channels,
+        0,
+    );
+    assert!(harness.frames.iter().any(|frame| frame.len() > 51));
+    harness.cell.is_spooling = true;
+    harness.run_for(20 * 24 * HOUR_MS);
+    assert_eq!(harness.skipped_count, 0);
+}
+
+#[test]
+fn a_sensor_thins_evenly_once_the_spools_are_full() {
+    let mut harness = create_harness(create_config(), read_gauge, 0);
+    let start_ms = harness.wall_ms;
+    harness.cell.is_spooling = true;
+    harness.run_for(6 * HOUR_MS);
+    (harness.cell.is_spooling, harness.loss) = (false, 1.0);
+    harness.run_for(66 * HOUR_MS);
+    harness.loss = 0.0;
+    harness.run_for(120_000);
+    harness.shut_down();
+    let (full_rate_ms, max_gap_ms) =
+        measure_coverage(&list_proved_timestamps(&harness), start_ms, 10_000);
+    assert!(full_rate_ms >= 6 * HOUR_MS - 60_000 && max_gap_ms <= 1_800_000);
+}
+
+#[test]
+fn restarts_during_a_jam_lose_no_retained_reading() {
+    let mut harness = create_harness(create_config(), read_gauge, 0);
+    harness.loss = 1.0;
+    for _ in 0..24 {
+        harness.run_for(HOUR_MS);
+        harness.restart(60_000);
+    }
+    (harness.loss, harness.power_loss) = (0.2, 0.02);
+    harness.run_for(HOUR_MS);
+    (harness.loss, harness.power_loss) = (0.0, 0.0);
+    harness.assert_all_verified();
+    assert!(harness.taken.len() > 1_000);
+}
+
+#[test]
+fn normal_service_sends_no_run_and_no_frame_of_version_3() {
+    let mut harness = create_harness(create_config(), read_gauge, 0);
+    harness.loss = 0.1;
+    harness.run_for(6 * HOUR_MS);
+    assert!(harness.frames.iter().all(|frame| frame[0] >> 6 == 2));
+}
+
+#[test]
+fn no_changed_bit_of_a_run_leaves_other_readings_with_a_valid_witness() {
+    let mut harness = create_harness(create_config(), read_gauge, 0);
+    harness.loss = 1.0;
+    harness.run_for(HOUR_MS / 2);
+    harness.loss = 0.0;
+    harness.assert_all_verified();
+    let genuine = harness
+        .cell
+        .runs
+        .keys()
+        .max_by_key(|bytes| bytes.len())
+        .unwrap()
+        .clone();
+    let (layout, sensor) = (create_config().layout(), create_config().sensor);
+    for bit in 0..8 * genuine.len() {
+        let mut bytes = genuine.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        let Ok(run) = Run::parse(&bytes, &layout) else {
+            continue;
+        };
+        let (mut cursor, mut sum, mut is_genuine) =
+            (harness.cell.secrets[0].derive_cursor(sensor), 0, true);
+        run.for_each_reading(|reading| {
+            sum ^= cursor.compute_tag(0, sensor, &reading).unwrap();
+            is_genuine &= harness.cell.readings.get(&reading.index)
+                == Some(&(reading.timestamp_ms, reading.payload.to_vec()));
+        });
+        assert!(
+            is_genuine || layout.truncate_tag(sum) != run.get_witness(0, &layout),
+            "bit {bit}"
+        );
+    }
+}
