@@ -102,6 +102,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Relay {{ $labels.instance }} cannot deliver frames."
+      - alert: PastnetSpoolSmall
+        expr: pastnet_relay_spool_remaining_seconds < 72 * 3600
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The spool of relay {{ $labels.instance }} would last under 72 hours of an outage."
       - alert: PastnetRadioProblem
         expr: pastnet_lora_problem == 1
         for: 5m

@@ -16,7 +16,7 @@ A relay's spool held 500,000 frames, each with an entry in memory. At the brief'
 
 We first meant to deliver each sensor's whole backlog together, for long leaves. That fails on holes. A relay misses some frames that another has taken, and each hole leaves about three readings without a
 certificate until the other relay reaches that sensor, half a drain later. With a loss of 5% that would be over a million holes, and the ledger has room for about 130,000. So frames leave in groups of at most
-1,024 for each sensor. A relay that lags finds its group certified and skips it, which keeps the relays together without a message.
+512 for each sensor. A relay that lags finds much of its group certified, and skips that.
 
 A deferred frame used to follow all untried ones. In a drain of twelve hours that is another long hole, so it now follows its group.
 
@@ -48,6 +48,13 @@ Deployed firmware evicts its oldest block once that has a receipt, and takes one
 
 While a relay is away, the holes that only it can fill stay open, and their neighbours use the quotas for candidates and for open vouches. At those limits a notary refused the very blocks that would
 fill the holes, and fresh ones too. Raising the limits does not help: a hole keeps about 13 rows, and three days can have 340,000 holes. An origin therefore defers spooled frames that advance the backlog of a
-sensor with holes, from two thirds of a quota on, and always takes those that fill one. A relay postpones such a sensor after a deferred probe, so that the others pass.
+sensor with holes, and always takes those that fill one. A relay postpones such a sensor after a deferred probe, so that the others pass. A member asks its own notary instead, which costs no message.
+
+The first rule halted a sensor with 64 stranded rows once two thirds of a quota were used. We had assumed that skipping keeps the relays together. The first drain of 24 million readings on real processes
+showed otherwise: a relay that hears few sensors runs hours ahead, and each sensor took a whole group before its holes counted. That made 950 times 200 open vouches, which is the limit. Groups are now half as long, sensors
+with holes halt at half of a quota, and all halt at three quarters.
+
+A restart in that state then stopped the cell for good. Each slot had spent its 196,608 vouches on other readings, so no reading reached five, and no certificate freed a vouch. In four minutes one slot
+certified 458 readings and held 424,000 without a certificate. The limit protects the peers' quota for readings with at most `k` signers, so a notary at the limit now still vouches for a window that `k + 1` slots have attested.
 
 The cost is that those frames wait for the other relay. If it never returns, they wait until the holes expire, which is after the delivery limit.

@@ -22,6 +22,8 @@ const MAX_PER_SIGNER: u32 = 8 * MAX_PER_ORIGIN;
 /// remains. A thief can show valid witnesses to one notary alone; without this limit, that
 /// notary's honest testimony would exhaust its [`MAX_PER_SIGNER`] at every peer.
 const MAX_OPEN_VOUCHES: u32 = 6 * MAX_PER_ORIGIN;
+/// The further open vouches for windows of which `k + 1` slots have attested a part.
+const SUPPORTED_OPEN_VOUCHES: u32 = MAX_PER_ORIGIN;
 
 /// Counts of one sensor's rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -108,6 +110,17 @@ impl Quotas {
     pub fn has_vouch_capacity(&self, usage: &SensorUsage) -> bool {
         let free_count = MAX_OPEN_VOUCHES.saturating_sub(self.open_vouches);
         usage.open_vouches < RESERVED_PER_SENSOR.max(free_count)
+    }
+
+    /// Like [`Self::has_vouch_capacity`], for the window with `rows`. Beyond the limit a notary still joins
+    /// the vouches of others. Otherwise each slot could spend its quota on other readings, and no
+    /// certificate would ever free it. A reading with `k + 1` signers uses no peer's [`MAX_PER_SIGNER`].
+    pub fn admits_vouch(&self, rows: &[Row], usage: &SensorUsage, quorum: Quorum) -> bool {
+        let is_supported = |row: &Row| row.attested.len() > quorum.k.into();
+        self.has_vouch_capacity(usage)
+            || rows.iter().all(is_supported)
+            || (rows.iter().any(is_supported)
+                && self.open_vouches < MAX_OPEN_VOUCHES + SUPPORTED_OPEN_VOUCHES)
     }
 
     /// Adds `delta` to the number of the sensor's vouches that are neither certified nor sealed.

@@ -68,14 +68,16 @@ impl Ledger {
         let (mut checks, mut cursors) = (Vec::with_capacity(windows.clone().count()), Vec::new());
         let mut readings = Vec::with_capacity(windows.map(OpenWindow::count_indices).sum());
         for series in all_series {
-            let (mut hint, has_capacity) =
-                (usize::MAX, state.quotas.has_vouch_capacity(&series.usage));
+            let mut hint = usize::MAX;
             let windows = series.open_windows.iter();
-            for window in windows.filter(|window| window.is_changed && has_capacity) {
+            for window in windows.filter(|window| window.is_changed) {
                 let Some(row_offsets) = series.find_unambiguous_rows(window, hint, wall_ms) else {
                     continue;
                 };
                 let rows = &series.rows[row_offsets.clone()];
+                if !(state.quotas).admits_vouch(rows, &series.usage, state.rules.quorum) {
+                    continue;
+                }
                 let is_continuation =
                     row_offsets.start == hint && follows(&series.rows[hint - 1], &rows[0]);
                 if !is_continuation {
