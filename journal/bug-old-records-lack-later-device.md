@@ -10,4 +10,4 @@
   it, and puts it into a file of version 1 in place of the real one. No summary in the file changes, and the total lacks the meter. That is exhibits-4: 2.9 m3 for 76.9.
   The dates of the definition and of the list are no bound, because a device can be added with an installation in the past.
 - **Remedy.** The objection names it: `pastnet records` of this release, under which the same exhibit exits with 0.
-- **Test.** `tests/checks/known-bugs.sh old-records`, an expected failure that needs release 0.4.0. Its `control` passes.
+- **Test.** None. The refusal is right, so this is no open bug.

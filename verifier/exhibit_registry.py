@@ -36,11 +36,21 @@ from exhibit_schema import (
     list_entry_schemas,
 )
 from exhibit_series import Channel, SeriesEntry, get_members, list_channels
+from exhibit_sites import (
+    Sensor,
+    SeriesTarget,
+    create_sensor,
+    list_adoptions,
+    parse_series,
+    parse_site_series,
+    select_in_force,
+)
 
 ROOT_KINDS = {"parameters", "stations", "cells", "replacement", "recovery", "operator", "lease"}
 ROOT_KINDS |= {"revocation", "rekeys", "root_list", "delivery_limit", "migration", "record_list"}
 OPERATOR_KINDS = {"reader", "sensor_range", "declaration", "withdrawal", "sites", "amendment"}
 OPERATOR_KINDS |= {"end_of_service", "activation", "address_change", "time_zone", "series"}
+OPERATOR_KINDS |= {"site_series", "site_link"}
 
 
 class Record(NamedTuple):
@@ -58,6 +68,7 @@ class Record(NamedTuple):
 
 
 WITHHELD = object()
+ID_KINDS = ("sensor_range", "amendment")
 CAUSES = ("fork", "tamper")
 VERSION_6_MEMBERS = ("record_list_ids", "exempt_cells", "exempt_stations")
 
@@ -88,6 +99,14 @@ def list_listed_records(kind: str, value: JsonValue) -> list[str]:
     return [item for header in headers for item in header.get("listed_records", [])]
 
 
+def has_stable_ids(kind: str, entries: list[Any]) -> bool:
+    lists = [item for item in entries if isinstance(item, list)]
+    if kind == "amendment":
+        return any(item.keys() & {"site_id", "variable_id"} for fields in lists for item in fields)
+    ids = [ids for item in lists for ids in item[9:]] if kind == "sensor_range" else []
+    return any(item["site"] is not None or item["variables"] for item in ids)
+
+
 def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str, Any, list[Any]]]:
     """Returns a record's id, its skeleton, and its kind, header and entries."""
     skeleton, texts = content, []
@@ -115,6 +134,9 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
         version = 6
     if any(change["inheritance"] for change in list_changes(kind, value)):
         version = 7
+    # An entry with stable ids can be withheld, so the header does not decide these versions.
+    if kind in ("site_series", "site_link") or (kind in ID_KINDS and document["version"] == 7):
+        version = 7
     require(document["version"] == version, "a record has an unknown version")
     digests, entries = [], []
     schemas = list_entry_schemas(kind, value, len(texts))
@@ -126,6 +148,7 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
         else:
             digests.append(hash_parts(b"pastnet/entry/v2", text))
             entries.append(convert_value(parse_json(text), schema).get("value"))
+    require(version == 7 or not has_stable_ids(kind, entries), "stable ids need version 7")
     record_id = hash_parts(b"pastnet/record-id/v2", signer, hash_parts(skeleton), *digests)
     return record_id, document, (kind, value, entries)
 
@@ -177,6 +200,12 @@ def get_scope(record: Record) -> Json | str:
     return {"Cell": sensors[0] >> 20} if sensors else "Global"
 
 
+def list_named_sensors(record: Record) -> list[int]:
+    """Returns the sensors in the header of a series record, or the devices of a link."""
+    value = record.value
+    return [value["home"]] if "home" in value else list(value.get("sensors") or value["devices"])
+
+
 def is_exempt(record: Record, revocation: Json) -> bool:
     """Returns whether record stays effective, even if revocation does not retain it."""
     match record.kind:
@@ -188,6 +217,8 @@ def is_exempt(record: Record, revocation: Json) -> bool:
             scope = record.value["scope"]
         case "sensor_range":
             scope = {"Cell": record.value["first_sensor"] >> 20}
+        case "site_series" | "site_link":
+            scope = {"Cell": list_named_sensors(record)[0] >> 20}
         case "sites":
             scope = {"Cell": record.value["cell"]}
         case _:
@@ -203,26 +234,6 @@ def list_slot_holders(record: Record) -> list[int]:
         changes = record.value.get("changes", [record.value.get("change")])
         return [change["station"] for change in changes]
     return []
-
-
-@dataclass
-class Sensor:
-    name: str
-    site: str
-    variables: list[list[str]]  # The name and the unit of each channel.
-    sample_period_ms: int
-    window_length: int
-    installed_at_ms: int
-    predecessor: int | None
-    attributes: dict[str, str]
-
-    def apply_field(self, kind: str, value: JsonValue) -> None:
-        if kind == "site":
-            self.site = value
-        elif kind in ("variable", "unit") and value[0] < len(self.variables):
-            self.variables[value[0]][kind == "unit"] = value[1]
-        elif kind == "attribute":
-            self.attributes[value[0]] = value[1]
 
 
 class Span(NamedTuple):
@@ -271,7 +282,9 @@ class Registry:
             self.records[record.id] = record._replace(entries=entries)
         self.effective = sorted(self.records.values())
         self.check_authority()
-        self.series_entries = self.parse_series_entries()
+        self.adoptions = list_adoptions(self.list_values("site_link"))
+        self.series_targets = self.parse_series_targets()
+        self.links = self.list_values("site_link")
         self.remove_revoked_records()
         self.is_migrated = bool(self.list_records("migration"))
         self.listed_ids = {
@@ -292,6 +305,7 @@ class Registry:
         self.list_tenures = cache(self.compute_tenures)
         self.list_versions = cache(self.compute_versions)
         self.list_deadlines = cache(self.compute_deadlines)
+        self.list_history = cache(self.compute_history)
         self.list_series = cache(self.compute_series)
         self.list_spans = cache(self.compute_spans)
         self.compromise_times: dict[int, int] = defaultdict(lambda: NEVER)
@@ -384,6 +398,7 @@ class Registry:
             is_correction = record.kind == "amendment" and (
                 record.value["corrected_from_ms"] is not None
             )
+            is_correction |= record.kind == "site_link" and record.value["migration"] is not None
             needs_root = is_correction or record.supersedes or record.kind not in OPERATOR_KINDS
             is_operator = record.signer in operator_keys and not needs_root
             is_root = record.is_root and record.kind in ROOT_KINDS | OPERATOR_KINDS
@@ -405,21 +420,75 @@ class Registry:
             is_valid = is_valid and record.value["scope"] == get_scope(target)
             require(is_valid, f"record {record.id} has the wrong target, scope or signer")
 
-    def parse_series_entries(self) -> dict[str, SeriesEntry]:
-        """Returns the disclosed entry of each series record, effective or not, by record id."""
-        entries = {}
+    def parse_series_targets(self) -> dict[str, SeriesTarget]:
+        """Returns what each disclosed series record names, effective or not, except copies."""
+        targets = {}
         for record in self.list_records("series"):
             (sensors,), (entry,) = get_members(record.value, "sensors"), record.entries
             cells = {get_integer(sensor) >> 20 for sensor in sensors}
             is_valid = len(set(sensors)) == len(sensors) and len(cells) == 1
             require(is_valid and max(sensors) < 1 << 32, f"record {record.id} has invalid sensors")
             if entry is not WITHHELD:
-                entries[record.id] = SeriesEntry(record.id, entry)
-        return entries
+                adoption = self.adoptions.get(record.id)
+                target = parse_series(record.id, sensors, entry, record.is_root, adoption)
+                if adoption or record.id not in self.adoptions:
+                    targets[record.id] = target
+        for record in self.list_records("site_series"):
+            if (entry := record.entries[0]) is not WITHHELD:
+                home = record.value["home"]
+                targets[record.id] = parse_site_series(record.id, home, entry, record.is_root)
+        return targets
 
-    def is_entry_needed(self, record: Record, index: int, sensors: set[int]) -> bool:
-        """Returns whether an exhibit of sensors must disclose entry index of record."""
-        value, cells = record.value, {sensor >> 20 for sensor in sensors}
+    def compute_history(self, sensor: int) -> list[SeriesTarget]:
+        """Returns the series records of sensor, effective or not, with their withdrawals."""
+        site_ids = {item.get_site_id() for _, item in self.list_versions(sensor)}
+        history, homes = {}, {}
+        for record_id, item in self.series_targets.items():
+            is_of_site = item.site_id in site_ids and item.entry.kind != "withdrawal"
+            if sensor in (item.devices or [sensor]) and (item.home is None or is_of_site):
+                history[record_id], homes[record_id] = item, item.home
+        for record_id, item in self.series_targets.items():
+            is_withdrawal = item.entry.kind == "withdrawal"
+            named = list_named_sensors(self.records[record_id])
+            if is_withdrawal and homes.get(item.entry.effect) in named:
+                history[record_id] = item
+        return list(history.values())
+
+    def list_homes(self, sensor: int) -> set[int]:
+        """Returns the other sensors under which the records of the sites of sensor are stored."""
+        links = (item for item in self.list_values("site_link") if sensor in item["devices"])
+        homes = {home for item in links for home in item["homes"]}
+        homes.update(item.home for item in self.list_history(sensor) if item.home is not None)
+        return homes - {sensor}
+
+    def list_remote_homes(self, sensor: int) -> set[int]:
+        """Returns those of list_homes whose records the summaries of sensor do not list."""
+        linked = {
+            home for item in self.links if sensor in item["devices"] for home in item["homes"]
+        }
+        homes = self.list_homes(sensor)
+        return {home for home in homes if home not in linked or home >> 20 != sensor >> 20}
+
+    def get_series_cell(self, record_id: str) -> int:
+        return list_named_sensors(self.records[record_id])[0] >> 20
+
+    def list_stored_series(self, sensor: int) -> list[SeriesTarget]:
+        """Returns the effective ones of list_history that have a stored time, in stored order."""
+        history = {item.entry.record_id: item for item in self.list_history(sensor)}
+        stored = [
+            (stored_ms, record)
+            for cell in set(map(self.get_series_cell, history))
+            for kind in ("series", "site_series")
+            for stored_ms, record in self.list_stored(kind, cell)
+            if record.id in history and self.get_series_cell(record.id) == cell
+        ]
+        return [history[record.id] for _, record in sorted(stored)]
+
+    def is_entry_needed(
+        self, record: Record, index: int, sensors: set[int], homes: set[int]
+    ) -> bool:
+        """Returns whether an exhibit of sensors must disclose entry index. homes has sensors."""
+        value, cells = record.value, {sensor >> 20 for sensor in homes}
         match record.kind:
             case "sensor_range":
                 return value["first_sensor"] + index in sensors
@@ -430,10 +499,10 @@ class Registry:
             case "amendment":
                 amended = value["sensors"][index - 1 : index] if index else value["sensors"]
                 return not sensors.isdisjoint(amended)
-            case "series":
-                return not sensors.isdisjoint(value["sensors"])
+            case "series" | "site_series":
+                return not homes.isdisjoint(list_named_sensors(record))
             case "withdrawal":
-                return self.is_entry_needed(self.records[value["declaration"]], 0, sensors)
+                return self.is_entry_needed(self.records[value["declaration"]], 0, sensors, homes)
             case "declaration" | "end_of_service":
                 subject = value.get("subject") or value["device"]
                 if "station" not in subject:
@@ -444,9 +513,12 @@ class Registry:
         return False
 
     def check_disclosure(self, sensors: set[int]) -> None:
+        homes = sensors.union(*map(self.list_homes, sensors))
         for record in self.records.values():
             for index, entry in enumerate(record.entries):
-                is_hidden = entry is WITHHELD and self.is_entry_needed(record, index, sensors)
+                is_hidden = entry is WITHHELD and self.is_entry_needed(
+                    record, index, sensors, homes
+                )
                 require(not is_hidden, f"record {record.id} withholds the needed entry {index}")
 
     def apply_declaration(self, subject: Json, at_ms: int) -> None:
@@ -530,8 +602,7 @@ class Registry:
         )
         if not candidates or any(entry is None or entry != candidates[0] for entry in candidates):
             return []
-        name, site, variables, period_ms, window_length, installed_at_ms, _, *others = candidates[0]
-        original = Sensor(name, site, variables, period_ms, window_length, installed_at_ms, *others)
+        original = create_sensor(candidates[0])
         fields: list[tuple[int, str, Any]] = []
         for stored_ms, record in sorted(self.list_stored("amendment", sensor >> 20)):
             if sensor in record.value["sensors"]:
@@ -556,20 +627,9 @@ class Registry:
 
     def compute_series(self, sensor: int) -> list[SeriesEntry]:
         """Returns the series records of sensor that are in force, in stored order."""
-        stored = [
-            (self.series_entries[record.id], record.is_root)
-            for _, record in sorted(self.list_stored("series", sensor >> 20))
-            if sensor in record.value["sensors"] and record.id in self.series_entries
-        ]
-        withdrawn = {
-            (item.effect, is_root) for item, is_root in stored if item.kind == "withdrawal"
-        }
-        return [
-            item
-            for item, is_root in stored
-            if item.kind != "withdrawal"
-            and withdrawn.isdisjoint([(item.record_id, True), (item.record_id, is_root)])
-        ]
+        descriptions = [item for _, item in self.list_versions(sensor)]
+        in_force = select_in_force(self.list_stored_series(sensor))
+        return [entry for item in in_force for entry in item.list_entries(descriptions)]
 
     def compute_spans(self, sensor: int, is_annotated: bool, is_version_4: bool) -> list[Span]:
         """Returns spans that tile all times. Unless is_annotated, only ratings and shifts apply."""

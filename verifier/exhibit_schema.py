@@ -42,6 +42,13 @@ class TextMap:
     """An object with any keys, whose values are strings."""
 
 
+@dataclass
+class OptionalTail:
+    """An array like the tuple schemas, whose last element may be absent."""
+
+    schemas: tuple[Schema, ...]
+
+
 class ExactMembers(Json):
     """Like a dict, for an object that must have no other member."""
 
@@ -80,6 +87,8 @@ def convert_value(value: JsonValue, schema: Schema) -> JsonValue:
             return [convert_value(item, schema[0]) for item in value]
         case tuple(), list() if len(value) == len(schema):
             return list(map(convert_value, value, schema))
+        case OptionalTail(), list() if len(schema.schemas) - len(value) in (0, 1):
+            return list(map(convert_value, value, schema.schemas))
         case dict(), dict():
             return convert_members(value, schema)
         case TextMap(), dict():
@@ -105,6 +114,8 @@ SLOT_CHANGE = {
     "inheritance": Nullable({"from_ms": U64, "until_ms": U64, "delay_ms": U64}),
 }
 STATION_SUBJECT = {"station": U16, "last_proven_period": Nullable(U32)}
+ADOPTED_RECORD = ExactMembers(id=Digest, unit=Nullable(str), is_delegated=bool)
+SITE_MIGRATION = ExactMembers(adopted=[ADOPTED_RECORD], copies=[Digest])
 HEADERS: dict[str, Schema] = {
     "parameters": {"quorum": {"f": U8, "k": U8}, "witness_retention_ms": U64},
     "delivery_limit": {"max_delay_ms": U64, "keeps_overdue": Omissible(bool)},
@@ -130,6 +141,8 @@ HEADERS: dict[str, Schema] = {
     "sites": {"cell": U16, "sites": [[U32]]},
     "amendment": {"sensors": [U32], "corrected_from_ms": Nullable(U64)},
     "series": object,  # Its keys are exact, and Registry checks them.
+    "site_series": ExactMembers(home=U32),
+    "site_link": ExactMembers(devices=[U32], homes=[U32], migration=Nullable(SITE_MIGRATION)),
     "declaration": {
         "at_ms": U64,
         "subject": Variants({"sensors": [U32], "station": STATION_SUBJECT}),
@@ -145,10 +158,13 @@ SKELETON = ExactMembers(
 )
 # The elements of a sensor between its variables and its attributes.
 SENSOR_DETAILS = U64[1:], range(1, 8), U64, Nullable((float, float)), Nullable(U32)
-SENSOR = str, str, [(str, str)], *SENSOR_DETAILS, TextMap()
+STABLE_IDS = ExactMembers(site=Nullable(str), variables=TextMap())
+SENSOR = OptionalTail((str, str, [(str, str)], *SENSOR_DETAILS, TextMap(), STABLE_IDS))
 FIELD = Variants(
     {
         "site": str,
+        "site_id": str,
+        "variable_id": (U8, str),
         "coordinates": Nullable({"latitude": float, "longitude": float}),
         "variable": (U8, str),
         "unit": (U8, str),
@@ -215,7 +231,7 @@ def list_entry_schemas(kind: str, header: JsonValue, entry_count: int) -> list[S
             values = [str] + [[FIELD]] * len(header["sensors"])
         case "declaration" | "end_of_service" | "withdrawal":
             values = [str]
-        case "series" | "address_change":
+        case "series" | "site_series" | "address_change":
             values = [Nullable(object)]
         case _:
             values = []
@@ -232,6 +248,8 @@ def check_sensor_lists(kind: str, header: JsonValue, entry_count: int) -> None:
         lists = [header["sensors"]]
     elif kind == "declaration" and "sensors" in header["subject"]:
         lists = [header["subject"]["sensors"]]
+    elif kind == "site_link":
+        lists = [header["devices"]]
     elif kind == "sites":
         lists = header["sites"]
     for sensors in lists:

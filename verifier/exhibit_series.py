@@ -3,6 +3,7 @@
 import re
 from bisect import bisect_right
 from collections.abc import Iterable
+from copy import copy
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import compress, pairwise
@@ -16,6 +17,7 @@ from exhibit_encoding import (
     get_integer,
     require,
 )
+from exhibit_units import parse_rate
 
 MANTISSAS = range(-(1 << 63), 1 << 63)
 MAX_POINT_COUNT = 20_000
@@ -161,6 +163,17 @@ def find_length_size(unit: str) -> int | None:
     return next((size for spellings, size in LENGTHS.items() if spelling in spellings), None)
 
 
+def are_units_equal(left: str, right: str) -> bool:
+    """Returns whether a number means the same in both units."""
+    size = find_length_size(left)
+    if left == right or (size and size == find_length_size(right)):
+        return True
+    try:
+        return parse_rate(left) == parse_rate(right)
+    except ValueError:
+        return False
+
+
 class Rating:
     def __init__(self, value: JsonValue) -> None:
         *texts, curve = get_members(value, "variable", "unit", "stage_unit", "source", "curve")
@@ -211,7 +224,8 @@ class SeriesEntry:
         keys = "site", "variable", "reason", "from_ms", "to_ms", "effect"
         *texts, from_ms, to_ms, effect = get_members(value, *keys)
         self.record_id = record_id
-        self.site, self.variable, _ = map(get_text, texts)
+        self.site, self.variable, self.reason = map(get_text, texts)
+        self.unit: str | None = None  # Of a shift or an offset, if its record states one.
         self.from_ms = get_integer(from_ms)
         self.to_ms = NEVER if to_ms is None else get_integer(to_ms)
         require(self.from_ms < self.to_ms, f"the range of record {record_id} is empty")
@@ -220,6 +234,17 @@ class SeriesEntry:
         if effect != "exclude":
             ((self.kind, content),) = effect.items()
             self.effect = self.parse_effect(content)
+
+    def has_other_unit(self, unit: str) -> bool:
+        return self.unit is not None and not are_units_equal(self.unit, unit)
+
+    def adapt_to_unit(self, unit: str) -> "SeriesEntry":
+        """Returns this annotation for values in unit. An offset in another unit excludes them."""
+        if self.kind != "offset" or not self.has_other_unit(unit):
+            return self
+        exclusion = copy(self)
+        exclusion.kind = "exclude"
+        return exclusion
 
     def parse_effect(self, content: JsonValue) -> JsonValue:
         match self.kind:
@@ -269,6 +294,7 @@ class Channel:
     rating: SeriesEntry | None = None
     stage_unit: str = ""
     shift: Number | None = None
+    is_shift_unusable: bool = False
 
     def __post_init__(self) -> None:
         kinds = {entry.kind for entry in self.annotations}
@@ -310,6 +336,8 @@ class Channel:
         if not (measured and self.rating):
             return measured
         rating: Rating = self.rating.effect
+        if self.is_shift_unusable:
+            return None
         return rating.rate_stage(measured, self.shift, self.stage_unit)
 
 
@@ -325,12 +353,13 @@ def list_channels(
     entries = [item for item in started if time_ms < item.to_ms]
     candidates = entries if is_version_4 else started
 
-    def list_annotations(*names: str) -> list[SeriesEntry]:
-        return [item for item in entries if item.kind in ANNOTATIONS and item.variable in names]
+    def list_annotations(units: dict[str, str]) -> list[SeriesEntry]:
+        own = (item for item in entries if item.kind in ANNOTATIONS and item.variable in units)
+        return [item.adapt_to_unit(units[item.variable]) for item in own]
 
     names = [name for name, _ in variables]
     channels = [
-        Channel(name, unit, index, list_annotations(name))
+        Channel(name, unit, index, list_annotations({name: unit}))
         for index, (name, unit) in enumerate(variables)
     ]
     ratings = [item for item in candidates if item.kind == "rating" and item.variable in names]
@@ -346,8 +375,9 @@ def list_channels(
                 and item.from_ms >= rating.from_ms
             )
             shift = select_latest(shifts, time_ms)
-            annotations = list_annotations(name, stage.name)
-            derivation = rating, stage.unit, shift.effect if shift else None
+            annotations = list_annotations({name: rating.effect.unit, stage.name: stage.unit})
+            is_unusable = bool(shift and shift.has_other_unit(stage.unit))
+            derivation = rating, stage.unit, shift.effect if shift else None, is_unusable
             channels.append(
                 Channel(name, rating.effect.unit, stage.index, annotations, *derivation)
             )

@@ -53,7 +53,8 @@ from exhibit_registry import (
 )
 from exhibit_renewal import CERTIFICATION_DELAY_MS, Renewals, Renewed
 from exhibit_schema import CLAIM, PAGE, convert_value
-from exhibit_series import Channel
+from exhibit_series import Channel, SeriesEntry
+from exhibit_sites import SeriesTarget, list_withdrawn_ids, select_in_force
 from exhibit_totals import (
     Recalculation,
     SiteTotals,
@@ -62,6 +63,7 @@ from exhibit_totals import (
 from exhibit_verdicts import Evaluation, Page, Quorum, Verdict, compute_clock_error_ms
 
 MAX_BYTES = 256 << 20  # Of a line of evidence, and of any other file but readings.csv.
+MAX_HOME_LAG_MS = 2 * HOUR_MS
 FILES = ["evidence.jsonl", "exhibit.json", "readings.csv", "registry.txt", "report.html"]
 VERSION_2_FILES = ["report.template", "verify_exhibit.py", "exhibit-format.md"]
 VERSION_2_FILES += ["evidence-format.md", "verdicts.md"]
@@ -69,7 +71,12 @@ VERSION_3_MODULES = "encoding", "registry", "verdicts", "frozen_verdicts", "tota
 VERSION_3_FILES = [f"exhibit_{name}.py" for name in VERSION_3_MODULES]
 VERSION_4_FILES = ["exhibit_series.py", "series-format.md"]
 VERSION_5_FILES = ["exhibit_counter.py", "exhibit_schema.py", "exhibit_renewal.py"]
-VERSION_6_FILES = ["exhibit_frozen_counter.py", "counters.md"]
+VERSION_6_FILES = [
+    "exhibit_frozen_counter.py",
+    "counters.md",
+    "exhibit_sites.py",
+    "exhibit_units.py",
+]
 ALL_FILES = FILES + VERSION_2_FILES + VERSION_3_FILES + VERSION_4_FILES + VERSION_5_FILES
 ALL_FILES += [*VERSION_6_FILES, "totals.csv", "SHA256SUMS"]
 COUNTER_EFFECT_NAMES = {"max_flow": "maximum flow", "reset_schedule": "reset schedule"}
@@ -226,8 +233,12 @@ class Exhibit:
         require(self.version > 2 or not has_later_rules, "the exhibit version predates a record")
         has_series = any(record.kind == "series" for record in self.records)
         require(self.version > 3 or not has_series, "the exhibit version predates a series record")
-        has_counter = any(item.kind == "counter" for item in self.registry.series_entries.values())
+        has_counter = any(
+            item.entry.kind == "counter" for item in self.registry.series_targets.values()
+        )
         require(self.version > 5 or not has_counter, "the exhibit version predates an annotation")
+        has_sites = any(record.kind in ("site_series", "site_link") for record in self.records)
+        require(self.version > 5 or not has_sites, "the exhibit version predates a site record")
         self.claim: Json = claim if self.version > 1 else {}
         sites, request = self.claim.get("sites", []), self.claim.get("totals")
         self.sites: list[str] = sites
@@ -468,33 +479,83 @@ def list_series_ids(registry: Registry, sensor: int, from_ms: int, to_ms: int) -
     ]
 
 
-def list_concerned_ids(registry: Registry, sensor: int, times_ms: range) -> Iterator[str]:
-    """Yields the series records of sensor, in force or not, that concern times_ms."""
-    for record_id, entry in registry.series_entries.items():
-        subject = registry.series_entries.get(entry.effect) if entry.kind == "withdrawal" else entry
-        is_of_sensor = sensor in registry.records[record_id].value["sensors"]
-        if subject is None or subject.kind == "withdrawal" or not is_of_sensor:
+def has_same_series(registry: Registry, newer: Registry, sensor: int, times_ms: range) -> bool:
+    """Returns whether both registries have the same series records in force for times_ms."""
+    lists = [
+        list_series_ids(item, sensor, times_ms.start, times_ms.stop) for item in (registry, newer)
+    ]
+    migrated_ids = newer.adoptions.keys() - registry.adoptions.keys()
+    if lists[0] == lists[1] or not migrated_ids.intersection(lists[0] + lists[1]):
+        return lists[0] == lists[1]
+    # A migration exchanges copies for their originals. That is no change if the rows stay.
+    ends = [
+        item for item in newer.list_records("end_of_service") if item.id not in newer.withdrawn_ids
+    ]
+    ends_ms = [item.value["at_ms"] for item in ends if item.value["device"] == {"sensor": sensor}]
+    from_ms = max(times_ms.start, registry.find_sensor(sensor).installed_at_ms)
+    spans = registry.list_spans(sensor, True, False) + newer.list_spans(sensor, True, False)
+    for time_ms in {from_ms, *(span.from_ms for span in spans)}:
+        if from_ms <= time_ms < min([times_ms.stop, *ends_ms]):
+            old, new = (
+                item.find_span(sensor, time_ms, False).channels for item in (registry, newer)
+            )
+            labels = [[(item.name, item.unit, set(item.flags)) for item in it] for it in (old, new)]
+            if labels[0] != labels[1] or not all(map(Channel.has_same_effect, old, new)):
+                return False
+    remaining = [[item for item in ids if item not in migrated_ids] for ids in lists]
+    return remaining[0] == remaining[1]
+
+
+def list_concerned_records(
+    registry: Registry, sensor: int, times_ms: range
+) -> Iterator[tuple[SeriesEntry, SeriesTarget]]:
+    """Yields the series records of sensor in times_ms, each with itself or what it withdraws."""
+    for item in registry.list_history(sensor):
+        is_withdrawal = item.entry.kind == "withdrawal"
+        subject = registry.series_targets.get(item.entry.effect) if is_withdrawal else item
+        if subject is None or (entry := subject.entry).kind == "withdrawal":
             continue
-        to_ms = subject.from_ms + 1 if subject.kind == "meter_change" else subject.to_ms
-        if max(subject.from_ms, times_ms.start) < min(to_ms, times_ms.stop):
-            yield record_id
+        to_ms = entry.from_ms + 1 if entry.kind == "meter_change" else entry.to_ms
+        if max(entry.from_ms, times_ms.start) < min(to_ms, times_ms.stop):
+            yield item.entry, subject
 
 
 def list_unconfirmed_ids(
-    registry: Registry, sensor: int, times_ms: range, listed_ids: set[str]
+    registry: Registry, sensor: int, times_ms: range, listed_ids: dict[int, set[str]]
 ) -> Iterator[str]:
     """Yields the series records of sensor whose effect the exhibit's maker was free to choose."""
-    attestation_ids: dict[str, set[str]] = defaultdict(set)
+    attestation_ids: dict[tuple[int, str], set[str]] = defaultdict(set)
     for item in registry.list_records("attestation"):
-        for record_id in item.value["records"] if item.value["cell"] == sensor >> 20 else []:
-            attestation_ids[record_id].add(item.id)
+        for record_id in item.value["records"]:
+            attestation_ids[item.value["cell"], record_id].add(item.id)
     revocations = sorted(registry.list_records("revocation"))
     revocation_ids = {item.value["key"]: {item.id} for item in revocations}
-    for record_id in list_concerned_ids(registry, sensor, times_ms):
-        signer = registry.records[record_id].signer
-        groups = {record_id}, attestation_ids[record_id], revocation_ids.get(signer)
-        if attestation_ids[record_id] and any(ids and ids.isdisjoint(listed_ids) for ids in groups):
-            yield record_id
+    for entry, subject in list_concerned_records(registry, sensor, times_ms):
+        home = sensor if subject.home is None else subject.home
+        attesting_ids = attestation_ids[home >> 20, entry.record_id]
+        signer = registry.records[entry.record_id].signer
+        groups = {entry.record_id}, attesting_ids, revocation_ids.get(signer)
+        if attesting_ids and any(
+            ids and ids.isdisjoint(listed_ids[sensor]) and ids.isdisjoint(listed_ids[home])
+            for ids in groups
+        ):
+            yield entry.record_id
+
+
+def list_home_times(exhibit: Exhibit, as_of_times: dict[int, list[int]]) -> Iterator[int]:
+    """Yields the as-of time of each remote home, and warns of missing or old pages."""
+    trusted = [item for item in exhibit.record_pages if item.is_trusted(exhibit.registry)]
+    for sensor, until_ms in exhibit.complete_times.items():
+        for home in exhibit.registry.list_remote_homes(sensor):
+            times_ms = [item.as_of_ms for item in trusted if item.sensor == home]
+            as_of_ms = max(times_ms + as_of_times.get(home, []), default=None)
+            if as_of_ms is not None and as_of_ms + MAX_HOME_LAG_MS >= until_ms:
+                yield as_of_ms
+            else:
+                exhibit.warnings.add(
+                    f"the summaries of device {home} are missing or old, so ratings or annotations "
+                    "that are stored under it may be left out; use a new exhibit"
+                )
 
 
 def find_effect_start(registry: Registry, record: Record, sensor: int) -> int:
@@ -563,21 +624,23 @@ def list_omitted_devices(
 
 def describe_inactive_records(registry: Registry, sensor: int, times_ms: range) -> Iterator[str]:
     """Yields a line for each series record of sensor that has no effect."""
-    effective_ids = {record.id for record in registry.list_records("series")}
-    stored_ids = {record.id for _, record in registry.list_stored("series", sensor >> 20)}
-    in_force_ids = {item.record_id for item in registry.list_series(sensor)}
-    for record_id in list_concerned_ids(registry, sensor, times_ms):
-        entry = registry.series_entries[record_id]
-        is_withdrawal = entry.kind == "withdrawal"
+    effective_ids = {record.id for record in registry.effective}
+    stored = registry.list_stored_series(sensor)
+    stored_ids = {item.entry.record_id for item in stored}
+    in_force_ids = {item.entry.record_id for item in select_in_force(stored)}
+    withdrawn_ids = list_withdrawn_ids(stored)
+    for entry, target in list_concerned_records(registry, sensor, times_ms):
+        record_id, subject = entry.record_id, target.entry
         if record_id not in effective_ids:
             cause = "its key was revoked"
         elif record_id not in stored_ids:
             cause = "the cell has not attested its stored time"
-        elif not is_withdrawal and record_id not in in_force_ids:
+        elif record_id in withdrawn_ids:
             cause = "it was withdrawn"
+        elif entry.kind != "withdrawal" and record_id not in in_force_ids:
+            cause = "an earlier record applies instead"
         else:
             continue
-        subject = registry.series_entries[entry.effect] if is_withdrawal else entry
         kind = {"exclude": "exclusion", "meter_change": "meter change"}.get(entry.kind, entry.kind)
         kind = COUNTER_EFFECT_NAMES[entry.effect[0]] if kind == "counter" else kind
         yield f"{kind} {record_id[:12]} of {subject.variable!r} at site {subject.site!r}: {cause}"
@@ -649,13 +712,12 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
     for sensor, until_ms in complete_times.items():
         times_ms = exhibit.ranges[sensor]
         inactive_lines.update(describe_inactive_records(exhibit.registry, sensor, times_ms))
-        for record_id in list_unconfirmed_ids(newer, sensor, times_ms, listed_ids[sensor]):
+        for record_id in list_unconfirmed_ids(newer, sensor, times_ms, listed_ids):
             warnings.add(
                 f"the stations' summaries do not confirm series record {record_id[:12]}, "
                 "so others that change a total may be left out; check with --records"
             )
-        scope = sensor, exhibit.ranges[sensor].start, until_ms
-        if list_series_ids(exhibit.registry, *scope) != list_series_ids(newer, *scope):
+        if not has_same_series(exhibit.registry, newer, sensor, range(times_ms.start, until_ms)):
             name = exhibit.registry.find_sensor(sensor).name
             warnings.add(f"the newer records change the ratings or annotations of sensor {name!r}")
     for line in sorted(inactive_lines):
@@ -670,14 +732,17 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
         require(exhibit.ranges.keys() & newer.list_devices(site), f"site {site!r} is not included")
         if exhibit.version == 1:
             warnings.add("a version 1 exhibit cannot prove that it has every device of a site")
-    proven_ms = min(map(min, as_of_times.values())) - CERTIFICATION_DELAY_MS * is_superseded
+    home_times_ms = list(list_home_times(exhibit, as_of_times))
+    proven_ms = min([*map(min, as_of_times.values()), *home_times_ms])
+    proven_ms -= CERTIFICATION_DELAY_MS * is_superseded
     print(f"complete as of {format_time(max(proven_ms, 0))}")
     if files:
         trusted = [(item.sensor, item.as_of_ms) for item in quorums]
-        as_of_ms = min(dict(sorted(trusted)).get(sensor, -1) for sensor in exhibit.ranges)
+        needed = set(exhibit.ranges).union(*map(newer.list_remote_homes, exhibit.ranges))
+        as_of_ms = min(dict(sorted(trusted)).get(sensor, -1) for sensor in needed)
         if as_of_ms >= 0:
             print(f"newer records as of {format_time(as_of_ms)}")
-        if as_of_ms < min(map(max, as_of_times.values())):
+        if as_of_ms < min([*map(max, as_of_times.values()), *home_times_ms]):
             warnings.add("the newer records have no signed as-of time later than the exhibit's")
     return warnings
 

@@ -64,11 +64,16 @@ sed -i s/,tainted,received_after_compromise,/,unverifiable,received_after_compro
 if [[ $fixture == *-0.4.0.tar.xz ]]; then sed -Ei 's/^(weir,([^,]*,){12})2030,/\12753,/' total-*.csv; fi
 # Since 0.6.0, a reading of 0 at a rollover is a decrease, and a glitch after the range is left out.
 if [ -f total-counter.csv ]; then sed -i '2s/,0$/,1/; 2s/60.004992/60.004903/g' total-counter.csv; fi
+# The rises of a new register count without its meter change too.
+if [ -f total-meter-change.csv ]; then sed -i s/,0.113487,/,0.189195,/ total-meter-change.csv; fi
 if [ -d radio ]; then run_pastnet sensor --deployment radio --id sensor-0 --export radio.state > /dev/null; fi
 
 run_pastnet up --timeout 120s
 require_rows rows.csv 'at the first start'
 run_pastnet migrate
+# The rows of a later device then name the original of each rating instead of its copy.
+sed -i -e s/,17fd30e55965769c9916a1020b1637a54aa7835d04b12e108dcab0d067afed79/,f544ee0cb0f34605591270b2ba00eb592625b0cc054c45ace3cfc6d05d084ca0/ \
+    -e s/,1b735e2e813eaa86dbe1a907f18ad72ddffdcd5e71263e71d51e918646fdda9d/,028c71b12e47fe073dc3b08d10a64b9735e24ef955d255287e14ab449997a857/ rows.csv
 if [[ $fixture == *-0.1.0.tar.xz ]]; then
     run_pastnet configure --max-delivery-delay 7d
     run_pastnet retire --sensor sensor-4 --reason replaced --yes

@@ -108,7 +108,7 @@ impl Session {
     }
 
     /// Signs what follows the definitions of `sensors` if the machine that published them was
-    /// interrupted: their sites' device lists and series records, and the end of service of `replaced`.
+    /// interrupted: their sites' device lists and links, and the end of service of `replaced`.
     pub fn complete_sensors(&self, sensors: &[SensorId], replaced: Option<SensorId>) -> Result<()> {
         if sensors.is_empty() {
             return Ok(());
@@ -117,7 +117,8 @@ impl Session {
         let registry = self.get_registry();
         let get_device = |id: &SensorId| Some((registry.get_sensor(*id)?.site.clone(), *id));
         let devices = Vec::from_iter(sensors.iter().filter_map(get_device));
-        let sites = BTreeSet::from_iter(devices.iter().map(|(site, _)| site.clone()));
+        let descriptions = sensors.iter().filter_map(|id| registry.get_sensor(*id));
+        let site_ids = BTreeSet::from_iter(descriptions.map(|it| it.get_site_id().to_owned()));
         let mut builder = self.start_change(self.deployment.load_operator_key()?)?;
         builder.add_site_lists(devices)?;
         let replaced = replaced.filter(|sensor| registry.lacks_end_of_service(*sensor));
@@ -128,7 +129,7 @@ impl Session {
             self.commit_change(change)?;
             self.publish_changes()?;
         }
-        self.complete_published_series(&sites, &registry)
+        self.check_published_sites(&site_ids, &registry)
     }
 
     /// Publishes new addresses for station `name`. Needs the operator key.

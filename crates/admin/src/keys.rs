@@ -3,14 +3,16 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use pastnet_deployment::{derive_public_key, generate_seed, list_series_sites, write_key_file};
-use pastnet_evidence::{NamedKey, Record, RecordBody, RecordKey, Registry, Scope, Station};
+use pastnet_deployment::{
+    ChangeBuilder, SiteDirectory, derive_public_key, generate_seed, list_unmigrated_sites,
+    write_key_file,
+};
+use pastnet_evidence::{NamedKey, Record, RecordBody, Registry, Scope, Station};
 use pastnet_protocol::CellId;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
 use crate::Session;
-use crate::series::list_changed_sites;
 
 const VOID_REMEDY: &str =
     "void only this certificate, with `key revoke --void` for the operator key that signed it";
@@ -154,16 +156,12 @@ impl Session {
             );
         }
         let mut builder = self.start_change(self.deployment.load_root_key()?)?;
+        let is_voided =
+            |record: &Record| *record.get_signer() == key.public_key && !is_retained(record);
+        self.migrate_voided_sites(&mut builder, is_voided, unreachable_cells)?;
         builder.revoke_key_partially(key.public_key, is_retained, reason, unreachable_cells)?;
         builder.cancel_void_devices(unreachable_cells)?;
-        for entry in builder.withdraw_voided_series(&registry, reason)? {
-            tracing::warn!(
-                "withdrawing the copies of a void record of {:?} at site {:?}: {:?}",
-                entry.variable,
-                entry.site,
-                entry.reason
-            );
-        }
+        builder.link_all_sites(unreachable_cells)?;
         let reader_key = derive_public_key(&*self.deployment.load_reader_key()?);
         ensure!(
             (builder.get_registry().find_transport_peer(&reader_key)).is_some(),
@@ -171,7 +169,6 @@ impl Session {
              another one with an operator key that stays valid, and install it as reader.key"
         );
         let change = builder.finish();
-        let sites = list_changed_sites(&change.records, &registry);
         let records = change.records.clone();
         self.commit_change(change)?;
         if !unreachable_cells.is_empty() {
@@ -182,38 +179,38 @@ impl Session {
                 .block_on(self.client.write_cell_records(records, &cells)))
             .context("the revocation is stored locally but not acknowledged; repeat the command");
         }
-        // The revoked key's records decide how long the copies take and whether they fail.
-        let publication = self.publish_required_changes(|_| false, &[]);
-        let has_copies = self.commit_missing_copies();
-        publication?;
-        let context =
-            "the key is revoked, but a device lacks a record of its site; run `pastnet publish`";
-        if has_copies.context(context)? {
-            self.publish_changes().context(context)?;
-        }
-        self.complete_published_series(&sites, &registry)
+        self.publish_required_changes(|_| false, &[]).map(drop)
     }
 
-    /// Commits the series records that the devices of any site lack. Returns whether there are any.
-    fn commit_missing_copies(&self) -> Result<bool> {
+    /// Migrates the sites at which a record of an earlier release is voided, so that its copies end with it
+    /// and a void copy leaves its original. Warns of those that stay as they are.
+    fn migrate_voided_sites(
+        &self,
+        builder: &mut ChangeBuilder,
+        is_voided: impl Fn(&Record) -> bool,
+        unreachable_cells: &[CellId],
+    ) -> Result<()> {
         let registry = self.get_registry();
-        let keys = list_keys(&registry);
-        let is_certified = |key: &RecordKey| {
-            let entry = (KeyRole::Operator, key.get_public_key(), true);
-            (keys.iter()).any(|other| (other.role, other.public_key, other.is_valid) == entry)
-        };
-        // An operator can withdraw only the copies that an operator key has signed.
-        let key = match self.deployment.load_operator_key() {
-            Ok(key) if is_certified(&key) => key,
-            _ => self.deployment.load_root_key()?,
-        };
-        let mut builder = self.start_change(key)?;
-        builder.complete_series(&list_series_sites(&registry))?;
-        let change = builder.finish();
-        let has_copies = !change.records.is_empty();
-        if has_copies {
-            self.commit_change(change)?;
+        let directory = SiteDirectory::new(&registry);
+        let mut site_ids = list_unmigrated_sites(&registry);
+        site_ids.retain(|id| {
+            (registry.list_site_records(id))
+                .any(|(record, _)| is_voided(record) && registry.is_record_effective(record))
+        });
+        let mut reachable_ids = site_ids.clone();
+        reachable_ids.retain(|id| {
+            directory
+                .list_cells(id)
+                .iter()
+                .all(|cell| !unreachable_cells.contains(cell))
+        });
+        builder.migrate_sites(&reachable_ids)?;
+        for site in site_ids.intersection(&list_unmigrated_sites(builder.get_registry())) {
+            tracing::warn!(
+                "site {site:?} cannot be migrated, so copies of its void records can stay in force; find \
+                 them with `pastnet log --site`, and `pastnet withdraw` them"
+            );
         }
-        Ok(has_copies)
+        Ok(())
     }
 }

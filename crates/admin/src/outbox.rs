@@ -37,6 +37,13 @@ impl DiscardedIds {
             RecordBody::AddressChange(change) => has_station(&change.station),
             RecordBody::Amendment(body) => body.sensors.iter().any(|it| has_sensor(&it.sensor)),
             RecordBody::Series(series) => series.sensors.iter().any(has_sensor),
+            RecordBody::SiteSeries(body) => (body
+                .entry
+                .iter()
+                .flat_map(|it| &it.devices)
+                .chain([&body.home]))
+            .any(has_sensor),
+            RecordBody::SiteLink(link) => link.devices.iter().chain(&link.homes).any(has_sensor),
             RecordBody::Sites(list) => {
                 (list.sites.iter().flat_map(|it| &it.devices)).any(has_sensor)
             }

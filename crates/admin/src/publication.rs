@@ -26,8 +26,8 @@ fn list_attesting_cells(registry: &Registry, records: &[Record]) -> Vec<CellId> 
 impl Session {
     /// Completes every committed change, and returns how many there were: stops and retires the
     /// local stations that were replaced, starts the new local ones, and writes the records to a
-    /// quorum of each affected cell and awaits their attestation. It then completes the series
-    /// records of the sites that they change.
+    /// quorum of each affected cell and awaits their attestation. It then links the devices
+    /// of the sites that they change.
     ///
     /// A change without a quorum stays queued. The result is then an error once the others are done,
     /// unless this session has committed changes and those are complete.
@@ -44,8 +44,11 @@ impl Session {
         let queued = self.deployment.list_unpublished_changes()?;
         let published = (changes.iter())
             .filter(|change| queued.iter().all(|other| other.records != change.records));
-        let sites = list_changed_sites(published.flat_map(|change| &change.records), &registry);
-        self.complete_published_series(&sites, &registry)?;
+        let sites = list_changed_sites(
+            published.flat_map(|change| &change.records),
+            &self.get_registry(),
+        );
+        self.check_published_sites(&sites, &registry)?;
         Ok(change_count)
     }
 

@@ -1,7 +1,7 @@
 //! Ends of service, the deployment's settings, and the migration of its records.
 
 use anyhow::{Result, ensure};
-use pastnet_deployment::list_station_cells;
+use pastnet_deployment::{SiteMigrationReport, list_station_cells, list_unmigrated_sites};
 use pastnet_evidence::{DeliveryLimit, Device, Record, RecordBody, RecordKey};
 use pastnet_protocol::StationId;
 
@@ -68,14 +68,16 @@ impl Session {
         )
     }
 
-    /// Reissues the unsalted definitions and ends the rules of release 0.2. Returns the number of the
-    /// former, and the records that it exempts. The caller refreshes all scopes first. Needs the root key.
-    pub fn migrate_registry(&self) -> Result<(usize, Vec<Record>)> {
+    /// Reissues the unsalted definitions, ends the rules of release 0.2 and migrates the sites. Returns the
+    /// number of the first, the records that the second exempts, and the outcome of the third. The caller
+    /// refreshes all scopes first. Needs the root key.
+    pub fn migrate_registry(&self) -> Result<(usize, Vec<Record>, SiteMigrationReport)> {
         let mut builder = self.start_change(self.deployment.load_root_key()?)?;
         let count = builder.migrate_definitions()?;
         let exempt_records = builder.migrate_rules()?;
+        let sites = builder.migrate_sites(&list_unmigrated_sites(builder.get_registry()))?;
         self.commit_change(builder.finish())?;
         self.publish_changes()?;
-        Ok((count, exempt_records))
+        Ok((count, exempt_records, sites))
     }
 }

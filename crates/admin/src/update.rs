@@ -6,10 +6,8 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use pastnet_deployment::import::{Field, TableColumns};
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_deployment::{Coverage, SensorAmendments, SensorSpec, SeriesAmendment, StationSpec};
-use pastnet_evidence::{
-    AddressChange, FieldValue, RecordBody, Registry, Sensor, SensorAmendment, Station,
-};
+use pastnet_deployment::{Coverage, SensorAmendments, SensorSpec, SiteAmendment, StationSpec};
+use pastnet_evidence::{AddressChange, FieldValue, RecordBody, Registry, Sensor, Station};
 use pastnet_protocol::{SensorId, StationId};
 
 use crate::addition::{require_distinct_addresses, require_free_metrics_port};
@@ -79,9 +77,9 @@ impl Update {
         })
     }
 
-    /// Calls [`SeriesAmendment::plan`] for the amendments.
-    pub fn plan_series(&self, registry: &Registry, keeps_records: bool) -> Result<SeriesAmendment> {
-        SeriesAmendment::plan(
+    /// Calls [`SiteAmendment::plan`] for the amendments.
+    pub fn plan_series(&self, registry: &Registry, keeps_records: bool) -> Result<SiteAmendment> {
+        SiteAmendment::plan(
             registry,
             &self.amendments,
             get_wall_time_ms(),
@@ -394,11 +392,10 @@ impl Session {
     /// key, and everything else the operator key. Fails if [`Update::plan_series`] does.
     pub fn commit_update(&self, update: Update, keeps_records: bool, reason: &str) -> Result<()> {
         let series = update.plan_series(&self.get_registry(), keeps_records)?;
-        let operator_key = self.deployment.load_operator_key()?;
         let needs_root_key = update.correction.is_some() || !update.stations.is_empty();
         let key = match needs_root_key {
             true => self.deployment.load_root_key()?,
-            false => operator_key.clone(),
+            false => self.deployment.load_operator_key()?,
         };
         let mut builder = self.start_change(key)?;
         builder.define_stations(&update.stations)?;
@@ -415,15 +412,7 @@ impl Session {
         for id in station_ids {
             require_free_metrics_port(builder.get_registry(), id)?;
         }
-        for (corrected_from_ms, sensors) in update.amendments {
-            let amendments =
-                (sensors.into_iter()).map(|(sensor, changes)| SensorAmendment { sensor, changes });
-            builder.amend_sensors(amendments.collect(), corrected_from_ms, reason)?;
-        }
-        builder.rename_series(&series, reason)?;
-        // An operator can then withdraw the copies together with their originals.
-        builder.set_key(operator_key);
-        builder.continue_moved_series(&series)?;
+        builder.amend_sites(series, reason)?;
         let mut change = builder.finish();
         for (sensor, stations) in update.audible_stations {
             change

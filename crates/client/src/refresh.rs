@@ -89,7 +89,7 @@ impl Client {
             .await
     }
 
-    /// Returns the registry with the current records of every cell that has a device of one of `sites`.
+    /// Returns the registry with the current records of every cell that has a device or a record of one of `sites`.
     /// Such a cell lists all devices of the site, but only a device's own cell knows when it was there.
     pub async fn refresh_sites(
         &self,
@@ -161,7 +161,7 @@ pub fn list_sensor_cells(registry: &Registry, names: &[impl AsRef<str>]) -> Opti
     Some(cells)
 }
 
-/// Returns the cells of the devices of `sites`, or `None` if `registry` lacks one of the sites.
+/// Returns the cells of the devices and records of `sites`, or `None` if `registry` lacks one of the sites.
 pub fn list_site_cells(registry: &Registry, sites: &[impl AsRef<str>]) -> Option<Vec<CellId>> {
     let mut cells = Vec::new();
     for site in sites {
@@ -169,7 +169,14 @@ pub fn list_site_cells(registry: &Registry, sites: &[impl AsRef<str>]) -> Option
         if devices.is_empty() {
             return None;
         }
-        cells.extend(devices.iter().map(|device| device.cell()));
+        let homes = devices
+            .iter()
+            .flat_map(|device| registry.list_linked_homes(*device));
+        cells.extend(
+            homes
+                .chain(devices.iter().copied())
+                .map(|device| device.cell()),
+        );
     }
     Some(cells)
 }

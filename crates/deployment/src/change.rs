@@ -17,6 +17,7 @@ use serde::Serialize;
 use crate::coverage::{Coverage, StationList};
 use crate::issuer::get_key_epoch;
 use crate::planner::{Candidate, Topology, assign_regions, choose_cell_count, form_cells};
+use crate::sites::SiteDirectory;
 use crate::spec::{
     SensorClass, SensorSpec, StationAddresses, StationSpec, check_sensors, check_stations,
 };
@@ -274,10 +275,13 @@ impl ChangeBuilder {
         self.check_new_sensors(sensors)?;
         let assignments =
             Topology::new(&self.change.registry, &self.change.coverage).assign_sensors(sensors)?;
-        let definitions = sensors
-            .par_iter()
-            .map(|spec| self.define_sensor(spec, None))
-            .collect();
+        let directory = SiteDirectory::new(&self.change.registry);
+        let define_sensor = |spec| {
+            let mut sensor = self.define_sensor(spec, None);
+            directory.assign_ids(&mut sensor);
+            sensor
+        };
+        let definitions = sensors.par_iter().map(define_sensor).collect();
         self.register_sensors(definitions, assignments)
     }
 
@@ -331,7 +335,10 @@ impl ChangeBuilder {
             relays = topology.assign_sensors(&[spec])?.remove(0).1;
         }
         let assignment = (retired.cell(), relays);
-        let definition = self.define_sensor(&spec, Some(retired));
+        let definition = Sensor {
+            ids: previous.ids.clone(),
+            ..self.define_sensor(&spec, Some(retired))
+        };
         self.end_service(&[Device::Sensor(retired)], &format!("Replaced by {name}"))?;
         Ok(self.register_sensors(vec![definition], vec![assignment])?[0])
     }
@@ -447,17 +454,13 @@ impl ChangeBuilder {
             });
         self.add_records(batches.map(RecordBody::Sensors).collect())?;
         let devices = Vec::from_iter(sites.into_iter().zip(ids.iter().copied()));
-        self.add_site_records(devices, self.now_ms)?;
+        self.add_site_records(devices)?;
         Ok(ids)
     }
 
-    /// Signs the series records and the device lists for `devices`, which join their sites at `since_ms`.
-    pub(crate) fn add_site_records(
-        &mut self,
-        devices: Vec<(String, SensorId)>,
-        since_ms: u64,
-    ) -> Result<()> {
-        self.continue_series(&devices, since_ms)?;
+    /// Signs the links and the device lists for `devices`, which join their sites.
+    pub(crate) fn add_site_records(&mut self, devices: Vec<(String, SensorId)>) -> Result<()> {
+        self.join_sites(&Vec::from_iter(devices.iter().map(|(_, id)| *id)))?;
         self.add_site_lists(devices)
     }
 }

@@ -11,7 +11,7 @@ use crate::change::{ChangeBuilder, split_entries};
 
 impl ChangeBuilder {
     /// Signs `amendments`, and the device lists of the sites that they move sensors to.
-    /// `corrected_from_ms` needs the root key. [`crate::SeriesAmendment`] has their series records.
+    /// `corrected_from_ms` needs the root key. [`crate::SiteAmendment`] adds the ids of their names.
     pub fn amend_sensors(
         &mut self,
         mut amendments: Vec<SensorAmendment>,

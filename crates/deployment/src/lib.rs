@@ -4,7 +4,6 @@
 //! time as arguments. [`Deployment`] stores their results. `docs/operations.md` has the layout.
 
 mod addresses;
-mod amended_series;
 mod change;
 mod coverage;
 mod deployment;
@@ -22,17 +21,14 @@ mod rekeys;
 mod renumbering;
 mod revocation;
 mod safety;
-mod series;
-mod site_series;
+mod sites;
 mod spec;
 mod station_keys;
 mod succession;
 pub mod time;
 mod transaction;
-mod void_series;
 
 pub use addresses::allocate_gateway_address;
-pub use amended_series::{SensorAmendments, SeriesAmendment};
 pub use change::{Change, ChangeBuilder};
 pub use coverage::Coverage;
 pub use deployment::Deployment;
@@ -47,9 +43,9 @@ pub use planner::{CaptureRisk, MAX_CELLS_PER_RELAY, PlanReport, RadioPlan, Radio
 pub use provision::{Provisioned, create_placement_rng, provision};
 pub use rekeys::{has_outdated_key_epoch, list_sensors_without_rekeys};
 pub use renumbering::{QueuedSensors, joins_site, list_defined_sensors};
-pub use series::{has_root_record, list_series_conflicts};
-pub use site_series::{
-    SeriesConflict, SiteSeries, describe_unused_records, list_series_sites, require_no_conflicts,
+pub use sites::{
+    SensorAmendments, SiteAmendment, SiteDirectory, SiteMigrationReport, describe_unused_records,
+    list_site_conflicts, list_unmigrated_sites, require_no_conflicts,
 };
 pub use spec::{
     DeploymentSpec, Inventory, SensorClass, SensorSpec, StationAddresses, StationSpec, check_name,

@@ -8,6 +8,7 @@ use pastnet_protocol::SensorId;
 use pastnet_rows::SAME_REGISTER_ATTRIBUTE;
 
 use crate::change::{ChangeBuilder, split_entries};
+use crate::sites::SiteDirectory;
 use crate::spec::SensorSpec;
 
 /// A definition that is at most this old keeps its installation time. It can be on its way to the
@@ -19,8 +20,8 @@ const MAX_INSTALLATION_AGE_MS: u64 = 60_000;
 pub struct QueuedSensors<'a> {
     /// Those that keep their ids, with the published definition if that differs only in its installation time.
     pub kept: Vec<(SensorId, &'a Sensor)>,
-    /// Those whose number, name or predecessor is taken, whose cell does not exist, or whose
-    /// installation time is in the future.
+    /// Those whose number, name or predecessor is taken, whose cell does not exist, whose installation
+    /// time is in the future, or whose site or variable has got its name by a rename.
     pub displaced: Vec<(SensorId, &'a Sensor)>,
 }
 
@@ -64,7 +65,7 @@ impl<'a> QueuedSensors<'a> {
             }
         }
         let (mut kept_names, mut displaced_ids) = (HashSet::new(), HashSet::new());
-        let mut sensors = Self::default();
+        let (mut sensors, directory) = (Self::default(), SiteDirectory::new(published));
         for (id, sensor) in records.iter().flat_map(list_defined_sensors) {
             // A definition from before `update_installation_times` can reach the cell first. It is
             // then this sensor's, and still needs the site's device list.
@@ -78,6 +79,7 @@ impl<'a> QueuedSensors<'a> {
             let is_free = published.get_members(id.cell()).is_some()
                 && (is_published || !used_ids.contains(&id) && sensor.installed_at_ms <= latest_ms)
                 && (published.list_named_sensors(&sensor.name).iter()).all(|other| *other == id)
+                && !directory.has_outdated_ids(sensor)
                 && !kept_names.contains(&sensor.name)
                 && sensor.predecessor.is_none_or(|predecessor| {
                     !displaced_ids.contains(&predecessor)
@@ -130,8 +132,7 @@ impl ChangeBuilder {
         let devices = sensors
             .iter()
             .map(|(id, sensor)| (sensor.site.clone(), *id));
-        let times_ms = sensors.iter().map(|(_, sensor)| sensor.installed_at_ms);
-        self.add_site_records(devices.collect(), times_ms.min().unwrap_or(self.now_ms))
+        self.add_site_records(devices.collect())
     }
 
     /// Adds under new ids those of `sensors` whose names are free. `local` is the registry in which

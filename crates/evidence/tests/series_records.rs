@@ -140,7 +140,7 @@ fn version_5_records_match_the_golden_file() {
 }
 
 #[test]
-fn cell_attests_no_rating_of_an_operator_that_supersedes_one_of_the_root_key() {
+fn cell_attests_no_device_rating_of_an_operator_beside_one_of_the_root_key() {
     let create_rating_body =
         |discharge| create_body(create_rating(&[("3", "1"), ("4", discharge)]));
     let list_awaited =
@@ -148,11 +148,7 @@ fn cell_attests_no_rating_of_an_operator_that_supersedes_one_of_the_root_key() {
     let mut cell = TEST_CELL.clone();
     let root_rating = cell.add_root_record(create_rating_body("2"));
     cell.attest_record(&root_rating, AT_MS);
-    let operator_ratings = ["2", "100"].map(|it| cell.add_operator_record(create_rating_body(it)));
+    cell.add_operator_record(create_rating_body("100"));
     let later_root_rating = cell.add_root_record(create_rating_body("3"));
     assert_eq!(list_awaited(&cell), [later_root_rating]);
-
-    // A correction has copied an operator's rating under the root key.
-    cell.attest_record(&operator_ratings[0], AT_MS - 1);
-    assert!(list_awaited(&cell).contains(&operator_ratings[1]));
 }

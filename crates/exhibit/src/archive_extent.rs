@@ -22,7 +22,7 @@ pub struct ArchiveExtent {
     pub record_pages: Vec<EvidencePage>,
 }
 
-/// Reads the last checkpoint of each of `sensors` and of the devices of `sites`. An invalid one is
+/// Reads the last checkpoint of each of `sensors` and of the devices and homes of `sites`. An invalid one is
 /// no error, because earlier times remain provable.
 pub async fn find_archive_extent(
     archive: &Archive,
@@ -32,7 +32,9 @@ pub async fn find_archive_extent(
 ) -> Result<ArchiveExtent> {
     let mut sensors = BTreeSet::from_iter(sensors.iter().copied());
     for site in sites {
-        sensors.extend(list_devices(registry, site)?.into_iter().map(|(id, _)| id));
+        for (id, _) in list_devices(registry, site)? {
+            sensors.extend(registry.list_remote_homes(id).into_iter().chain([id]));
+        }
     }
     let (sensors, mut verifier) = (
         Vec::from_iter(sensors),

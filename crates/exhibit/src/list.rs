@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Declaration, Registry, SeriesRecord, Subject, Tenure, get_key_period};
+use pastnet_evidence::{Declaration, Registry, SeriesTarget, Subject, Tenure, get_key_period};
 use pastnet_protocol::SensorId;
 use pastnet_verify::{Findings, Header};
 use serde::{Deserialize, Serialize};
@@ -109,15 +109,17 @@ impl ExhibitEntry {
             .collect()
     }
 
-    /// Returns whether `series` applies to a time and a sensor of this exhibit.
-    pub fn overlaps_series_record(&self, series: &SeriesRecord) -> bool {
-        let mut sensors =
-            (self.sensors.iter()).filter(|sensor| series.sensors.contains(&sensor.id));
-        series.entry.as_ref().is_some_and(|entry| {
-            sensors.any(|sensor| {
-                entry.from_ms < sensor.complete_until_ms
-                    && entry.to_ms.is_none_or(|to_ms| sensor.from_ms < to_ms)
-            })
+    /// Returns whether the record `target` applies to a time and a sensor of this exhibit.
+    pub fn overlaps_series_record(&self, registry: &Registry, target: &SeriesTarget<'_>) -> bool {
+        self.sensors.iter().any(|sensor| {
+            target.has_device(sensor.id)
+                && (registry.list_sensor_versions(sensor.id))
+                    .any(|(_, it)| it.get_site_id() == target.site_id)
+                && target.entry.from_ms < sensor.complete_until_ms
+                && target
+                    .entry
+                    .to_ms
+                    .is_none_or(|to_ms| sensor.from_ms < to_ms)
         })
     }
 }

@@ -189,6 +189,16 @@ async fn export_records_with(
     let other_devices = (devices.iter().copied())
         .filter(|id| !sensors.contains(id) && registry.get_sensor(*id).is_some());
     pages.extend(read_record_pages(client, other_devices.collect()).await?);
+    let registry = client.get_registry();
+    let homes = BTreeSet::from_iter(
+        devices
+            .iter()
+            .flat_map(|id| registry.list_remote_homes(*id)),
+    );
+    let homes = homes
+        .into_iter()
+        .filter(|id| pages.iter().all(|page| page.range.sensor != *id));
+    pages.extend(read_record_pages(client, homes.collect()).await?);
     let summaries = pages
         .iter()
         .chain(&evidence)

@@ -25,7 +25,7 @@ const MAX_ZONE_EXTENSION_MS: u64 = 3653 * 86_400_000;
 
 /// Lists the times that the series records and declarations of `sensor` state.
 fn list_stated_times_ms(registry: &Registry, sensor: SensorId) -> impl Iterator<Item = u64> {
-    (registry.list_all_series_records(sensor).iter())
+    (registry.list_series_history(sensor).into_iter())
         .filter_map(|record| record.get_series_entry())
         .flat_map(|entry| entry.to_ms.into_iter().chain([entry.from_ms]))
         .chain(registry.get_compromise_time_ms(sensor))

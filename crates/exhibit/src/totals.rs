@@ -1,6 +1,6 @@
 //! Computes totals from the stations or from an archive, several sites at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,6 +18,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::archive_extent::convert_evidence;
 use crate::export::read_quorum_page;
+use crate::records::read_record_pages;
 use crate::request::get_wall_time_ms;
 
 /// A total rests on one set of records, so a site is read again when they change, up to this many times in all.
@@ -57,6 +58,13 @@ async fn integrate_site(
     request: &TotalsRequest,
     margins: ExtraMargins,
 ) -> Result<Option<SiteTotals>> {
+    // This read fetches, and writes back, the records that no device's summaries list.
+    let registry = client.get_registry();
+    let homes = registry
+        .list_site_sensors(site)
+        .into_iter()
+        .flat_map(|id| registry.list_remote_homes(id));
+    read_record_pages(client, Vec::from_iter(BTreeSet::from_iter(homes))).await?;
     let registry = client.get_registry();
     let mut integrator = SiteIntegrator::new_checked(&registry, site, request)?;
     for range in integrator.list_ranges() {

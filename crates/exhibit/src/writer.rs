@@ -34,6 +34,8 @@ const ENCLOSED_TEXTS: [&str; ENCLOSED_FILES.len()] = [
     include_str!("../../../verifier/exhibit_renewal.py"),
     include_str!("../../../verifier/exhibit_frozen_counter.py"),
     include_str!("../../../docs/counters.md"),
+    include_str!("../../../verifier/exhibit_sites.py"),
+    include_str!("../../../verifier/exhibit_units.py"),
 ];
 
 /// Builds an exhibit in a temporary directory beside the output directory, which appears only
@@ -131,7 +133,8 @@ impl ExhibitWriter {
     }
 
     /// Returns, ascending, the sensors of the pages and the devices of `sites` that have a record in
-    /// `registry` which a summary of their last page lacks. They need [`Header::record_pages`].
+    /// `registry` which a summary of their last page lacks, and the remote homes of their sites' records.
+    /// They need [`Header::record_pages`].
     pub fn list_unconfirmed_sensors(&self, registry: &Registry, sites: &[String]) -> Vec<SensorId> {
         let devices = sites
             .iter()
@@ -143,7 +146,11 @@ impl ExhibitWriter {
             let relevant_ids = registry.list_relevant_record_ids(sensor.cell(), &[*sensor]);
             relevant_ids.iter().any(|id| !common_ids.contains(id))
         };
-        sensors.into_iter().filter(is_unconfirmed).collect()
+        let homes = sensors
+            .iter()
+            .flat_map(|sensor| registry.list_remote_homes(*sensor));
+        let unconfirmed = sensors.iter().copied().filter(is_unconfirmed);
+        Vec::from_iter(BTreeSet::from_iter(unconfirmed.chain(homes)))
     }
 
     /// Appends the pages that were written since the last call to the evidence, by sensor.

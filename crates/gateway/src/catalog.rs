@@ -131,7 +131,7 @@ impl Catalog {
         let sensors_by_id = Vec::from_iter(sensors.iter().map(|(id, _)| *id));
         let derived_spans = BTreeMap::from_iter(
             (sensors_by_id.iter())
-                .filter(|id| !registry.list_all_series_records(**id).is_empty())
+                .filter(|id| !registry.list_series_history(**id).is_empty())
                 .map(|id| (*id, DerivedSpan::list_all(&registry, *id)))
                 .filter(|(_, spans)| !spans.is_empty()),
         );

@@ -134,6 +134,7 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
     // The set cancels its tasks when this function returns.
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(follow_local_registry(gateway.clone()));
+    tasks.spawn(follow_unserved_homes(gateway.clone()));
     tasks.spawn(crate::fencing::fence_lost_members(gateway.clone()));
     if let Some(archiver) = archiver {
         tasks.spawn(archiver.run_forever());
@@ -146,6 +147,28 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
     };
     replica.store_all_series();
     result
+}
+
+/// Fetches the records of the cells that are not served, and store ratings or annotations of a served sensor.
+async fn follow_unserved_homes(gateway: Arc<Gateway>) {
+    let (mut registry_length, mut cells) = (0, Vec::new());
+    loop {
+        let (registry, replica) = (gateway.client.get_registry(), &gateway.replica);
+        if std::mem::replace(&mut registry_length, registry.len()) != registry.len() {
+            let (served, unserved): (Vec<_>, Vec<_>) =
+                (registry.list_cells().into_iter()).partition(|cell| replica.is_served(*cell));
+            let sensors = (served.iter().filter(|_| !unserved.is_empty()))
+                .flat_map(|cell| registry.list_cell_sensors(*cell));
+            cells = Vec::from_iter(registry.list_home_cells(sensors.map(|(id, _)| id)));
+            cells.retain(|cell| unserved.contains(cell));
+        }
+        let interval = Duration::from_millis(registry.parameters().testimony_interval_ms);
+        drop(registry);
+        if !cells.is_empty() {
+            gateway.client.try_refresh_cells(cells.clone()).await;
+        }
+        tokio::time::sleep(interval).await;
+    }
 }
 
 fn get_scheme(has_tls: bool) -> &'static str {

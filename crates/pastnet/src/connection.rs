@@ -61,6 +61,24 @@ impl Connection {
         })
     }
 
+    /// Asks, once, the other cells that store ratings or annotations of the sites of `sensors`. After an
+    /// error the verdicts are still right, but derived and corrected values can be outdated.
+    pub fn refresh_remote_homes(&self, sensors: &[SensorId]) -> Result<(), ClientError> {
+        let cells = self
+            .client
+            .get_registry()
+            .list_home_cells(sensors.iter().copied());
+        if cells.is_empty() {
+            return Ok(());
+        }
+        let results = self.runtime.block_on(self.client.try_refresh_cells(cells));
+        (results.into_values().collect::<Result<(), _>>()).inspect_err(|_| {
+            tracing::warn!(
+                "the verdicts are current, but a site's ratings and annotations may not be"
+            )
+        })
+    }
+
     /// Asks every cell for its records, and warns of one that has no quorum.
     pub fn try_refresh_all_cells(&self) -> Arc<Registry> {
         let results = self.runtime.block_on(self.client.try_refresh_all_cells());

@@ -7,9 +7,7 @@ use anyhow::{Context, Result, ensure};
 use pastnet_admin::Session;
 use pastnet_client::rows::{ChannelSpan, SensorSeries, format_timestamp, intersect_ranges};
 use pastnet_deployment::Deployment;
-use pastnet_evidence::{
-    Curve, Record, RecordBody, Registry, SeriesEffect, SeriesEntry, validate_flag,
-};
+use pastnet_evidence::{Curve, Record, Registry, SeriesEffect, SeriesEntry, validate_flag};
 use pastnet_protocol::SensorId;
 
 use crate::arguments::{TypedTime, parse_reason};
@@ -162,7 +160,7 @@ pub fn open_session(deployment: &Deployment, sites: &[&str]) -> Result<Session> 
 }
 
 /// Asks for confirmation, and then fetches the records that `sites` have got meanwhile.
-pub fn confirm_entries(session: &Session, sites: &[&str], is_confirmed: bool) -> Result<()> {
+fn confirm_entries(session: &Session, sites: &[&str], is_confirmed: bool) -> Result<()> {
     if is_confirmed {
         return Ok(());
     }
@@ -184,23 +182,21 @@ pub fn submit_entries(
     let sites = Vec::from_iter(entries.iter().map(|entry| entry.site.as_str()));
     confirm_entries(session, &sites, is_confirmed)?;
     let records = session.add_series_entries(entries, device)?;
-    // An entry has one record for each cell of its site that lacked it.
-    let added = records.chunk_by(|left, right| left.get_series_entry() == right.get_series_entry());
-    let skipped_count = entries.len().saturating_sub(added.count());
+    let skipped_count = entries.len() - records.len();
     if skipped_count > 0 {
         eprintln!("{skipped_count} had already been added.");
     }
-    print_records(deployment, &records);
+    print_records(deployment, &session.get_registry(), &records);
     Ok(())
 }
 
 /// Names the exhibits that the series `records` affect, and prints the records' ids.
-pub fn print_records(deployment: &Deployment, records: &[Record]) {
+pub fn print_records(deployment: &Deployment, registry: &Registry, records: &[Record]) {
     print_exhibits(deployment, |exhibit| {
-        (records.iter()).any(|record| match record.get_body() {
-            RecordBody::Series(series) => exhibit.overlaps_series_record(series),
-            _ => false,
-        })
+        let mut targets = records
+            .iter()
+            .filter_map(|record| registry.get_series_target(record));
+        targets.any(|target| exhibit.overlaps_series_record(registry, &target))
     });
     (records.iter()).for_each(|record| println!("{}", hex::encode(record.id())));
 }

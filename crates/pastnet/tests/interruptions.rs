@@ -136,7 +136,7 @@ fn commands_about_sensors_complete_after_kills_beside_a_queued_change() {
             None,
             |registry| {
                 !registry
-                    .list_all_series_records(find_sensor(registry, "sensor-3"))
+                    .list_series_history(find_sensor(registry, "sensor-3"))
                     .is_empty()
             },
         ),

@@ -106,7 +106,7 @@ fn records_change_derived_and_corrected_values_until_they_are_withdrawn() {
     let effects = records
         .iter()
         .map(|record| record["series"]["effect"].to_string());
-    assert_eq!(Vec::from_iter(effects), [r#"{"shift":"-0.5"}"#; 2]);
+    assert_eq!(Vec::from_iter(effects), [r#"{"shift":"-0.5"}"#]);
     let (rows, _) = cluster.query_rows(&split_words("--sensor a --variable discharge"));
     let ids = BTreeSet::from_iter(rows.iter().map(|row| row["rating"].as_str().unwrap()));
     assert_eq!(ids, BTreeSet::from([rating.as_str()]));
@@ -313,7 +313,7 @@ fn record_of_a_site_in_two_cells_counts_once_and_reaches_an_old_registry() {
         ]);
     }
 
-    // Each submission has one more offset, which needs a record in each cell.
+    // Each submission has one more offset, which is one record for both cells.
     let mut table = "Site,Variable,From,To,Offset,Reason\n".to_owned();
     for (offset, expected) in [(1, None), (2, Some("1 had already been added."))] {
         table += &format!("weir,stage,2020-01-01T00:00:00Z,2099-01-01T00:00:00Z,{offset},survey\n");
@@ -323,7 +323,7 @@ fn record_of_a_site_in_two_cells_counts_once_and_reaches_an_old_registry() {
         let notes = String::from_utf8(output.stderr).unwrap();
         assert_eq!(
             String::from_utf8(output.stdout).unwrap().lines().count(),
-            2,
+            1,
             "{notes}"
         );
         assert_eq!(
@@ -333,6 +333,39 @@ fn record_of_a_site_in_two_cells_counts_once_and_reaches_an_old_registry() {
     }
     fs::write(&registry_path, &old_registry).unwrap();
     assert_eq!(query_values(&cluster, "stage"), ["1.0,offset,4.0"; 2]);
+
+    // The later cell stores the records. An exhibit of the other device has a page of that cell.
+    let (linked, home_cell) = if cells[0] < cells[1] {
+        ("a", cells[1])
+    } else {
+        ("b", cells[0])
+    };
+    fs::write(&registry_path, &old_registry).unwrap();
+    let root = registry.fingerprint().to_string();
+    cluster.run_ok(&["exhibit", "--sensor", linked, "--output", "exhibit"]);
+    cluster.run_ok(&split_words("records exhibit --output records.json"));
+    cluster.run_ok(&[
+        "verify",
+        "exhibit",
+        "--root",
+        &root,
+        "--records",
+        "records.json",
+    ]);
+    let read_file =
+        |name: &str| fs::read_to_string(cluster.get_path("exhibit").join(name)).unwrap();
+    assert!(read_file("readings.csv").contains(",offset,4.0,"));
+    assert!(read_file("exhibit.json").contains("summaries"));
+
+    // Without that cell the verdict is the same, and the command says that a value can be outdated.
+    for member in registry.get_members(home_cell).unwrap() {
+        cluster.kill_station(&registry.get_station(member.station).unwrap().name);
+    }
+    let (rows, is_success) = cluster.query_rows(&["--sensor", linked]);
+    assert_eq!(
+        (rows[0]["verdict"].as_str(), is_success),
+        (Some("verified"), false)
+    );
 }
 
 /// Adds a rating that doubles the stage at site `weir`, and returns its id.
@@ -347,7 +380,7 @@ fn add_doubling_rating(cluster: &Cluster) -> String {
 #[test]
 fn corrections_keep_a_rating_or_are_refused() {
     let cluster = start_cluster();
-    add_doubling_rating(&cluster);
+    let rating = add_doubling_rating(&cluster);
     let correct = "add --sensors-file typo.csv --update --correct-past --yes";
     fs::write(
         cluster.get_path("typo.csv"),
@@ -365,12 +398,9 @@ fn corrections_keep_a_rating_or_are_refused() {
     cluster.run_ok(&split_words(correct));
     assert_eq!(query_values(&cluster, "discharge")[0], "2,,2");
 
-    // The root key has signed the renamed rating.
     let (rows, _) = cluster.query_rows(&split_words("--sensor a --variable discharge"));
-    sign_record(
-        &cluster,
-        &format!("withdraw {}", rows[0]["rating"].as_str().unwrap()),
-    );
+    assert_eq!(rows[0]["rating"], rating);
+    sign_record(&cluster, &format!("withdraw {rating}"));
     let (rows, _) = cluster.query_rows(&split_words("--sensor a"));
     assert!(rows.iter().all(|row| row["variable"] == "level"));
 }
@@ -402,7 +432,7 @@ fn queued_offset_reaches_a_device_that_was_added_meanwhile() {
         .unwrap()
         .commit(&builder.finish()))
     .unwrap();
-    cluster.run_ok(&split_words("configure --time-zone UTC"));
+    cluster.run_ok(&["publish"]);
     let values = query_values(&cluster, "stage");
     assert_eq!([&values[0], &values[3]], ["1.0,offset,2.0"; 2]);
 }
@@ -429,7 +459,7 @@ fn meter_change_of_parallel_meters_names_one_device() {
     let registry = cluster.open_deployment().load_registry().unwrap();
     let count_records = |name| {
         registry
-            .list_all_series_records(registry.find_sensor(name).unwrap())
+            .list_series_history(registry.find_sensor(name).unwrap())
             .len()
     };
     assert_eq!(["north", "south"].map(count_records), [1, 0]);

@@ -1,6 +1,6 @@
 //! The value, the corrected value and the qualifier of a row, from the records that apply to it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use num_bigint::BigInt;
@@ -10,7 +10,7 @@ use pastnet_evidence::{
 };
 use pastnet_protocol::Decimal;
 
-use crate::rating::{RatingFunction, RatingSide};
+use crate::rating::{RatingFunction, RatingSide, are_units_equal};
 use crate::sensor_series::EffectiveEntry;
 use crate::series::merge_ranges;
 
@@ -65,6 +65,8 @@ pub struct Adjustments<'a> {
     /// The rating of a derived variable, and the id of its record.
     pub rating: Option<(Hash, &'a Rating)>,
     pub shift: Option<Decimal>,
+    /// Whether `shift` is in another unit than the stage.
+    pub is_shift_unusable: bool,
     /// The offsets of a derived variable's stage.
     pub stage_offsets: Vec<Decimal>,
     /// The offsets of the variable itself.
@@ -119,6 +121,9 @@ impl Adjustments<'_> {
 pub struct ChannelEvaluator<'a> {
     /// Those of the variable and of its stage, in stored order.
     entries: Vec<EffectiveEntry<'a>>,
+    /// The shifts and offsets in another unit than their variable's. Such an offset excludes its rows, and
+    /// such a shift leaves no stage inside the rating.
+    other_unit_ids: HashSet<Hash>,
     stage: Option<&'a Variable>,
     /// See [`crate::SensorSeries::with_version_4_rules`].
     resumes_superseded: bool,
@@ -131,13 +136,13 @@ pub struct ChannelEvaluator<'a> {
 }
 
 impl<'a> ChannelEvaluator<'a> {
-    /// Selects from `entries` those that concern `variable` at `site`. `stage` is the measured
-    /// variable that it is derived from.
+    /// Selects from `entries` those that concern `variable`, in `unit`, at `site`. `stage` is the measured
+    /// variable that it is derived from. `get_unit` returns the unit that a record states.
     pub(crate) fn new(
         entries: &[EffectiveEntry<'a>],
-        site: &str,
-        variable: &str,
+        (site, variable, unit): (&str, &str, &str),
         stage: Option<&'a Variable>,
+        get_unit: impl Fn(&Hash) -> Option<&'a str>,
         resumes_superseded: bool,
     ) -> Self {
         let is_relevant = |EffectiveEntry { entry, .. }: &&EffectiveEntry<'a>| {
@@ -152,8 +157,22 @@ impl<'a> ChannelEvaluator<'a> {
                     _ => false,
                 }
         };
+        let entries = Vec::from_iter(entries.iter().filter(is_relevant).copied());
+        let has_other_unit = |item: &&EffectiveEntry<'a>| {
+            let subject = stage.filter(|stage| stage.name == item.entry.variable);
+            matches!(
+                item.entry.effect,
+                SeriesEffect::Shift(_) | SeriesEffect::Offset(_)
+            ) && get_unit(&item.id)
+                .is_some_and(|own| !are_units_equal(own, subject.map_or(unit, |stage| &stage.unit)))
+        };
         Self {
-            entries: entries.iter().filter(is_relevant).copied().collect(),
+            other_unit_ids: entries
+                .iter()
+                .filter(has_other_unit)
+                .map(|item| item.id)
+                .collect(),
+            entries,
             stage,
             resumes_superseded,
             adjustments: Adjustments::default(),
@@ -199,9 +218,15 @@ impl<'a> ChannelEvaluator<'a> {
     /// Returns the timestamps whose rows are excluded, also outside the span. The ranges ascend, and
     /// do not adjoin.
     pub fn list_excluded_ranges(&self) -> Vec<Range<u64>> {
-        let exclusions =
-            (self.entries.iter()).filter(|item| item.entry.effect == SeriesEffect::Exclude);
+        let exclusions = self.entries.iter().filter(|item| self.is_exclusion(item));
         merge_ranges(exclusions.map(EffectiveEntry::get_range_ms))
+    }
+
+    fn is_exclusion(&self, item: &EffectiveEntry<'_>) -> bool {
+        match item.entry.effect {
+            SeriesEffect::Offset(_) => self.other_unit_ids.contains(&item.id),
+            _ => item.entry.effect == SeriesEffect::Exclude,
+        }
     }
 
     fn apply_rating(&mut self, raw: Outcome) -> Outcome {
@@ -225,12 +250,13 @@ impl<'a> ChannelEvaluator<'a> {
             let rating = adjustments
                 .rating
                 .map(|(_, rating)| std::ptr::from_ref(rating));
-            (rating, adjustments.shift)
+            (rating, adjustments.shift, adjustments.is_shift_unusable)
         };
         if get_key(&adjustments) != get_key(&self.adjustments) {
             self.discharges.clear();
-            self.function =
-                (adjustments.rating.zip(self.stage)).and_then(|((_, rating), stage)| {
+            self.function = (adjustments.rating.zip(self.stage))
+                .filter(|_| !adjustments.is_shift_unusable)
+                .and_then(|((_, rating), stage)| {
                     RatingFunction::new(rating, adjustments.shift, &stage.unit)
                 });
         }
@@ -265,10 +291,11 @@ impl<'a> ChannelEvaluator<'a> {
                 }
                 SeriesEffect::Shift(shift) if from_ms >= shift_from_ms => {
                     (shift_from_ms, adjustments.shift) = (from_ms, (!has_ended).then_some(*shift));
+                    adjustments.is_shift_unusable = self.other_unit_ids.contains(&item.id);
                 }
                 _ if has_ended => {}
                 SeriesEffect::Flag(text) if seen_flags.insert(text) => adjustments.flags.push(text),
-                SeriesEffect::Exclude => adjustments.is_excluded = true,
+                _ if self.is_exclusion(item) => adjustments.is_excluded = true,
                 SeriesEffect::Offset(offset) => {
                     match self.stage.is_some_and(|stage| stage.name == entry.variable) {
                         true => adjustments.stage_offsets.push(*offset),
@@ -281,6 +308,7 @@ impl<'a> ChannelEvaluator<'a> {
         adjustments
             .shift
             .take_if(|_| shift_from_ms < rating_from_ms);
+        adjustments.is_shift_unusable &= adjustments.shift.is_some();
         adjustments.range_ms = start_ms..end_ms;
         adjustments
     }

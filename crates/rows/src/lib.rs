@@ -27,8 +27,8 @@ pub use buckets::{Buckets, Extent};
 pub use evaluator::{Adjustments, ChannelEvaluator, Evaluation, Outcome};
 pub use interval::Interval;
 pub use rating::{
-    RatingSide, Segment, are_stage_units_compatible, compute_discharge, explain_discharge,
-    get_unit_sizes,
+    RatingSide, Segment, are_stage_units_compatible, are_units_equal, compute_discharge,
+    explain_discharge, get_unit_sizes,
 };
 pub use sensor_series::{EffectiveEntry, SensorSeries};
 pub use series::{
@@ -401,12 +401,9 @@ impl RowFilter {
                         let has_records = !series.entries().is_empty()
                             && matches!(labels.variable, Cow::Borrowed(_));
                         let create_evaluator = || {
-                            ChannelEvaluator::new(
-                                series.entries(),
-                                labels.site,
-                                &labels.variable,
+                            series.create_labelled_evaluator(
+                                (labels.site, &labels.variable, labels.unit),
                                 None,
-                                self.has_version_4_rules,
                             )
                         };
                         Channel {

@@ -94,6 +94,12 @@ pub fn are_stage_units_compatible(stage_unit: &str, rating_unit: &str) -> bool {
     get_unit_sizes(stage_unit, rating_unit).is_some()
 }
 
+/// Returns whether a number means the same in both units.
+pub fn are_units_equal(left: &str, right: &str) -> bool {
+    get_unit_sizes(left, right).is_some_and(|(left, right)| left == right)
+        || crate::parse_rate(left).is_some_and(|rate| crate::parse_rate(right) == Some(rate))
+}
+
 /// Returns the sizes of the two units in a common one, if they are compatible.
 pub fn get_unit_sizes(stage_unit: &str, rating_unit: &str) -> Option<(i128, i128)> {
     let get_size = |unit: &str| {

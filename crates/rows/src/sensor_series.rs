@@ -1,6 +1,7 @@
 //! A sensor's series records that are in force, and the variables that its ratings derive.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use pastnet_evidence::{Hash, Rating, Registry, Sensor, SeriesEffect, SeriesEntry, Variable};
@@ -136,13 +137,67 @@ impl<'a> SensorSeries<'a> {
 
     /// Returns the evaluator of the rows of `span`, which is one of [`Self::list_spans`].
     pub fn create_evaluator(&self, span: &ChannelSpan<'a>) -> ChannelEvaluator<'a> {
+        let labels = (span.site, &*span.variable.name, &*span.variable.unit);
+        self.create_labelled_evaluator(labels, span.stage)
+    }
+
+    /// Like [`Self::create_evaluator`], for the rows with `labels`: a site, a variable and a unit.
+    pub(crate) fn create_labelled_evaluator(
+        &self,
+        labels: (&str, &str, &str),
+        stage: Option<&'a Variable>,
+    ) -> ChannelEvaluator<'a> {
+        let get_unit = |id: &Hash| {
+            self.registry
+                .get_series_target(self.registry.get_record(id)?)?
+                .unit
+        };
         ChannelEvaluator::new(
             &self.entries,
-            span.site,
-            &span.variable.name,
-            span.stage,
+            labels,
+            stage,
+            get_unit,
             self.resumes_superseded,
         )
+    }
+
+    /// Returns the first time of `range_ms` at which `other`, a series of the same sensor, gives a reading
+    /// other rows, whichever records they are from.
+    pub fn find_first_difference(&self, other: &Self, range_ms: Range<u64>) -> Option<u64> {
+        let series = [self, other];
+        let mut channels = series.map(|series| {
+            Vec::from_iter(
+                series
+                    .list_spans()
+                    .into_iter()
+                    .map(|span| (series.create_evaluator(&span), span)),
+            )
+        });
+        let boundaries_ms = series.iter().flat_map(|it| it.entries()).flat_map(|item| {
+            let range_ms = item.get_range_ms();
+            [range_ms.start, range_ms.end]
+        });
+        let times_ms = BTreeSet::from_iter(boundaries_ms.chain([range_ms.start]));
+        times_ms
+            .into_iter()
+            .filter(|time_ms| range_ms.contains(time_ms))
+            .find(|time_ms| {
+                let [before, after] = channels.each_mut().map(|channels| {
+                    let present = channels
+                        .iter_mut()
+                        .filter(|(_, span)| span.range_ms.contains(time_ms));
+                    Vec::from_iter(present.map(|(evaluator, span)| {
+                        (&span.variable, evaluator.get_adjustments(*time_ms))
+                    }))
+                });
+                before.len() != after.len()
+                    || before.iter().zip(after).any(|(before, after)| {
+                        before.0 != after.0
+                            || !before.1.has_same_effect(after.1)
+                            || BTreeSet::from_iter(&before.1.flags)
+                                != BTreeSet::from_iter(&after.1.flags)
+                    })
+            })
     }
 
     /// Returns the ratings that start before the end of `range_ms`, ascending by derived variable, `from_ms` and

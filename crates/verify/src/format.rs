@@ -21,7 +21,7 @@ pub const REPORT_FILE: &str = "report.html";
 pub const TEMPLATE_FILE: &str = "report.template";
 pub const MANIFEST_FILE: &str = "SHA256SUMS";
 /// The second verifier and the format description. Only their hashes are checked.
-pub const ENCLOSED_FILES: [&str; 16] = [
+pub const ENCLOSED_FILES: [&str; 18] = [
     "verify_exhibit.py",
     "exhibit-format.md",
     "evidence-format.md",
@@ -38,6 +38,8 @@ pub const ENCLOSED_FILES: [&str; 16] = [
     "exhibit_renewal.py",
     "exhibit_frozen_counter.py",
     "counters.md",
+    "exhibit_sites.py",
+    "exhibit_units.py",
 ];
 
 /// Returns those of [`ENCLOSED_FILES`] that an exhibit of `version` has.

@@ -26,6 +26,7 @@ mod renewal;
 mod report;
 mod requirements;
 mod series_records;
+mod site_homes;
 mod stretches;
 mod total_changes;
 mod verifier;

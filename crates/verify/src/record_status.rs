@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use pastnet_evidence::{Hash, Record, Registry, SeriesEffect};
+use pastnet_evidence::{Hash, Record, Registry, SeriesEffect, StoredSeriesRecord};
 use pastnet_protocol::SensorId;
 use pastnet_rows::format_timestamp;
 use serde::Serialize;
@@ -28,6 +28,10 @@ pub enum InactiveCause {
         id: String,
         stored_ms: u64,
     },
+    /// A rating of the root key or an equal offset applies instead.
+    Overridden {
+        id: String,
+    },
 }
 
 impl fmt::Display for InactiveCause {
@@ -39,6 +43,9 @@ impl fmt::Display for InactiveCause {
                     formatter,
                     "its key was revoked by record {id:.12}, dated {time}"
                 )
+            }
+            Self::Overridden { id } => {
+                write!(formatter, "the earlier record {id:.12} applies instead")
             }
             Self::Unattested => write!(formatter, "the cell has not attested its stored time"),
             Self::Withdrawn { id, stored_ms } => {
@@ -97,6 +104,16 @@ impl fmt::Display for RecordStatus {
     }
 }
 
+fn find_inactive_cause(stored: &StoredSeriesRecord<'_>) -> Option<InactiveCause> {
+    let withdrawn = (stored.withdrawal).map(|(withdrawal, stored_ms)| InactiveCause::Withdrawn {
+        id: hex::encode(withdrawal.id()),
+        stored_ms,
+    });
+    withdrawn.or(stored.overridden_by.map(|other| InactiveCause::Overridden {
+        id: hex::encode(other.id()),
+    }))
+}
+
 /// Lists the inactive or unlisted series records that concern the ranges of `sensors`.
 pub(crate) fn list_record_statuses(
     registry: &Registry,
@@ -105,12 +122,9 @@ pub(crate) fn list_record_statuses(
 ) -> BTreeSet<RecordStatus> {
     let mut statuses = BTreeSet::new();
     for sensor in sensors {
-        let cell = sensor.id.cell();
-        let is_listed = |record: &Record| listed_ids.contains(&(sensor.id, record.id()));
         let stored_records = registry.list_series_records(sensor.id).into_iter();
-        let withdrawals = BTreeMap::from_iter(
-            stored_records.filter_map(|stored| Some((stored.record.id(), stored.withdrawal?))),
-        );
+        let stored_records =
+            BTreeMap::from_iter(stored_records.map(|stored| (stored.record.id(), stored)));
         let get_status = |record: &Record| {
             let entry = record.get_series_entry()?;
             let withdrawn_id = match entry.effect {
@@ -122,6 +136,18 @@ pub(crate) fn list_record_statuses(
                 registry.get_record(&id)?.get_series_entry()
             })?;
             get_applied_range_ms(subject, sensor)?;
+            let subject_record =
+                withdrawn_id.map_or(Some(record), |id| registry.get_record(&id))?;
+            let home = registry
+                .get_series_target(subject_record)
+                .and_then(|it| it.home)
+                .unwrap_or(sensor.id);
+            let cell = home.cell();
+            let is_listed = |record: &Record| {
+                [sensor.id, home]
+                    .iter()
+                    .any(|id| listed_ids.contains(&(*id, record.id())))
+            };
             let stored_ms = registry.get_stored_time_ms(record, cell);
             let revocation = registry.get_revocation(record.get_signer());
             let inactive_cause = match revocation.filter(|_| !registry.is_record_effective(record))
@@ -131,12 +157,9 @@ pub(crate) fn list_record_statuses(
                     issued_at_ms: revocation.get_issued_at_ms(),
                 }),
                 None if stored_ms.is_none() => Some(InactiveCause::Unattested),
-                None => withdrawals
+                None => stored_records
                     .get(&record.id())
-                    .map(|&(withdrawal, stored_ms)| InactiveCause::Withdrawn {
-                        id: hex::encode(withdrawal.id()),
-                        stored_ms,
-                    }),
+                    .and_then(find_inactive_cause),
             };
             let has_listed_time = (registry.list_stored_times(&record.id(), cell))
                 .any(|(other, _)| is_listed(other) && registry.is_record_effective(other));
@@ -162,8 +185,8 @@ pub(crate) fn list_record_statuses(
         };
         statuses.extend(
             registry
-                .list_all_series_records(sensor.id)
-                .iter()
+                .list_series_history(sensor.id)
+                .into_iter()
                 .filter_map(get_status),
         );
     }

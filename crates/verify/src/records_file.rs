@@ -1,8 +1,11 @@
 //! The current records for an exhibit, with a quorum's signed statement that they are all.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Record, Registry, SignatureVerifier, decode_records, encode_records};
+use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Unreadable, check_text_form};
@@ -76,14 +79,32 @@ impl RecordsFile {
 }
 
 /// Returns the time as of which `pages` prove that `registry` has every acknowledged record about
-/// the sensors of `ranges`, or `None` if a sensor has no page with enough trusted summaries.
+/// the sensors of `ranges` and their sites, or `None` if a sensor has no page with enough trusted summaries.
 pub(crate) fn find_as_of_ms(
     registry: &Registry,
     pages: &[EvidencePage],
     ranges: &[SensorRange],
 ) -> Result<Option<u64>> {
+    let times_ms = list_as_of_times(registry, pages)?;
+    let sensors = (ranges.iter()).flat_map(|range| {
+        registry
+            .list_remote_homes(range.sensor)
+            .into_iter()
+            .chain([range.sensor])
+    });
+    Ok(sensors
+        .map(|sensor| times_ms.get(&sensor).copied())
+        .min()
+        .flatten())
+}
+
+/// Checks `pages`, and returns the latest as-of time of each sensor's trusted ones.
+pub(crate) fn list_as_of_times(
+    registry: &Registry,
+    pages: &[EvidencePage],
+) -> Result<BTreeMap<SensorId, u64>> {
     let mut verifier = SignatureVerifier::default();
-    let mut times_ms = std::collections::BTreeMap::new();
+    let mut times_ms = BTreeMap::new();
     for page in pages {
         let sensor = page.range.sensor;
         let listings = check_summaries(registry, &mut verifier, page.range, &page.summaries)?;
@@ -98,11 +119,7 @@ pub(crate) fn find_as_of_ms(
             *latest_ms = as_of_ms.max(*latest_ms);
         }
     }
-    Ok((ranges
-        .iter()
-        .map(|range| times_ms.get(&range.sensor).copied()))
-    .min()
-    .flatten())
+    Ok(times_ms)
 }
 
 /// Returns the records that `pages` confirm. [`find_as_of_ms`] must have accepted them.

@@ -61,7 +61,23 @@ pub(crate) fn list_series_changes(
 ) -> BTreeSet<String> {
     let mut changes = BTreeSet::new();
     for sensor in sensors {
-        let entries = [registry, newer].map(|registry| list_entries(registry, sensor));
+        let mut entries = [registry, newer].map(|registry| list_entries(registry, sensor));
+        // A migration exchanges copies for their originals, which is no change if the rows stay the same.
+        let is_migrated = |entry: &EffectiveEntry<'_>| {
+            newer.is_series_record_migrated(entry.id)
+                && !registry.is_series_record_migrated(entry.id)
+        };
+        if entries.iter().flatten().any(is_migrated) {
+            let [before, after] = [registry, newer].map(|it| SensorSeries::new(it, sensor.id));
+            let end_ms = newer.get_end_of_service_ms(sensor.id).unwrap_or(u64::MAX);
+            let range_ms =
+                sensor.from_ms.max(sensor.installed_at_ms)..sensor.complete_until_ms.min(end_ms);
+            if before.find_first_difference(&after, range_ms).is_none() {
+                entries
+                    .iter_mut()
+                    .for_each(|entries| entries.retain(|entry| !is_migrated(entry)));
+            }
+        }
         let ids = (entries.each_ref())
             .map(|entries| BTreeSet::from_iter(entries.iter().map(|entry| entry.id)));
         for (index, state) in [(0, "is no longer in force"), (1, "has been added")] {
@@ -69,7 +85,12 @@ pub(crate) fn list_series_changes(
                 (entries[index].iter()).filter(|entry| !ids[1 - index].contains(&entry.id));
             changes.extend(changed.map(|entry| format!("{} {state}", describe_entry(entry))));
         }
-        if ids[0] == ids[1] && entries[0] != entries[1] {
+        if ids[0] == ids[1]
+            && !entries[0]
+                .iter()
+                .map(|it| it.id)
+                .eq(entries[1].iter().map(|it| it.id))
+        {
             changes.insert(format!(
                 "the ratings and annotations of sensor {:?} have another stored order",
                 sensor.sensor

@@ -1,5 +1,6 @@
 //! Derives an exhibit's rows, totals and report from its evidence, to compare or to write them.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
@@ -10,6 +11,7 @@ use pastnet_evidence::{
     Rating, Record, RecordBody, Registry, RootFingerprint, SeriesEffect, SeriesEntry,
     decode_records,
 };
+use pastnet_protocol::SensorId;
 use pastnet_rows::format_timestamp;
 use sha2::{Digest, Sha256};
 
@@ -25,7 +27,7 @@ use crate::legacy::version1;
 use crate::manifest::check_manifest;
 use crate::other_rating::{self, OtherRatingIntegrator};
 use crate::page_check::{PageChecker, has_trusted_summaries};
-use crate::records_file::{RecordsFile, collect_listed_ids, find_as_of_ms};
+use crate::records_file::{RecordsFile, collect_listed_ids, find_as_of_ms, list_as_of_times};
 use crate::renewal::Renewals;
 use crate::report::{self, Plots, Template};
 use crate::requirements::{
@@ -52,6 +54,8 @@ struct Exhibit {
     files: ExhibitFiles,
     header: Header,
     registry: Registry,
+    /// The latest as-of time of each sensor's trusted record pages.
+    record_times_ms: BTreeMap<SensorId, u64>,
 }
 
 /// What the evidence supports, apart from the rows.
@@ -119,6 +123,17 @@ impl Exhibit {
             "exhibit version {} predates the annotations of counters in {REGISTRY_FILE}",
             header.version
         );
+        let is_of_site = |record: &Record| {
+            matches!(
+                record.get_body(),
+                RecordBody::SiteSeries(_) | RecordBody::SiteLink(_)
+            )
+        };
+        ensure!(
+            header.version > 5 || !registry.list_records().any(is_of_site),
+            "exhibit version {} predates the site records in {REGISTRY_FILE}",
+            header.version
+        );
         let end_ms = header
             .ranges
             .iter()
@@ -128,12 +143,13 @@ impl Exhibit {
         for site in &header.sites {
             check_site(&registry, &header.ranges, site, end_ms)?;
         }
-        find_as_of_ms(&registry, &header.record_pages, &header.ranges)
+        let record_times_ms = list_as_of_times(&registry, &header.record_pages)
             .with_context(|| format!("the record pages of {HEADER_FILE} are invalid"))?;
         Ok(Self {
             files,
             header,
             registry,
+            record_times_ms,
         })
     }
 
@@ -234,6 +250,7 @@ impl Exhibit {
             rayon::join(update_totals, update_findings).0
         })?;
         let mut findings = findings.finish(self.compute_id()?);
+        findings.check_remote_homes(registry, self.record_times_ms.clone());
         findings.derived_row_count = row_count.saturating_sub(findings.count_rows());
         for (mut integrator, recalculation) in integrators {
             if let Err(error) = integrator.check_adjustments(registry) {

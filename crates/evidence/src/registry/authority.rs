@@ -242,7 +242,7 @@ impl Registry {
                 || self.withdraws_cell_declaration(record))
                 && self.is_record_in_force(record)
                 && self.get_stored_time_ms(record, cell).is_none()
-                && !self.is_rating_overruled(record)
+                && !self.is_attestation_refused(record)
         })
     }
 

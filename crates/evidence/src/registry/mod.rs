@@ -12,7 +12,6 @@ mod endorsed_record;
 mod index;
 mod inheritance;
 mod membership;
-mod overruled;
 mod rekeys;
 mod revocations;
 mod sensor_history;

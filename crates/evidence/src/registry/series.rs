@@ -51,6 +51,11 @@ impl Registry {
         }
     }
 
+    /// Returns the series records whose header names `sensor`, effective or not, earliest first.
+    pub fn list_all_series_records(&self, sensor: SensorId) -> &[Record] {
+        self.index.list_records(Topic::Series(sensor))
+    }
+
     /// Returns the series records that concern `sensor`, effective or not, and their withdrawals,
     /// earliest first.
     pub fn list_series_history(&self, sensor: SensorId) -> Vec<&Record> {
@@ -63,24 +68,29 @@ impl Registry {
         };
         records
             .extend((self.index.list_records(Topic::Series(sensor)).iter()).filter(is_unadopted));
-        let (mut homes, mut ids) = (BTreeSet::new(), BTreeSet::new());
-        for (_, description) in self.list_sensor_versions(sensor) {
-            for (record, target) in self.list_site_records(description.get_site_id()) {
-                if let Some(home) = target.home
+        let descriptions = self.list_sensor_versions(sensor);
+        for site_id in BTreeSet::from_iter(descriptions.map(|(_, it)| it.get_site_id())) {
+            let own = self.list_site_records(site_id).filter(|(record, target)| {
+                target.home.is_some()
                     && target.has_device(sensor)
                     && get_withdrawn_id(record).is_none()
-                    && ids.insert(record.id())
-                {
-                    records.push(record);
-                    homes.insert(home);
-                }
-            }
+            });
+            records.extend(own.map(|(record, _)| record));
         }
-        for home in homes {
-            let is_withdrawal =
-                |it: &&Record| get_withdrawn_id(it).is_some_and(|id| ids.contains(&id));
+        self.add_withdrawals(records)
+    }
+
+    /// Returns `records` with the withdrawals that are stored under their homes, earliest first.
+    fn add_withdrawals<'a>(&'a self, mut records: Vec<&'a Record>) -> Vec<&'a Record> {
+        let find_home =
+            |record: &&Record| Some((record.id(), self.get_series_target(record)?.home?));
+        let record_homes = HashMap::<_, _>::from_iter(records.iter().filter_map(find_home));
+        for home in BTreeSet::from_iter(record_homes.values()) {
+            let is_withdrawal = |it: &&Record| {
+                get_withdrawn_id(it).is_some_and(|id| record_homes.get(&id) == Some(home))
+            };
             records.extend(
-                (self.index.list_records(Topic::Series(home)).iter()).filter(is_withdrawal),
+                (self.index.list_records(Topic::Series(*home)).iter()).filter(is_withdrawal),
             );
         }
         records.sort_by_key(|record| record.get_precedence());
@@ -92,25 +102,74 @@ impl Registry {
     /// ascending by `(stored_ms, issued_at_ms, id)`. A record occurs once for each pair of names that the
     /// sensor's descriptions give it.
     pub fn list_series_records(&self, sensor: SensorId) -> Vec<StoredSeriesRecord<'_>> {
-        self.resolve_series_records(sensor, |record| self.get_series_stored_ms(record))
+        self.resolve_series_records(
+            self.list_series_history(sensor),
+            |record| self.get_series_stored_ms(record),
+            |record, target| self.list_named_entries(sensor, record, target),
+        )
     }
 
-    /// Like [`Self::list_series_records`], once the cells have attested every record that awaits them.
-    /// Such a record has the stored time `u64::MAX`.
-    pub fn list_expected_series_records(&self, sensor: SensorId) -> Vec<StoredSeriesRecord<'_>> {
-        self.resolve_series_records(sensor, |record| {
-            (self.get_series_stored_ms(record))
-                .or_else(|| (!self.is_attestation_refused(record)).then_some(u64::MAX))
-        })
+    /// Like [`Self::list_series_records`] for a whole site, with the names at the time of signing, once the
+    /// cells have attested every record that awaits them. Such a record has the stored time `u64::MAX`.
+    pub fn list_expected_site_records(&self, site_id: &str) -> Vec<StoredSeriesRecord<'_>> {
+        let records = (self.list_site_records(site_id))
+            .filter(|(record, target)| target.home.is_none() || get_withdrawn_id(record).is_none());
+        self.resolve_series_records(
+            self.add_withdrawals(records.map(|(record, _)| record).collect()),
+            |record| {
+                (self.get_series_stored_ms(record))
+                    .or_else(|| (!self.is_attestation_refused(record)).then_some(u64::MAX))
+            },
+            |_, target| vec![target.entry],
+        )
     }
 
-    fn resolve_series_records(
-        &self,
-        sensor: SensorId,
+    /// Returns the rating of the root key that applies instead of the rating `record`, or will once both
+    /// are attested.
+    pub fn find_overruling_rating(&self, record: &Record) -> Option<&Record> {
+        let target = self.get_series_target(record)?;
+        let SeriesEffect::Rating(_) = target.entry.effect else {
+            return None;
+        };
+        let mut records = self.list_expected_site_records(target.site_id).into_iter();
+        records
+            .find(|stored| stored.record == record)?
+            .overridden_by
+    }
+
+    /// Returns whether `record` is an effective rating, shift or annotation that lacks a withdrawal, attested
+    /// or not, under its home or under one of its sensors.
+    pub fn can_withdraw_series_record(&self, record: &Record) -> bool {
+        let is_root = |record: &Record| self.is_root_key(record.get_signer());
+        let is_withdrawal = |other: &Record| {
+            get_withdrawn_id(other) == Some(record.id())
+                && self.is_record_effective(other)
+                && (is_root(other) || !is_root(record))
+        };
+        let lacks_withdrawal = |id: &SensorId| {
+            !self
+                .index
+                .list_records(Topic::Series(*id))
+                .iter()
+                .any(is_withdrawal)
+        };
+        self.is_record_effective(record)
+            && get_withdrawn_id(record).is_none()
+            && self
+                .get_series_target(record)
+                .is_some_and(|target| match target.home {
+                    Some(home) => lacks_withdrawal(&home),
+                    None => target.devices.iter().any(lacks_withdrawal),
+                })
+    }
+
+    fn resolve_series_records<'a>(
+        &'a self,
+        records: Vec<&'a Record>,
         get_stored_ms: impl Fn(&Record) -> Option<u64>,
-    ) -> Vec<StoredSeriesRecord<'_>> {
-        let records = self.list_series_history(sensor).into_iter();
-        let effective = records.filter(|record| self.is_record_effective(record));
+        list_entries: impl Fn(&'a Record, &SeriesTarget<'a>) -> Vec<&'a SeriesEntry>,
+    ) -> Vec<StoredSeriesRecord<'a>> {
+        let effective = (records.into_iter()).filter(|record| self.is_record_effective(record));
         let mut records = Vec::from_iter(effective.filter_map(|record| {
             Some((
                 record,
@@ -147,7 +206,7 @@ impl Registry {
             if can_override && withdrawal.is_none() {
                 overriding.push((record, target));
             }
-            let entries = self.list_named_entries(sensor, record, &target).into_iter();
+            let entries = list_entries(record, &target).into_iter();
             resolved.extend(entries.map(|entry| StoredSeriesRecord {
                 record,
                 entry,

@@ -1,10 +1,12 @@
 //! Which devices a rating, shift or annotation concerns, and under which names.
 
-use pastnet_protocol::SensorId;
+use std::collections::BTreeSet;
+
+use pastnet_protocol::{CellId, SensorId};
 
 use super::Registry;
 use super::index::Topic;
-use crate::{Record, RecordBody, Sensor, SeriesEntry};
+use crate::{Hash, Record, RecordBody, Sensor, SeriesEntry};
 
 /// What a series record names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,6 +95,11 @@ impl Registry {
         })
     }
 
+    /// Returns whether a migration has adopted the series record `id`, or has ended it as a copy.
+    pub fn is_series_record_migrated(&self, id: Hash) -> bool {
+        self.index.get_latest(Topic::Adoption(id)).is_some()
+    }
+
     /// Iterates over the series records that name `site_id`, effective or not, earliest first.
     pub fn list_site_records(
         &self,
@@ -111,6 +118,17 @@ impl Registry {
     pub fn list_linked_homes(&self, sensor: SensorId) -> Vec<SensorId> {
         let links = self.index.list_records(Topic::SiteLink(sensor)).iter();
         sort_homes(list_link_homes(links.filter(|link| self.is_record_effective(link))).collect())
+    }
+
+    /// Returns the cells that store records of the site of one of `sensors`, and are not that sensor's own.
+    pub fn list_home_cells(&self, sensors: impl IntoIterator<Item = SensorId>) -> BTreeSet<CellId> {
+        let list_cells = |sensor: SensorId| {
+            let homes = self.list_linked_homes(sensor).into_iter();
+            homes
+                .map(|home| home.cell())
+                .filter(move |cell| *cell != sensor.cell())
+        };
+        sensors.into_iter().flat_map(list_cells).collect()
     }
 
     /// Returns, ascending, the other sensors under which records of the sites of `sensor` are stored:

@@ -71,7 +71,7 @@ pub fn create_sensor_page(
     let tree = MerkleTree::from_leaf_hashes(vec![hash_leaf(&leaf)]);
     let statement = Statement::from_tree(StatementKind::Seal, CELL, &tree);
     let selection = Selection {
-        cell: CELL,
+        cell: range.sensor.cell(),
         sensors: vec![range],
     };
     let body = SummaryBody {
@@ -81,7 +81,7 @@ pub fn create_sensor_page(
         as_of_ms,
         record_ids: cell
             .registry
-            .list_relevant_record_ids(CELL, &[range.sensor]),
+            .list_relevant_record_ids(range.sensor.cell(), &[range.sensor]),
         listings: vec![Listing {
             unsealed: encode_leaf(range.sensor, unsealed),
             sealed: Vec::from_iter((!sealed.is_empty()).then(|| hash_leaf(&leaf))),

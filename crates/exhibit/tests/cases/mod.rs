@@ -19,6 +19,7 @@ pub mod random_series;
 mod random_totals;
 mod recovery;
 pub mod renewed;
+mod site_records;
 pub mod sites;
 mod tampered;
 mod unpublished;
@@ -149,6 +150,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     cell_records::add_cases(&mut writer);
     colliding_ids::add_cases(&mut writer);
     sites::add_cases(&mut writer);
+    site_records::add_cases(&mut writer);
     renewed::add_cases(&mut writer);
     writer.add_case(
         "dispute",

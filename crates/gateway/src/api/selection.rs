@@ -254,14 +254,15 @@ impl SensorFilter {
     }
 }
 
-/// Obtains a fresh proof of every cell that has a device of one of `sites`. Such a cell lists all
+/// Obtains a fresh proof of every cell that has a device or a record of one of `sites`. Such a cell lists all
 /// devices of the site, but only a device's own cell knows when it was there.
 pub async fn attest_sites(gateway: &Gateway, sites: &[impl AsRef<str>]) -> ApiResult<Attestation> {
     let (mut attestation, mut attested_cells) = (Attestation::default(), BTreeSet::new());
     loop {
         let registry = gateway.client.get_registry();
         let devices = (sites.iter()).flat_map(|site| registry.list_site_devices(site.as_ref()));
-        let cells = devices.map(|id| id.cell());
+        let sensors = devices.flat_map(|id| registry.list_linked_homes(id).into_iter().chain([id]));
+        let cells = sensors.map(|id| id.cell());
         let cells = Vec::from_iter(cells.filter(|cell| attested_cells.insert(*cell)));
         if cells.is_empty() {
             return Ok(attestation);

@@ -58,7 +58,7 @@ pub struct Arguments {
     /// Give every field of the table to the earlier readings, also where an amendment gave them another value
     #[arg(long, requires = "correct_past")]
     overwrite_amendments: bool,
-    /// Amend although ratings, shifts or annotations then lose readings or apply to another unit
+    /// Amend although ratings, shifts or annotations then lose readings, or a rating or meter change gets another unit
     #[arg(long, requires = "update")]
     keep_records: bool,
     /// Why; it becomes part of the permanent record
@@ -120,10 +120,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             }
         }
         let series = update.plan_series(&registry, arguments.keep_records)?;
-        for ((old_site, old_variable), (site, variable)) in series.list_renames() {
-            println!(
-                "The records of {old_variable:?} at site {old_site:?} are signed again for {variable:?} at site {site:?}."
-            );
+        for rename in series.list_renames() {
+            println!("This renames {rename}, which keeps its ratings and annotations.");
         }
         print_corrected_exhibits(&deployment, &registry, &update);
         match arguments.correct_past {

@@ -53,35 +53,37 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let refresh_result = connection.refresh_registry();
     let registry = connection.client.get_registry();
     let list_sensor_records = |sensor| {
-        [
+        let lists = [
             registry.list_sensor_declarations(sensor),
             registry.list_service_end_records(Device::Sensor(sensor)),
             registry.list_amendments(sensor),
-            registry.list_all_series_records(sensor),
-        ]
+        ];
+        (lists.into_iter().flatten()).chain(registry.list_series_history(sensor))
     };
-    let selected = match (&arguments.sensor, &arguments.site, &arguments.station) {
-        (Some(name), ..) => {
-            let sensors = list_named_sensors(&registry, std::slice::from_ref(name));
-            let sensors = add_refresh_error(sensors, &refresh_result)?;
-            Some(sensors.into_iter().flat_map(list_sensor_records).collect())
-        }
-        (_, Some(site), _) => {
-            let devices = registry.list_site_sensors(site);
-            ensure!(!devices.is_empty(), "site {site:?} is not in the registry");
-            Some(devices.into_iter().flat_map(list_sensor_records).collect())
-        }
-        (.., Some(name)) => {
-            let station = add_refresh_error(find_station(&registry, name), &refresh_result)?;
-            Some(vec![
-                registry.list_station_declarations(station),
-                registry.list_service_end_records(Device::Station(station)),
-            ])
-        }
-        (None, None, None) => None,
-    };
+    let selected: Option<Vec<&Record>> =
+        match (&arguments.sensor, &arguments.site, &arguments.station) {
+            (Some(name), ..) => {
+                let sensors = list_named_sensors(&registry, std::slice::from_ref(name));
+                let sensors = add_refresh_error(sensors, &refresh_result)?;
+                Some(sensors.into_iter().flat_map(list_sensor_records).collect())
+            }
+            (_, Some(site), _) => {
+                let devices = registry.list_site_sensors(site);
+                ensure!(!devices.is_empty(), "site {site:?} is not in the registry");
+                Some(devices.into_iter().flat_map(list_sensor_records).collect())
+            }
+            (.., Some(name)) => {
+                let station = add_refresh_error(find_station(&registry, name), &refresh_result)?;
+                let lists = [
+                    registry.list_station_declarations(station),
+                    registry.list_service_end_records(Device::Station(station)),
+                ];
+                Some(lists.into_iter().flatten().collect())
+            }
+            (None, None, None) => None,
+        };
     let mut records: Vec<&Record> = match selected {
-        Some(lists) => (lists.into_iter().flatten())
+        Some(records) => (records.into_iter())
             .flat_map(|record| {
                 [record]
                     .into_iter()
@@ -126,7 +128,7 @@ fn format_text(registry: &Registry, record: &Record) -> String {
             .unwrap_or_default()
             .escape_debug()
             .to_string(),
-        record.get_body().get_kind(),
+        get_kind(record),
         describe_record(registry, record),
         record
             .get_body()
@@ -145,7 +147,7 @@ fn format_json(registry: &Registry, record: &Record) -> String {
         "id": hex::encode(record.id()),
         "issued_at": format_timestamp(record.get_issued_at_ms()),
         "signer": registry.get_signer_name(record.get_signer()),
-        "kind": record.get_body().get_kind(),
+        "kind": get_kind(record),
         "state": get_state(registry, record),
         "description": describe_record(registry, record),
         "reason": record.get_body().get_reason(),
@@ -185,7 +187,9 @@ fn format_json(registry: &Registry, record: &Record) -> String {
             object["records"] = attestation.records.iter().map(hex::encode).collect();
             object["at"] = format_timestamp(attestation.at_ms).into();
         }
-        RecordBody::Series(series) => object["series"] = json!(series.entry),
+        RecordBody::Series(_) | RecordBody::SiteSeries(_) => {
+            object["series"] = json!(record.get_series_entry())
+        }
         RecordBody::EndOfService(end) => object["at"] = format_timestamp(end.at_ms).into(),
         RecordBody::Withdrawal(withdrawal) => {
             object["declaration"] = hex::encode(withdrawal.declaration).into()
@@ -211,13 +215,27 @@ fn list_changes<'a>(registry: &'a Registry, record: &Record) -> Vec<(SensorId, &
         .collect()
 }
 
+/// Both forms of a series record have one kind.
+fn get_kind(record: &Record) -> &'static str {
+    match record.get_body() {
+        RecordBody::SiteSeries(_) => "series",
+        body => body.get_kind(),
+    }
+}
+
 fn get_state(registry: &Registry, record: &Record) -> &'static str {
     let is_unattested = |cell| registry.get_stored_time_ms(record, cell).is_none();
-    let is_withdrawn_series = match record.get_body() {
-        RecordBody::Series(series) => (registry.list_series_records(series.sensors[0]).iter())
-            .any(|stored| stored.record == record && stored.withdrawal.is_some()),
-        _ => false,
-    };
+    let target = registry.get_series_target(record);
+    let site_records = target
+        .iter()
+        .flat_map(|it| registry.list_expected_site_records(it.site_id));
+    let stored = site_records
+        .into_iter()
+        .find(|stored| stored.record == record);
+    let is_withdrawn_series =
+        (stored.and_then(|it| it.withdrawal)).is_some_and(|(_, stored_ms)| stored_ms < u64::MAX);
+    let is_superseded_series = record.get_series_entry().is_some() && target.is_none()
+        || stored.is_some_and(|it| it.overridden_by.is_some());
     if !registry.is_record_effective(record) {
         "revoked"
     } else if is_withdrawn_series || !registry.is_record_in_force(record) {
@@ -226,7 +244,7 @@ fn get_state(registry: &Registry, record: &Record) -> &'static str {
         && (registry.list_affected_cells(record).into_iter()).any(is_unattested)
     {
         "inactive"
-    } else if registry.get_superseding_record(&record.id()).is_some() {
+    } else if is_superseded_series || registry.get_superseding_record(&record.id()).is_some() {
         "superseded"
     } else {
         "effective"

@@ -26,8 +26,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
     println!("Published {} changes.", session.publish_changes()?);
     session.update_isolated_stations();
-    // `complete_all_series` fetches the records, and its failure must not withhold the messages.
-    let series_result = session.complete_all_series();
+    // `check_all_sites` fetches the records, and its failure must not withhold the messages.
+    let series_result = session.check_all_sites();
     session.complete_recovery_rekeys()?;
     series_result?;
     Ok(ExitCode::SUCCESS)

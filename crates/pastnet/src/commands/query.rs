@@ -96,6 +96,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let registry = connection.client.get_registry();
     let range = (arguments.range).get_zoned_range_ms(registry.get_time_zone())?;
     let sensors = add_refresh_error(list_sensors(&registry, &arguments), &refresh_result)?;
+    let home_result = connection.refresh_remote_homes(&sensors);
     let query = Query::new(sensors, range.start, range.end);
     let write_all = |output: &mut (dyn Write + Send)| match write_rows(
         &connection,
@@ -104,7 +105,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         RowWriter::new(format, output)?,
     ) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => match result?.or(refresh_result.err()) {
+        result => match result?.or(refresh_result.err()).or(home_result.err()) {
             Some(error) => Err(anyhow::Error::new(error).context("the result is incomplete")),
             None => Ok(()),
         },

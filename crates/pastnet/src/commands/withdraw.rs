@@ -1,17 +1,20 @@
 //! `pastnet withdraw`.
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
+use pastnet_admin::Session;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{Record, RecordBody, Registry, Scope, Withdrawal};
 
 use super::log::describe_record;
 use crate::arguments::{DeploymentArgument, parse_reason};
+use crate::confirmation::require_confirmation;
 use crate::connection::{Connection, add_refresh_error};
 use crate::declaration::{confirm_records, sign_records, submit_records};
 use crate::record_id::{has_id_prefix, parse_id_prefix};
-use crate::series_record::{confirm_entries, describe_entry, open_session, print_records};
+use crate::series_record::{describe_entry, print_records};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -50,14 +53,17 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let record = add_refresh_error(find_record(&registry, id), &refresh_result)?;
     refresh_result.context("nothing was withdrawn")?;
     if let Some(entry) = record.get_series_entry() {
-        // A correction can have left the site without a device.
-        let has_device = !registry.list_site_sensors(&entry.site).is_empty();
-        let sites = Vec::from_iter(has_device.then_some(entry.site.as_str()));
-        let session = open_session(&connection.deployment, &sites)?;
+        let session = Session::open(&connection.deployment)?;
+        let target = registry.get_series_target(record);
+        let site_ids = BTreeSet::from_iter(target.map(|target| target.site_id.to_owned()));
+        session.refresh_site_ids(&site_ids)?;
         eprintln!("Withdrawing {}: {:?}", describe_entry(entry), entry.reason);
-        confirm_entries(&session, &sites, arguments.yes)?;
+        if !arguments.yes {
+            require_confirmation("Sign and send it?", false)?;
+            session.refresh_site_ids(&site_ids)?;
+        }
         let records = session.withdraw_series_record(record, &arguments.reason)?;
-        print_records(&connection.deployment, &records);
+        print_records(&connection.deployment, &session.get_registry(), &records);
         return Ok(ExitCode::SUCCESS);
     }
     let kind = record.get_body().get_kind();

@@ -39,10 +39,10 @@ pub(crate) struct ReadingTimes {
 impl ReadingTimes {
     pub fn new(registry: &Registry, sensor: SensorId) -> Self {
         let mut boundaries_ms = BTreeSet::new();
-        for record in registry.list_all_series_records(sensor) {
+        for record in registry.list_series_history(sensor) {
             if let Some(entry) = record.get_series_entry() {
                 boundaries_ms.extend(entry.to_ms.into_iter().chain([entry.from_ms]));
-                boundaries_ms.extend(registry.get_stored_time_ms(record, sensor.cell()));
+                boundaries_ms.extend(registry.get_series_stored_ms(record));
             }
         }
         if !boundaries_ms.is_empty() {

@@ -25,6 +25,8 @@ pub(super) struct SeriesRecordFacts<'a> {
     /// `None` if it is void, or no cell has attested it.
     stored_ms: Option<u64>,
     withdrawal: Option<WithdrawalFacts<'a>>,
+    /// The root key's rating or the equal offset that applies instead.
+    overridden_by: Option<RecordFacts<'a>>,
     /// The exhibit's verified readings in its range at its site. A meter change has none.
     readings: Option<ReadingExtent>,
     /// How many of those precede `stored_ms`.
@@ -71,10 +73,12 @@ pub(super) fn list_series_records<'a>(
         let stored_records = registry.list_series_records(sensor.id).into_iter();
         let stored_records =
             BTreeMap::from_iter(stored_records.map(|stored| (stored.record.id(), stored)));
-        for record in registry.list_all_series_records(sensor.id) {
-            let Some(entry) = record.get_series_entry() else {
+        for record in registry.list_series_history(sensor.id) {
+            let Some(target) = registry.get_series_target(record) else {
                 continue;
             };
+            let named_entries = registry.list_named_entries(sensor.id, record, &target);
+            let entry = named_entries.first().copied().unwrap_or(target.entry);
             let Some(applied_ms) = get_applied_range_ms(entry, sensor) else {
                 continue;
             };
@@ -104,11 +108,13 @@ pub(super) fn list_series_records<'a>(
                 withdrawal: stored
                     .and_then(|stored| stored.withdrawal)
                     .map(describe_withdrawal),
+                overridden_by: (stored.and_then(|stored| stored.overridden_by))
+                    .map(|other| describe_record(registry, other)),
                 readings: None,
                 earlier_reading_count: 0,
             });
             for (range_ms, description) in list_descriptions(registry, sensor.id) {
-                if description.site == entry.site
+                if description.get_site_id() == target.site_id
                     && !matches!(entry.effect, SeriesEffect::MeterChange { .. })
                 {
                     let range_ms = intersect_ranges(&range_ms, &applied_ms);
