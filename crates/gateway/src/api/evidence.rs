@@ -89,7 +89,8 @@ struct Vouch {
     received_at: Option<String>,
     #[schema(format = DateTime)]
     key_period_start: String,
-    /// Whether the station is declared captured in or before that key period.
+    /// Whether the station is declared captured in or before that key period, or the signature can rest on
+    /// the secret of a declared predecessor.
     is_declared: bool,
 }
 
@@ -190,6 +191,7 @@ fn describe_reading(
         values.push(ChannelValue::new(labels.variable, labels.unit, row));
     }
     values.append(&mut derived_values);
+    let exposures = page.registry.list_exposures(sensor.cell());
     let vouches = page
         .list_vouches(sensor, reading)
         .into_iter()
@@ -206,7 +208,11 @@ fn describe_reading(
             is_declared: page
                 .registry
                 .get_capture_period(vouch.station)
-                .is_some_and(|period| period <= vouch.key_period),
+                .is_some_and(|period| period <= vouch.key_period)
+                || exposures.iter().any(|exposure| {
+                    exposure.has_key(vouch.station, vouch.key_period)
+                        && exposure.has_reading(reading.timestamp_ms, vouch.received_s)
+                }),
         });
     Ok(ReadingEvidence {
         index: reading.index,

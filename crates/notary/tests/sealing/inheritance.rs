@@ -134,27 +134,36 @@ fn forgery_needs_five_found_disks_and_ends_with_their_declaration_also_after_the
     }
 }
 
+/// Replaces every member, makes seals `age_ms` later, and then loses five of the successors.
+fn assert_outage_of_successors_is_certified(age_ms: u64) {
+    let mut cell = start_cell_with_short_retention();
+    (0..STATION_COUNT).for_each(|retired| replace_oldest_member(&mut cell, retired));
+    let members = STATION_COUNT..2 * STATION_COUNT;
+    skip_time(&mut cell, members.clone(), age_ms);
+    cell.run_for(10 * INTERVAL_MS);
+    cell.is_sampling = false;
+    cell.run_for(4 * INTERVAL_MS);
+    // Seals date a proof only to the end of their key period.
+    skip_time(&mut cell, members.clone(), KEY_PERIOD_MS - RETENTION_MS);
+    let sealed_count =
+        count_recovered_readings(&mut cell, members.start..members.start + 5, |_| {});
+    assert_eq!(
+        sealed_count,
+        OUTAGE_READINGS * SENSOR_COUNT,
+        "the outage is not sealed"
+    );
+}
+
 #[test]
 fn key_proofs_that_were_lost_with_five_successors_are_derived_from_seals() {
-    for (has_proving_seals, expected_count) in [(true, OUTAGE_READINGS * SENSOR_COUNT), (false, 0)]
-    {
-        let mut cell = start_cell_with_short_retention();
-        (0..STATION_COUNT).for_each(|retired| replace_oldest_member(&mut cell, retired));
-        let members = STATION_COUNT..2 * STATION_COUNT;
-        // Only a seal beyond the inherited range shows that a sensor has opened its messages.
-        let skipped_ms = RETENTION_MS * u64::from(has_proving_seals);
-        skip_time(&mut cell, members.clone(), skipped_ms);
-        cell.run_for(10 * INTERVAL_MS);
-        cell.is_sampling = false;
-        cell.run_for(4 * INTERVAL_MS);
-        // Seals date a proof only to the end of their key period.
-        skip_time(&mut cell, members.clone(), KEY_PERIOD_MS - RETENTION_MS);
-        let lost = members.start..members.start + 5;
-        assert_eq!(
-            count_recovered_readings(&mut cell, lost, |_| {}),
-            expected_count
-        );
-    }
+    assert_outage_of_successors_is_certified(RETENTION_MS);
+}
+
+/// A seal within the inherited range does not show that a sensor has opened its messages.
+#[test]
+#[should_panic(expected = "the outage is not sealed")]
+fn outage_is_certified_after_five_recent_successors_are_lost() {
+    assert_outage_of_successors_is_certified(0);
 }
 
 #[test]
