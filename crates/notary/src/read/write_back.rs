@@ -94,7 +94,7 @@ fn find_new_certificates(
         (time.trusted_s.filter(|_| !is_stale)).or(Some(time.signed_s))
     };
     let is_better = |reading: &ReadingRef<'_>, received_s: u32, held_s: u32| {
-        let classify = |time_s| series.classify_time(reading.timestamp_ms, time_s);
+        let classify = |time_s| series.classify_time(*reading, time_s);
         match reading.timestamp_ms < context.get_expiry_ms() && !is_stale {
             true => classify(received_s) < classify(held_s) && received_s < held_s,
             false => received_s < held_s,

@@ -41,7 +41,7 @@ pub fn list_unsealable(io: &SlotIo<'_>, to_ms: u64) -> Vec<(SensorRange, u32)> {
             if let Some(time) = row.get_receive_time(quorum)
                 && get_new_seal_time(&series, row, quorum, earliest_ms).is_none()
             {
-                let timeliness = series.classify_time(row.timestamp_ms, time.get_received_s());
+                let timeliness = series.classify_time(row.reading(), time.get_received_s());
                 let key = (row.timestamp_ms / length_ms * length_ms, series.sensor());
                 *scores.entry(key).or_default() +=
                     4 - timeliness as u32 + u32::from(time.trusted_s.is_some());
@@ -121,7 +121,7 @@ pub fn compare_leaves(ledger: &Ledger, segment: &Segment) -> Option<(usize, Vec<
         let find_unsupported = |(reading, proposed_s): (ReadingRef<'_>, u32)| {
             let row = series.find_unsealed_row(reading);
             let received_s = row.and_then(|row| row.get_sealable_time(ledger.rules().quorum));
-            let classify = |received_s| series.classify_time(reading.timestamp_ms, received_s);
+            let classify = |received_s| series.classify_time(reading, received_s);
             if received_s == Some(proposed_s) {
                 exact_count += 1;
                 return None;

@@ -198,8 +198,8 @@ impl Series {
         })
     }
 
-    pub fn classify_time(&self, timestamp_ms: u64, received_s: u32) -> Timeliness {
-        self.deadlines.classify(timestamp_ms, received_s)
+    pub fn classify_time(&self, reading: ReadingRef<'_>, received_s: u32) -> Timeliness {
+        self.deadlines.classify_reading(reading, received_s)
     }
 
     /// Returns the marker with which a reading without a certificate is listed.
