@@ -93,7 +93,7 @@ def may_be_compromised(time_ms: int, answer: Answer, sensor: SensorHistory) -> b
 
 
 def get_latest_ms(row: Row) -> int:
-    """Returns the timestamp, or for a certified row without a clock error the bound of its receipt."""
+    """Returns the timestamp, or the bound that the receipt gives an unknown clock."""
     if row.clock_error_ms is None and row.received_at_ms is not None:
         return row.received_at_ms + RECEIPT_MARGIN_MS
     return row.reading.timestamp_ms
