@@ -1,5 +1,6 @@
 //! The vouching rules of one slot, driven with blocks that a sensor or its thief can produce.
 
+mod holes;
 mod inheritance;
 mod runs;
 

@@ -165,7 +165,7 @@ impl Series {
         let imminent_ms = wall_ms + 1..=wall_ms + state.rules.clock_tolerance_ms;
         let is_imminent = rows.len() - 1 == (last_index - first_index) as usize
             && imminent_ms.contains(&rows[rows.len() - 1].timestamp_ms);
-        if is_imminent || !state.quotas.has_vouch_capacity(&self.usage) {
+        if is_imminent || !(state.quotas).admits_vouch(rows, &self.usage, state.rules.quorum) {
             return VouchOutcome::Deferred;
         }
         if let Some(check) = check {
