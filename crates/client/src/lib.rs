@@ -26,7 +26,10 @@ mod stream;
 pub use chunk_stream::{Chunk, ChunkStream};
 pub use client::Client;
 pub use error::{ClientError, StationFailure};
-pub use follower::{CellFollower, CellUpdate, FollowerDriver, FollowerOptions, Proof, RangeUpdate};
+pub use follower::{
+    CellFollower, CellUpdate, FollowerDriver, FollowerOptions, FollowerStart, LogPosition, Proof,
+    RangeUpdate,
+};
 pub use operation::{Operation, OutgoingRequest, ReaderOptions};
 pub use page::{Page, PageEvidence, Query, Series, Vouch};
 pub use pastnet_evidence::Reading;

@@ -5,20 +5,30 @@ mod mock;
 use std::collections::BTreeMap;
 
 use mock::{Behavior, FAULTY_BEHAVIORS, MockCell, READINGS_PER_SEAL};
-use pastnet_client::{CellFollower, CellUpdate, ClientError, FollowerOptions, Reading};
-use pastnet_evidence::Verdict;
+use pastnet_client::{
+    CellFollower, CellUpdate, ClientError, FollowerOptions, FollowerStart, Reading,
+};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::test_support::{CELL, SENSOR, START_MS, TestReading, create_readings};
+use pastnet_evidence::{UNCERTIFIED, Verdict};
 use pastnet_protocol::Decimal;
+use rangemap::RangeSet;
 
 const SEAL_COUNT: u32 = 10;
 const READING_COUNT: u32 = SEAL_COUNT * READINGS_PER_SEAL + 10;
 const INTERVAL_MS: u64 = 2000;
+const OPTIONS: FollowerOptions = FollowerOptions {
+    poll_interval_ms: INTERVAL_MS,
+    proof_lifetime_ms: INTERVAL_MS,
+    max_idle_ms: FollowerOptions::DEFAULT_MAX_IDLE_MS,
+};
 
 /// A follower, and what its updates have shown of [`SENSOR`].
 struct Replica {
     follower: CellFollower,
     readings: BTreeMap<u32, Reading>,
+    open_ms: RangeSet<u64>,
+    gaps_ms: RangeSet<u64>,
     /// The number of readings in all updates, repeats included.
     delivered_count: usize,
     latest: Option<Result<CellUpdate, ClientError>>,
@@ -28,14 +38,12 @@ impl Replica {
     fn new(cell: &mut MockCell) -> Self {
         // The stations' clocks are an hour past the last reading.
         cell.now_ms = u64::from(READING_COUNT) * 10_000 + 3_600_000;
-        let options = FollowerOptions {
-            poll_interval_ms: INTERVAL_MS,
-            proof_lifetime_ms: INTERVAL_MS,
-        };
         let registry = cell.initial_registry.clone();
         Self {
-            follower: CellFollower::new(registry, CELL, Vec::new(), options, [1; 32]),
+            follower: CellFollower::new(registry, CELL, FollowerStart::default(), OPTIONS, [1; 32]),
             readings: BTreeMap::new(),
+            open_ms: RangeSet::new(),
+            gaps_ms: RangeSet::new(),
             delivered_count: 0,
             latest: None,
         }
@@ -57,7 +65,45 @@ impl Replica {
             (self.readings).retain(|_, reading| !update.range.contains(reading.timestamp_ms));
             let readings = update.readings.iter().cloned();
             (self.readings).extend(readings.map(|reading| (reading.index, reading)));
+            self.gaps_ms
+                .remove(update.range.from_ms..update.range.to_ms);
+            self.open_ms
+                .remove(update.range.from_ms..update.range.to_ms);
+            (self.open_ms).extend(
+                update
+                    .open_ranges
+                    .iter()
+                    .map(|open| open.from_ms..open.to_ms),
+            );
         }
+        let released = self
+            .latest
+            .iter()
+            .flatten()
+            .flat_map(|update| &update.released);
+        for range in released.filter(|range| range.sensor == SENSOR) {
+            self.open_ms.remove(range.from_ms..range.to_ms);
+            self.gaps_ms.insert(range.from_ms..range.to_ms);
+        }
+    }
+
+    /// Replaces the follower by one that continues where it is.
+    fn restart(&mut self, cell: &mut MockCell) {
+        let convert = |ranges_ms: &RangeSet<u64>| {
+            Vec::from_iter(
+                (ranges_ms.iter()).map(|own| SensorRange::new(SENSOR, own.start, own.end)),
+            )
+        };
+        let start = FollowerStart {
+            open_ranges: convert(&self.open_ms),
+            gaps: convert(&self.gaps_ms),
+            log_positions: self.follower.list_log_positions().unwrap(),
+            ..FollowerStart::default()
+        };
+        cell.discard_responses();
+        let registry = cell.initial_registry.clone();
+        self.follower = CellFollower::new(registry, CELL, start, OPTIONS, [2; 32]);
+        (self.latest, self.delivered_count) = (None, 0);
     }
 
     /// Runs until an update of a later round has no lagging range. Returns the time that it took.
@@ -190,52 +236,115 @@ fn a_reading_received_after_the_compromise_verifies_with_later_evidence() {
     assert_eq!(replica.list_verdicts(), [Verdict::Verified; 10]);
 }
 
-#[test]
-fn old_holes_beyond_the_budget_are_suspended_and_read_again() {
-    const COUNT: u32 = 3000;
+fn certify_readings(cell: &mut MockCell, readings: Vec<TestReading>) {
+    let testimony = (readings.chunks(100)).flat_map(|leaf| cell.keys.sign_testimony(0..5, leaf));
+    cell.testimony.extend(Vec::from_iter(testimony));
+    cell.unsealed.extend(readings);
+    cell.unsealed.sort_by_key(|reading| reading.index);
+}
+
+/// Returns a cell that lacks every third of 3,000 readings, a replica that has released those holes, and the
+/// missing readings.
+fn follow_holes() -> (MockCell, Replica, Vec<TestReading>) {
     let mut cell = MockCell::new(0);
-    let certify_readings = |cell: &mut MockCell, readings: Vec<TestReading>| {
-        let testimony = readings
-            .chunks(100)
-            .flat_map(|leaf| cell.keys.sign_testimony(0..5, leaf));
-        cell.testimony.extend(Vec::from_iter(testimony));
-        cell.unsealed.extend(readings);
-        cell.unsealed.sort_by_key(|reading| reading.index);
-    };
-    let (mut missing, present): (Vec<_>, _) =
-        (create_readings(10..COUNT).into_iter()).partition(|reading| reading.index % 3 == 1);
+    let (missing, present): (Vec<_>, _) =
+        (create_readings(10..3000).into_iter()).partition(|reading| reading.index % 3 == 1);
     certify_readings(&mut cell, present);
     let mut replica = Replica::new(&mut cell);
     replica.close_history(&mut cell);
-    replica.follower.set_options(FollowerOptions {
-        poll_interval_ms: 60_000,
-        proof_lifetime_ms: 0,
-    });
-    let get_update = |replica: &Replica| replica.latest.clone().unwrap().unwrap();
-    let deadline_ms = cell.now_ms + 3_600_000;
-    while get_update(&replica).suspended.is_empty() {
-        assert!(cell.now_ms < deadline_ms, "no range is suspended");
+    run_rounds(&mut replica, &mut cell, 20);
+    (cell, replica, missing)
+}
+
+fn count_polled_ranges(cell: &MockCell) -> usize {
+    let sessions = cell.stations.iter().flat_map(|station| &station.session);
+    (sessions.flat_map(|mirror| mirror.get_ranges()))
+        .filter(|range| range.get_requested_range().sensor == SENSOR)
+        .count()
+}
+
+#[test]
+fn idle_holes_are_not_polled_and_a_filled_one_is_read_at_once() {
+    for behavior in [Behavior::Honest, Behavior::Omit] {
+        let (mut cell, mut replica, missing) = follow_holes();
+        // Each station has the last range, and at most a few of the 1,000 holes.
+        assert!(count_polled_ranges(&cell) <= 7 * 8);
+        (0..2).for_each(|station| cell.set_behavior(station, behavior));
+        let counts = (replica.readings.len(), replica.delivered_count);
+        certify_readings(&mut cell, vec![missing[3].clone(), missing[900].clone()]);
+        assert!(replica.catch_up(&mut cell) <= 2 * INTERVAL_MS);
+        assert!(replica.list_verdicts() == vec![Verdict::Verified; counts.0 + 2]);
+        assert!(replica.delivered_count - counts.1 <= 10);
+    }
+}
+
+#[test]
+fn a_follower_continues_at_its_positions_and_lists_the_gaps_for_new_logs() {
+    for has_same_logs in [true, false] {
+        let (mut cell, mut replica, missing) = follow_holes();
+        let known_count = replica.readings.len();
+        certify_readings(&mut cell, vec![missing[3].clone()]);
+        for station in &mut cell.stations {
+            station.change_log.incarnation += u32::from(!has_same_logs);
+        }
+        replica.restart(&mut cell);
+        replica.catch_up(&mut cell);
+        assert!(replica.list_verdicts() == vec![Verdict::Verified; known_count + 1]);
+        assert_eq!(replica.delivered_count <= 10, has_same_logs);
+    }
+}
+
+#[test]
+fn a_gap_lags_while_the_only_honest_holder_of_a_quorum_is_unread() {
+    let (mut cell, mut replica, missing) = follow_holes();
+    (0..2).for_each(|station| cell.set_behavior(station, Behavior::Omit));
+    (5..7).for_each(|station| cell.set_behavior(station, Behavior::Down));
+    let reading = missing[3].clone().with_received_s(UNCERTIFIED);
+    cell.stations[2].own_readings.push(reading.clone());
+    let added_ms = cell.now_ms;
+    while !replica.readings.contains_key(&reading.index) {
+        let update = replica.latest.clone().unwrap().unwrap();
+        let lagging = update
+            .lagging
+            .iter()
+            .filter(|(range, _)| range.contains(reading.timestamp_ms));
+        let proofs = lagging.map(|(_, proof)| *proof).chain([Some(update.proof)]);
+        let times_ms = proofs.map(|proof| proof.map(|proof| proof.requested_at_ms));
+        assert!(times_ms.min().flatten() <= Some(added_ms));
+        assert!(cell.now_ms < added_ms + 60_000, "the change is never read");
         replica.receive_update(&mut cell);
     }
-    let CellUpdate {
-        suspended, lagging, ..
-    } = get_update(&replica);
-    assert_eq!((suspended.len(), lagging.len()), (1, 1));
-    assert_eq!(lagging[0].0, suspended[0]);
-    missing.retain(|reading| suspended[0].contains(reading.timestamp_ms));
-    assert!(missing.len() > 10);
-    let known_count = replica.readings.len();
-    certify_readings(&mut cell, missing.clone());
-    replica.receive_update(&mut cell);
-    assert_eq!(replica.readings.len(), known_count);
-    while !get_update(&replica).lagging.is_empty() {
-        assert!(cell.now_ms < deadline_ms, "the range is not resumed");
-        replica.receive_update(&mut cell);
+}
+
+#[test]
+fn a_refuted_reading_that_one_slow_station_holds_is_read_in_a_settled_span() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    let mut replica = Replica::new(&mut cell);
+    replica.close_history(&mut cell);
+    let time_ms = TestReading::new(700).timestamp_ms + 1;
+    let refuted = TestReading::at_time(999_999, time_ms).with_received_s(UNCERTIFIED);
+    cell.stations[6].latency_ms = 900;
+    cell.stations[6].own_readings.push(refuted);
+    run_rounds(&mut replica, &mut cell, 6);
+    assert_eq!(replica.readings[&999_999].verdict, Verdict::Conflict);
+}
+
+#[test]
+fn two_stations_that_name_everything_cause_no_lag_and_little_work() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    let mut replica = Replica::new(&mut cell);
+    replica.close_history(&mut cell);
+    (0..2).for_each(|station| cell.set_behavior(station, Behavior::NameEverything));
+    // This uses up their bursts.
+    run_rounds(&mut replica, &mut cell, 100);
+    let (started_ms, delivered_count) = (cell.now_ms, replica.delivered_count);
+    while cell.now_ms < started_ms + 200_000 {
+        assert!(replica.catch_up(&mut cell) <= INTERVAL_MS + 100);
     }
-    assert_eq!(
-        replica.list_verdicts(),
-        vec![Verdict::Verified; known_count + missing.len()]
-    );
+    // Each station has 1,000 readings read in 10 s.
+    assert!(replica.delivered_count - delivered_count <= 2 * 2 * 20_000);
+    assert!(replica.list_verdicts() == [Verdict::Verified; READING_COUNT as usize]);
+    assert!(replica.gaps_ms.iter().all(|gap_ms| gap_ms.end == u64::MAX));
 }
 
 #[test]
@@ -469,6 +578,30 @@ fn seal_signatures_are_merged_across_the_copies_of_all_stations() {
 }
 
 #[test]
+fn testimony_that_the_stations_have_dropped_verifies_nothing() {
+    let mut cell = MockCell::new(0);
+    cell.testimony = cell.keys.sign_testimony(0..7, &cell.unsealed);
+    let mut replica = Replica::new(&mut cell);
+    replica.close_history(&mut cell);
+    cell.seals = vec![cell.keys.sign_seal(0..5, &cell.unsealed)];
+    (cell.unsealed, cell.testimony) = Default::default();
+    replica.close_history(&mut cell);
+    let declarations = cell.keys.declare_stations(0..3, 0, None);
+    (declarations.iter()).for_each(|record| cell.store_record(0..7, record));
+    replica.close_history(&mut cell);
+    assert_eq!(replica.readings[&9].verdict, Verdict::NotariesCompromised);
+}
+
+#[test]
+fn no_void_verdict_is_reported_before_the_other_copies_of_a_seal_have_arrived() {
+    let mut cell = create_cell_with_seal_copies(300);
+    (cell.stations[5..].iter_mut()).for_each(|station| station.latency_ms = 50);
+    let mut replica = Replica::new(&mut cell);
+    replica.wait_for_verdict(&mut cell, |_| true);
+    assert!(replica.list_verdicts() == [Verdict::Verified; 300]);
+}
+
+#[test]
 fn a_seal_copy_is_fetched_from_a_station_that_recovers() {
     for behavior in [Behavior::Down, Behavior::WithholdEvidence] {
         let mut cell = create_cell_with_seal_copies(300);
@@ -506,7 +639,7 @@ fn copies_of_a_void_seal_are_fetched_again_only_for_a_later_seal() {
 }
 
 #[test]
-fn a_sealed_reading_stays_open_while_testimony_can_lower_its_receive_time() {
+fn testimony_lowers_the_receive_time_of_a_reading_that_was_sealed_meanwhile() {
     let mut cell = MockCell::new(0);
     let early = cell.unsealed.clone();
     (cell.unsealed.iter_mut()).for_each(|reading| reading.received_s += 3);
@@ -549,9 +682,7 @@ fn two_stations_with_early_clocks_lower_only_the_first_proof() {
     }
 }
 
-/// An expected failure for J33: the follower closes the range of a seal whose testimony it has not seen.
 #[test]
-#[should_panic(expected = "received_at_s is that of the seal")]
 fn testimony_lowers_the_receive_time_of_a_reading_that_was_read_from_a_seal() {
     let mut cell = MockCell::new(0);
     let early = std::mem::take(&mut cell.unsealed);

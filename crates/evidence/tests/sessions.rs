@@ -68,6 +68,7 @@ fn poll_ranges([follower, station]: &mut [SummaryMirror; 2], ranges: &[SensorRan
         cell: CELL,
         session_id: 0,
         sequence: 0,
+        cursor: None,
         nonce: NONCE,
         lease_ms: 0,
         ranges: follower.compute_range_changes(ranges),
@@ -87,14 +88,14 @@ fn encode_update(
     mut list_range: impl FnMut(SensorRange) -> (u64, Listing),
     testimony: &[WholeTestimony],
 ) -> Vec<u8> {
-    let mut writer = station.start_update(|range, _| list_range(range.get_requested_range()));
+    let mut writer = station.start_update(|range, _| Some(list_range(range.get_requested_range())));
     for WholeTestimony { signature, leaves } in testimony {
         writer.add_testimony(signature.clone(), leaves.iter().map(Vec::as_slice));
     }
     let update = writer.finish(
         &FINGERPRINT,
         (&NONCE, 7, Vec::new()),
-        Vec::new(),
+        Default::default(),
         create_signature,
     );
     Response::Update(update.into()).encode()

@@ -287,7 +287,6 @@ impl Node {
             | Request::ListStatements(StatementQuery { cell, .. })
             | Request::ListSegments { cell, .. }
             | Request::ListUnsealable { cell, .. }
-            | Request::ListUncertified { cell }
             | Request::PutSegment { cell, .. }
             | Request::GetSegment { cell, .. } => cell,
         };

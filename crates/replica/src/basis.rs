@@ -163,12 +163,15 @@ pub fn digest_captures(registry: &Registry, cell: CellId) -> u64 {
     if captures.len() <= registry.parameters().quorum.k.into() {
         return 0;
     }
-    let bytes = Vec::from_iter(
+    let mut bytes = Vec::from_iter(
         captures
             .as_flattened()
             .iter()
             .flat_map(|number| number.to_be_bytes()),
     );
+    for exposure in registry.list_exposures(cell) {
+        bytes.extend(format!("{exposure:?}").as_bytes());
+    }
     let digest = blake3::hash(&bytes);
     u64::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]))
 }

@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use pastnet_client::prefetch::{prefetch_facts, prefetch_slice};
-use pastnet_client::{CellUpdate, Client, RangeUpdate, SensorMap};
+use pastnet_client::{CellUpdate, Client, LogPosition, RangeUpdate, SensorMap};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{KEY_PERIOD_MS, Registry};
@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::basis::{Basis, digest_captures};
 use crate::database::Database;
 use crate::history::History;
+use crate::positions::PositionQueue;
 use crate::run::Run;
 use crate::series::{Content, OpenRange, Series};
 use crate::{Proof, lock_mutex};
@@ -32,8 +33,6 @@ const EXTRA_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const EXTRA_POLL_BURST: u32 = 16;
 /// The follower rounds its times down to this.
 const CLOCK_RESOLUTION: Duration = Duration::from_millis(1);
-/// How long before the time of a declaration a fork may have begun.
-pub(crate) const FORK_MARGIN_MS: u64 = 3_600_000;
 /// Bounds the time for which one transaction keeps requests from the database.
 const MAX_SERIES_PER_TRANSACTION: usize = 128;
 
@@ -56,12 +55,18 @@ pub(crate) struct CellState {
     pub registry_length: usize,
     /// The time of the latest change in `series`.
     pub logged_until_ms: u64,
-    /// The open ranges that are complete only as of an earlier proof than the cell's, or as of none.
+    /// The ranges that are complete only as of an earlier proof than the cell's, or as of none.
     pub lagging: BTreeMap<SensorId, Vec<LaggingRange>>,
     /// The sensors whose basis has a record that `q` slots have yet to name. No answer rests on their series.
     pub unacknowledged_sensors: BTreeSet<SensorId>,
-    /// For each sensor with a declaration, the as-of time of the last search for its forks, or 0.
-    pub fork_checks_ms: BTreeMap<SensorId, u64>,
+    /// The time as of which the ranges that do not lag also have the rows that default output omits, or 0.
+    pub omitted_rows_as_of_ms: u64,
+    /// The follower's latest positions, and when they were taken.
+    pub log_positions: Option<(Instant, Vec<LogPosition>)>,
+    /// Whether the import still reads history that the follower must leave alone.
+    pub is_importing: bool,
+    /// Whether the time of `logged_until_ms` ignores this machine's clock, which a simulation needs.
+    pub has_virtual_time: bool,
     /// Whether the follower is writing back a record, which may be in no basis.
     pub is_writing_back: bool,
     /// The readings that stations have sent since the start, as often as they have.
@@ -80,6 +85,8 @@ pub struct Cell {
     /// Lock this before `state`. Runs that were taken from `state` are stored under the same lock.
     database: Mutex<Database>,
     state: Mutex<CellState>,
+    /// Lock this before both.
+    pub(crate) position_queue: Mutex<PositionQueue>,
     pub(crate) status: watch::Sender<PollStatus>,
     /// Asks the follower to take `reopened_ranges`, and to poll at once.
     pub(crate) poll_request: Notify,
@@ -96,7 +103,7 @@ impl CellState {
     pub fn advance_log_time(&mut self, as_of_ms: u64) -> u64 {
         self.logged_until_ms = (self.logged_until_ms + 1)
             .max(as_of_ms)
-            .max(get_wall_time_ms());
+            .max(get_wall_time_ms() * u64::from(!self.has_virtual_time));
         self.logged_until_ms
     }
 
@@ -179,6 +186,7 @@ impl Cell {
             client,
             database: Mutex::new(database),
             state: Mutex::default(),
+            position_queue: Mutex::default(),
             status: watch::Sender::default(),
             poll_request: Notify::new(),
             has_archived_seals: watch::Sender::default(),
@@ -189,6 +197,15 @@ impl Cell {
 
     pub(crate) fn lock_state(&self) -> MutexGuard<'_, CellState> {
         lock_mutex(&self.state)
+    }
+
+    pub(crate) fn into_database(self) -> Database {
+        (self.database.into_inner()).unwrap_or_else(std::sync::PoisonError::into_inner)
+    }
+
+    /// Returns whether a request or a store holds the database.
+    pub(crate) fn is_database_busy(&self) -> bool {
+        self.database.try_lock().is_err()
     }
 
     pub(crate) fn lock_database(&self) -> MutexGuard<'_, Database> {
@@ -290,13 +307,14 @@ impl Cell {
             });
         }
 
+        (loaded.values_mut()).for_each(|series| series.loaded_version = series.version);
         let state = &mut *self.lock_state();
         if state.registry_length >= registry.len() {
             return registry;
         }
         let logged_ms = loaded
             .values()
-            .map(|series| series.changes.get_last_logged_ms())
+            .map(|series| series.changes.get_last_logged_ms().max(series.version))
             .max();
         let now_ms = state.advance_log_time(logged_ms.unwrap_or(0));
         // This drops the sensors that a revocation has voided.
@@ -325,9 +343,6 @@ impl Cell {
             if !series.is_basis_acknowledged() {
                 state.unacknowledged_sensors.insert(sensor);
             }
-            if has_declarations {
-                state.fork_checks_ms.entry(sensor).or_default();
-            }
             if let Some(from_ms) = changed_from_ms {
                 // A recovery can lose readings that the replica has.
                 if std::mem::replace(&mut series.recovery_count, recovery_count) != recovery_count {
@@ -337,16 +352,6 @@ impl Cell {
                 // The replica can hold testimony that the cell has replaced by a seal which is now void.
                 if has_new_captures {
                     let from_ms = from_ms.saturating_sub(max_seal_delay_ms);
-                    state.reopen_range(
-                        sensor,
-                        from_ms..u64::MAX,
-                        &Content::Reopened(Instant::now()),
-                    );
-                    self.poll_request.notify_one();
-                }
-                // Readings that lost the fork may have arrived after their ranges closed.
-                if let Some((_, proof)) = registry.find_cell_declaration(sensor) {
-                    let from_ms = proof.claim.at_ms.saturating_sub(FORK_MARGIN_MS);
                     state.reopen_range(
                         sensor,
                         from_ms..u64::MAX,
@@ -372,6 +377,12 @@ impl Cell {
     /// Stores the series that have differed from their entries for `max_age`, and enough of the next
     /// ones that calls every `interval` write at an even rate.
     pub(crate) fn store_due_series(&self, max_age: Duration, interval: Duration) {
+        self.store_with_positions(max_age.is_zero(), || {
+            self.store_series(&self.take_due_sensors(max_age, interval))
+        });
+    }
+
+    fn take_due_sensors(&self, max_age: Duration, interval: Duration) -> Vec<SensorId> {
         let mut state = self.lock_state();
         let due_count =
             (state.store_queue).partition_point(|(changed_at, _)| changed_at.elapsed() >= max_age);
@@ -388,7 +399,7 @@ impl Cell {
         }
         drop(state);
         sensors.sort_unstable();
-        self.store_series(&sensors);
+        sensors
     }
 
     pub(crate) fn store_series(&self, sensors: &[SensorId]) {
@@ -396,18 +407,17 @@ impl Cell {
             let registry = self.client.get_registry();
             let cell_basis = Basis::from_cell(&registry, self.id);
             let (mut database, mut state) = (self.lock_database(), self.lock_state());
+            let version = state.advance_log_time(0);
             let snapshots = Vec::from_iter(sensors.iter().filter_map(|sensor| {
                 let series = state.series.get_mut(*sensor)?;
-                Some((
-                    *sensor,
-                    std::mem::take(&mut series.unstored),
-                    series.clone(),
-                ))
+                Some((*sensor, series.take_unstored_runs(version), series.clone()))
             }));
             drop(state);
             database.run_transaction(|database| {
-                for (sensor, runs, series) in snapshots {
-                    History::open(database, &registry, &cell_basis, sensor).store_runs(runs);
+                for (sensor, (runs, previous), series) in snapshots {
+                    let versions = (&series.entry_versions, version);
+                    History::open(database, &registry, &cell_basis, sensor, versions)
+                        .store_runs(runs, &previous);
                     database.put_entry(sensor.0, 0, &series);
                 }
             });

@@ -1,7 +1,7 @@
 //! One cell's SQLite file, as a map whose entries are authenticated.
 //!
-//! An entry that is damaged, edited or moved reads as absent. Callers store only entries that stay
-//! true on their own, so deleting one or restoring an old one can cost only a read from the stations.
+//! An entry that is damaged, edited or moved reads as absent. Callers store entries that stay true on their
+//! own, or check their versions, so deleting one or restoring an old one can cost only a read from the stations.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -21,9 +21,12 @@ const SCHEMA: &str = "
         kind INTEGER NOT NULL, sensor INTEGER NOT NULL, time INTEGER NOT NULL, value BLOB NOT NULL, mac BLOB NOT NULL,
         PRIMARY KEY (kind, sensor, time)
     );";
-/// A change of any stored type needs a new version, under which an older file is rebuilt.
-const VERSION: u32 = 3;
-const KEY_CONTEXT: &str = "pastnet replica entries";
+/// A change of any stored type needs a new version. A file before [`MIN_VERSION`] is rebuilt.
+const VERSION: u32 = 4;
+/// Its entries lack the last fields of their types, which then decode from zeros.
+const MIN_VERSION: u32 = 3;
+const MAX_ADDED_FIELDS: usize = 3;
+const KEY_CONTEXT: &str = "pastnet replica entries, version 3";
 
 /// A type of value, which is stored under a sensor and a time.
 pub trait StoredValue: Serialize + DeserializeOwned {
@@ -43,7 +46,7 @@ impl Database {
         let connection = (open_connection(&path).or_else(|error| replace_file(&path, &error)))
             .with_context(|| format!("cannot open {}", path.display()))?;
         Ok(Self {
-            key: blake3::derive_key(&format!("{KEY_CONTEXT}, version {VERSION}"), secret),
+            key: blake3::derive_key(KEY_CONTEXT, secret),
             path,
             connection,
         })
@@ -83,7 +86,7 @@ impl Database {
                         (row.get_ref(1)?.as_bytes(), row.get_ref(2)?.as_bytes())
                     && remaining.contains(&time)
                     && self.compute_mac(T::KIND, sensor, time, value) == *mac
-                    && let Ok(entry) = postcard::from_bytes(value)
+                    && let Ok(entry) = decode_entry(value)
                 {
                     remaining.start = time + 1;
                     if !visit(time, entry) {
@@ -150,6 +153,11 @@ impl Database {
     }
 }
 
+fn decode_entry<T: StoredValue>(value: &[u8]) -> postcard::Result<T> {
+    (postcard::from_bytes(value))
+        .or_else(|_| postcard::from_bytes(&[value, &[0; MAX_ADDED_FIELDS]].concat()))
+}
+
 /// SQLite's integers are signed. Only readings without a certificate can claim later times.
 fn clamp_time(time: u64) -> i64 {
     i64::try_from(time).unwrap_or(i64::MAX)
@@ -163,6 +171,9 @@ fn open_connection(path: &Path) -> rusqlite::Result<Connection> {
     match (get_pragma("schema_version")?, get_pragma("user_version")?) {
         (0, _) => connection.pragma_update(None, "user_version", VERSION)?,
         (_, version) if version == i64::from(VERSION) => {}
+        (_, version) if version == i64::from(MIN_VERSION) => {
+            connection.pragma_update(None, "user_version", VERSION)?
+        }
         (_, version) => {
             let message = format!("its version is {version}; expected {VERSION}");
             return Err(rusqlite::Error::SqliteFailure(

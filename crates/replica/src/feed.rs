@@ -79,16 +79,16 @@ impl Snapshot<'_> {
                 as_of_ms = as_of_ms.min(proof.map_or(0, |proof| proof.as_of_ms));
             }
         }
-        for (sensor, checked_ms) in &state.fork_checks_ms {
-            if sensors.binary_search(sensor).is_ok() {
-                as_of_ms = as_of_ms.min(*checked_ms);
-            }
-        }
         Mark {
             process_id: *PROCESS_ID,
             logged_until_ms: self.logged_until_ms,
             as_of_ms,
         }
+    }
+
+    /// Returns the time as of which the replica has the rows that default output omits, or 0.
+    pub fn get_omitted_rows_as_of_ms(&self) -> u64 {
+        self.cell.lock_state().omitted_rows_as_of_ms
     }
 
     /// Returns those of `sensors` for which [`Self::list_changes`] may return a range. One pass under one

@@ -6,7 +6,7 @@ use std::ops::Range;
 use pastnet_client::rows::intersect_ranges;
 use pastnet_evidence::{ReadingFacts, Registry, VerdictContext, compress, decompress};
 use pastnet_protocol::SensorId;
-use rangemap::RangeSet;
+use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::basis::{Basis, get_latest_time_ms};
@@ -59,12 +59,48 @@ impl Coverage {
     }
 }
 
+/// For each hour whose readings have been replaced, the least version of an entry that has the present ones.
+/// A version is the time of storing, so an old copy of an entry counts as absent.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EntryVersions(RangeMap<u64, u64>);
+
+impl EntryVersions {
+    pub fn raise_version(&mut self, hour: u64, version: u64) {
+        self.0.insert(hour..hour + 1, version);
+    }
+
+    /// Returns the part that applies to the days which overlap `range_ms`.
+    pub fn narrow(&self, range_ms: &Range<u64>) -> Self {
+        let hours = range_ms.start / DAY_MS * 24..(range_ms.end / DAY_MS + 1) * 24;
+        let overlapping = self.0.overlapping(&hours);
+        Self(RangeMap::from_iter(
+            overlapping.map(|(hours, version)| (hours.clone(), *version)),
+        ))
+    }
+
+    fn accepts_hour(&self, hour: u64, version: u64) -> bool {
+        self.0.get(&hour).is_none_or(|least| *least <= version)
+    }
+
+    /// The rollups of release 0.5 have version 0. Its rule verified no reading with an unknown clock.
+    fn accepts_day(&self, day: u64, version: u64) -> bool {
+        version > 0
+            && (self.0.overlapping(day * 24..(day + 1) * 24)).all(|(_, least)| *least <= version)
+    }
+}
+
 /// The closed ranges of one hour. A later one replaces what it overlaps.
 #[derive(Serialize, Deserialize)]
-enum Hour {
+enum Runs {
     Plain(Vec<Run>),
     /// The same, once the end of the hour is closed.
     Compressed(#[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hour {
+    runs: Runs,
+    version: u64,
 }
 
 impl StoredValue for Hour {
@@ -72,13 +108,17 @@ impl StoredValue for Hour {
 }
 
 impl Hour {
-    fn into_runs(self) -> Vec<Run> {
-        match self {
-            Self::Plain(runs) => runs,
-            Self::Compressed(bytes) => (decompress(&bytes, usize::MAX))
+    /// Returns the runs of the entry of `hour`, or none if it is outdated.
+    fn into_runs(self, hour: u64, versions: &EntryVersions) -> Vec<Run> {
+        let mut runs = match self.runs {
+            _ if !versions.accepts_hour(hour, self.version) => Vec::new(),
+            Runs::Plain(runs) => runs,
+            Runs::Compressed(bytes) => (decompress(&bytes, usize::MAX))
                 .and_then(|bytes| postcard::from_bytes(&bytes).ok())
                 .unwrap_or_default(),
-        }
+        };
+        runs.retain(|run| !run.is_provisional);
+        runs
     }
 }
 
@@ -100,6 +140,7 @@ impl Validity {
 struct Day {
     validity: Validity,
     hours: BTreeMap<u8, Vec<Statistics>>,
+    version: u64,
 }
 
 impl StoredValue for Day {
@@ -111,6 +152,7 @@ impl StoredValue for Day {
 struct DayTotal {
     validity: Validity,
     channels: Vec<Statistics>,
+    version: u64,
 }
 
 impl StoredValue for DayTotal {
@@ -118,13 +160,12 @@ impl StoredValue for DayTotal {
 }
 
 /// Passes the stored readings that `coverage` lacks to `visit`, hour by hour. After about `max_count`
-/// it ends `coverage` with the present hour. Provisional runs count only within `open_ms`: elsewhere the
-/// entry is older than the closing of the range, and may lack readings.
+/// it ends `coverage` with the present hour.
 pub fn load_hours(
     database: &mut Database,
     sensor: SensorId,
     coverage: &mut Coverage,
-    open_ms: &RangeSet<u64>,
+    versions: &EntryVersions,
     max_count: usize,
     mut visit: impl FnMut(ReadingFacts),
 ) {
@@ -134,17 +175,8 @@ pub fn load_hours(
     };
     let (hours, mut count) = (first_ms.start / HOUR_MS..last_ms.end.div_ceil(HOUR_MS), 0);
     database.visit_entries(sensor.0, hours, |hour, entry: Hour| {
-        for run in entry.into_runs().iter().rev() {
-            if !run.is_provisional {
-                count += coverage.add_run(run).map(&mut visit).count();
-                continue;
-            }
-            for range_ms in open_ms.overlapping(&run.range_ms) {
-                count += coverage
-                    .add_run(&run.narrow(range_ms))
-                    .map(&mut visit)
-                    .count();
-            }
+        for run in entry.into_runs(hour, versions).iter().rev() {
+            count += coverage.add_run(run).map(&mut visit).count();
         }
         if count >= max_count {
             coverage.range_ms.end = (coverage.range_ms.end).min((hour + 1).saturating_mul(HOUR_MS));
@@ -160,6 +192,9 @@ pub struct History<'a> {
     sample_period_ms: u64,
     basis: Basis,
     context: VerdictContext,
+    versions: &'a EntryVersions,
+    /// That of the entries which are written.
+    version: u64,
 }
 
 /// An hour, the latest time of a term that affects it, and the statistics of its channels.
@@ -171,34 +206,35 @@ impl<'a> History<'a> {
         registry: &Registry,
         cell_basis: &Basis,
         sensor: SensorId,
+        (versions, version): (&'a EntryVersions, u64),
     ) -> Self {
         Self {
+            versions,
+            version: version.max(1),
             database,
             sensor,
             sample_period_ms: registry
                 .get_sensor(sensor)
                 .map_or(0, |definition| definition.sample_period_ms),
             basis: cell_basis.extend_to_sensor(registry, sensor),
-            // What a closed range has without a certificate is refuted, and does not expire.
+            // Rollups have only verified readings, so an expiry changes none.
             context: VerdictContext::new(registry, sensor, 0),
         }
     }
 
-    /// Stores `runs`, each of which lies in one hour.
-    pub fn store_runs(&mut self, runs: Vec<Run>) {
+    /// Stores `runs`, each of which lies in one hour. `previous` are the versions without them.
+    pub fn store_runs(&mut self, runs: Vec<Run>, previous: &EntryVersions) {
         let (mut hours, mut rollups) = (BTreeMap::<u64, Vec<Run>>::new(), Vec::new());
         for run in runs {
             let hour = run.range_ms.start / HOUR_MS;
             let load_runs = || {
-                (self.database.get_entry(self.sensor.0, hour)).map_or(Vec::new(), Hour::into_runs)
+                (self.database.get_entry(self.sensor.0, hour))
+                    .map_or(Vec::new(), |entry: Hour| entry.into_runs(hour, previous))
             };
             let stored = hours.entry(hour).or_insert_with(load_runs);
             stored.retain(|old| intersect_ranges(&old.range_ms, &run.range_ms) != old.range_ms);
             match stored.last_mut() {
-                Some(last)
-                    if last.range_ms.end == run.range_ms.start
-                        && last.is_provisional == run.is_provisional =>
-                {
+                Some(last) if last.range_ms.end == run.range_ms.start => {
                     last.extend_to(
                         run.range_ms.end,
                         &Vec::from_iter(run.list_facts(0..u64::MAX)),
@@ -217,23 +253,30 @@ impl<'a> History<'a> {
             let bytes = (is_large && is_ended)
                 .then(|| compress(&postcard::to_stdvec(&runs).ok()?))
                 .flatten();
-            let entry = bytes.map_or(Hour::Plain(runs), Hour::Compressed);
+            let entry = Hour {
+                runs: bytes.map_or(Runs::Plain(runs), Runs::Compressed),
+                version: self.version,
+            };
             self.database.put_entry(self.sensor.0, hour, &entry);
         }
         for rollups in rollups.chunk_by(|first, second| first.0 / 24 == second.0 / 24) {
             let day = rollups[0].0 / 24;
             match self.database.get_entry::<Day>(self.sensor.0, day) {
-                Some(entry) if !entry.validity.holds_under(&self.basis) => self.rebuild_day(day),
+                Some(entry)
+                    if !entry.validity.holds_under(&self.basis)
+                        || !self.versions.accepts_day(day, entry.version) =>
+                {
+                    self.rebuild_day(day)
+                }
                 entry => self.store_day(day, entry.unwrap_or_default(), rollups.to_vec()),
             }
         }
     }
 
-    /// Returns `None` unless the closed ones of `runs` cover `hour` and only a new record can change a verdict in it.
+    /// Returns `None` unless `runs` cover `hour` and only a new record can change a verdict in it.
     fn compute_rollup(&self, hour: u64, runs: &[Run]) -> Option<Rollup> {
         let mut coverage = Coverage::new(hour * HOUR_MS..(hour + 1).saturating_mul(HOUR_MS));
-        let closed_runs = runs.iter().rev().filter(|run| !run.is_provisional);
-        let parts = Vec::from_iter(closed_runs.map(|run| coverage.add_run(run)));
+        let parts = Vec::from_iter(runs.iter().rev().map(|run| coverage.add_run(run)));
         if !coverage.list_gaps().is_empty() {
             return None;
         }
@@ -254,11 +297,13 @@ impl<'a> History<'a> {
             entry.hours.insert((hour % 24) as u8, statistics);
         }
         entry.validity.basis = self.basis.restrict(entry.validity.latest_ms);
+        entry.version = self.version;
         self.database.put_entry(self.sensor.0, day, &entry);
         if entry.hours.len() == 24 {
             let mut total = DayTotal {
                 validity: entry.validity,
                 channels: Vec::new(),
+                version: self.version,
             };
             for later in entry.hours.values() {
                 Statistics::append_channels(&mut total.channels, later, self.sample_period_ms);
@@ -274,7 +319,7 @@ impl<'a> History<'a> {
             self.sensor.0,
             day * 24..(day + 1) * 24,
             |hour, entry: Hour| {
-                hours.push((hour, entry.into_runs()));
+                hours.push((hour, entry.into_runs(hour, self.versions)));
                 true
             },
         );
@@ -303,7 +348,9 @@ impl<'a> History<'a> {
             return self
                 .database
                 .visit_entries(self.sensor.0, indices, |day, entry: DayTotal| {
-                    if entry.validity.holds_under(&basis) {
+                    if entry.validity.holds_under(&basis)
+                        && self.versions.accepts_day(day, entry.version)
+                    {
                         visit(day * DAY_MS, entry.channels);
                     }
                     true
@@ -314,7 +361,9 @@ impl<'a> History<'a> {
             let mut invalid_day = None;
             self.database
                 .visit_entries(self.sensor.0, days.clone(), |day, entry: Day| {
-                    if !entry.validity.holds_under(&basis) {
+                    if !entry.validity.holds_under(&basis)
+                        || !self.versions.accepts_day(day, entry.version)
+                    {
                         invalid_day = Some(day).filter(|day| Some(*day) != rebuilt_day);
                         return invalid_day.is_none();
                     }
@@ -351,6 +400,7 @@ mod tests {
         let facts = Vec::from_iter(
             (0..60).map(|index| create_facts(index, start_ms + u64::from(index) * HOUR_MS / 2, 2)),
         );
+        let versions = &EntryVersions::default();
         let count_values = |database: &mut Database, registry: &Registry, length_ms| {
             let mut counts = Vec::new();
             History::open(
@@ -358,6 +408,7 @@ mod tests {
                 registry,
                 &Basis::from_cell(registry, CELL),
                 SENSOR,
+                (versions, 0),
             )
             .visit_rollups(&(0..u64::MAX), length_ms, |_, channels| {
                 counts.push(channels[0].count)
@@ -371,8 +422,14 @@ mod tests {
                     &facts,
                 )
             };
-            History::open(database, &cell.registry, &Basis::default(), SENSOR)
-                .store_runs(half_hours.map(create_run).collect());
+            History::open(
+                database,
+                &cell.registry,
+                &Basis::default(),
+                SENSOR,
+                (versions, 0),
+            )
+            .store_runs(half_hours.map(create_run).collect(), versions);
             assert_eq!(
                 count_values(database, &cell.registry, HOUR_MS),
                 vec![2; hour_count]
@@ -388,68 +445,82 @@ mod tests {
         assert_eq!(count_values(database, &cell.registry, DAY_MS), [3]);
     }
 
-    /// Stores an hour that was suspended with one reading, and returns the hour.
-    fn store_suspended_hour(history: &mut History<'_>) -> Range<u64> {
+    #[test]
+    fn an_old_entry_of_a_replaced_hour_is_absent_and_so_is_its_rollup() {
+        let (directory, cell) = (tempfile::tempdir().unwrap(), TestCell::new(1));
+        let database = &mut Database::open(directory.path().join("cell.sqlite"), b"key").unwrap();
         let start_ms = START_MS.next_multiple_of(HOUR_MS);
-        let (hour_ms, context) = (start_ms..start_ms + HOUR_MS, history.context.clone());
-        let (mut series, facts) = (
-            Series::new(Basis::default(), 0),
-            create_facts(0, start_ms, 2),
-        );
-        let hole_ms = start_ms..start_ms + HOUR_MS / 2;
-        let open_ranges_ms = std::slice::from_ref(&hole_ms);
-        series.apply_update((START_MS, &context), &hour_ms, &[&facts], open_ranges_ms);
-        series.suspend_range(&context, hole_ms);
-        history.store_runs(series.unstored);
-        hour_ms
-    }
-
-    #[test]
-    fn a_suspended_hour_has_no_rollup() {
-        let (directory, cell) = (tempfile::tempdir().unwrap(), TestCell::new(1));
-        let database = &mut Database::open(directory.path().join("cell.sqlite"), b"key").unwrap();
-        let mut history = History::open(database, &cell.registry, &Basis::default(), SENSOR);
-        let hour_ms = store_suspended_hour(&mut history);
-        let count_rollups = |history: &mut History<'_>| {
-            let mut count = 0;
-            history.visit_rollups(&hour_ms, HOUR_MS, |_, _| count += 1);
-            count
+        let (hour, hour_ms) = (start_ms / HOUR_MS, start_ms..start_ms + HOUR_MS);
+        let context = VerdictContext::new(&cell.registry, SENSOR, 0);
+        let mut series = Series::new(Basis::default(), 0);
+        let facts = [0, 1].map(|index| create_facts(index, start_ms + u64::from(index), 2));
+        let mut store_readings = |database: &mut Database, count: usize| {
+            let readings = Vec::from_iter(&facts[..count]);
+            series.apply_update((START_MS, &context), (&hour_ms, None), &readings, &[]);
+            let (runs, previous) = series.take_unstored_runs(count as u64);
+            let versions = (&series.entry_versions, series.version);
+            History::open(
+                database,
+                &cell.registry,
+                &Basis::default(),
+                SENSOR,
+                versions,
+            )
+            .store_runs(runs, &previous);
+            series.entry_versions.clone()
         };
-        assert_eq!(count_rollups(&mut history), 0);
-        history.store_runs(vec![Run::new(
-            hour_ms.start..hour_ms.start + HOUR_MS / 2,
-            [],
-        )]);
-        assert_eq!(count_rollups(&mut history), 1);
-    }
-
-    #[test]
-    fn the_entry_of_a_suspended_range_is_a_gap_once_the_range_has_closed() {
-        let (directory, cell) = (tempfile::tempdir().unwrap(), TestCell::new(1));
-        let database = &mut Database::open(directory.path().join("cell.sqlite"), b"key").unwrap();
-        let hour_ms = store_suspended_hour(&mut History::open(
-            database,
-            &cell.registry,
-            &Basis::default(),
-            SENSOR,
-        ));
-        let hole_ms = hour_ms.start..hour_ms.start + HOUR_MS / 2;
-        let mut load_hour = |open_ms: RangeSet<u64>| {
+        let count_readings = |database: &mut Database, versions: &EntryVersions| {
             let (mut coverage, mut count) = (Coverage::new(hour_ms.clone()), 0);
             load_hours(
                 database,
                 SENSOR,
                 &mut coverage,
-                &open_ms,
+                versions,
                 usize::MAX,
                 |_| count += 1,
             );
-            (count, coverage.list_gaps())
+            let mut rollups = Vec::new();
+            History::open(
+                database,
+                &cell.registry,
+                &Basis::default(),
+                SENSOR,
+                (versions, 2),
+            )
+            .visit_rollups(&hour_ms, HOUR_MS, |_, channels| {
+                rollups.push(channels[0].count)
+            });
+            (count, coverage.list_gaps().len(), rollups)
         };
-        assert_eq!(
-            load_hour(RangeSet::from_iter([hole_ms.clone()])),
-            (1, vec![])
-        );
-        assert_eq!(load_hour(RangeSet::new()), (0, vec![hole_ms]));
+        store_readings(database, 1);
+        let old_hour = database.get_entry::<Hour>(SENSOR.0, hour).unwrap();
+        let old_day = database.get_entry::<Day>(SENSOR.0, hour / 24).unwrap();
+        let versions = store_readings(database, 2);
+        assert_eq!(count_readings(database, &versions), (2, 0, vec![2]));
+        database.put_entry(SENSOR.0, hour / 24, &old_day);
+        assert_eq!(count_readings(database, &versions), (2, 0, vec![2]));
+        database.put_entry(SENSOR.0, hour / 24, &old_day);
+        database.put_entry(SENSOR.0, hour, &old_hour);
+        assert_eq!(count_readings(database, &versions), (0, 1, vec![]));
+    }
+
+    impl StoredValue for Runs {
+        const KIND: u8 = Hour::KIND;
+    }
+
+    #[test]
+    fn an_hour_of_version_3_is_read_without_its_provisional_runs() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = &mut Database::open(directory.path().join("cell.sqlite"), b"key").unwrap();
+        let facts = [0, 1].map(|index| create_facts(index, index.into(), 2));
+        let mut runs = vec![Run::new(0..1, &facts), Run::new(1..2, &facts)];
+        runs[1].is_provisional = true;
+        database.put_entry(SENSOR.0, 0, &Runs::Plain(runs));
+        let (mut coverage, mut loaded) = (Coverage::new(0..2), Vec::new());
+        let versions = &EntryVersions::default();
+        load_hours(database, SENSOR, &mut coverage, versions, 9, |facts| {
+            loaded.push(facts)
+        });
+        assert_eq!((&loaded[..], coverage.list_gaps().len()), (&facts[..1], 1));
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use pastnet_archive::Archive;
+use pastnet_client::FollowerStart;
 use pastnet_client::rows::intersect_ranges;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{
@@ -22,7 +23,7 @@ use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
-use crate::cell::{Cell, FORK_MARGIN_MS};
+use crate::cell::Cell;
 use crate::create_range;
 use crate::database::StoredValue;
 use crate::series::{Content, Series};
@@ -39,6 +40,8 @@ const FOLLOWED_PAST_MS: u64 = 120_000;
 /// How long the history waits for the archiver, which copies it from the stations in fewer bytes.
 const ARCHIVER_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 const MARK_INTERVAL: Duration = Duration::from_secs(600);
+/// How long before the time of a declaration a fork may have begun.
+const FORK_MARGIN_MS: u64 = 3_600_000;
 
 /// The seals that end before this time add nothing to the replica.
 #[derive(Serialize, Deserialize)]
@@ -65,9 +68,15 @@ pub struct Import {
 }
 
 impl Import {
-    /// Returns the time from which the follower reads `sensor`.
-    pub fn get_end_ms(&self, sensor: SensorId) -> u64 {
-        self.sensors.get(&sensor).map_or(0, |_| self.to_ms)
+    /// Removes from `start` what the follower must not read before the import ends.
+    pub fn defer_history(&self, start: &mut FollowerStart) {
+        start.open_ranges.retain_mut(|range| {
+            if self.sensors.contains_key(&range.sensor) {
+                range.from_ms = range.from_ms.max(self.to_ms);
+            }
+            range.from_ms < range.to_ms
+        });
+        (start.deferred_until_ms).extend(self.sensors.keys().map(|sensor| (*sensor, self.to_ms)));
     }
 
     /// Imports the seals that earlier calls have not.
@@ -207,10 +216,9 @@ impl Cell {
             let installed_at_ms = registry
                 .get_sensor(sensor)
                 .map_or(0, |definition| definition.installed_at_ms);
-            let tail_ms = series
-                .open_ranges
-                .last()
-                .map_or(0, |open| open.range_ms.start);
+            let Some(tail_ms) = series.open_ranges.last().map(|open| open.range_ms.start) else {
+                continue;
+            };
             // A series without a closed range may have lost its entry.
             let from_ms = if tail_ms == 0 { 0 } else { imported_ms };
             if from_ms.max(installed_at_ms).saturating_add(2 * interval_ms) < now_ms {
@@ -235,7 +243,7 @@ impl Cell {
             let awaited_ms = (series.list_awaited_ranges())
                 .map(|awaited_ms| intersect_ranges(awaited_ms, &range_ms));
             for range_ms in Vec::from_iter(awaited_ms) {
-                series.apply_update((now_ms, context), &range_ms, readings, &[]);
+                series.apply_update((now_ms, context), (&range_ms, None), readings, &[]);
             }
         }
     }
@@ -272,6 +280,7 @@ pub async fn import_history(cell: Arc<Cell>, import: Option<Import>, permits: Ar
                 state.request_range(sensor, range_ms, &Content::Unknown);
             }
         }
+        state.is_importing = false;
         cell.poll_request.notify_one();
     }
     loop {

@@ -25,8 +25,8 @@ const MAX_REPEATED_MS: u64 = 600_000;
 /// The total time for which a read waits for the follower to renew a range.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Which readings a caller needs. A captured station or a thief can add readings without a
-/// certificate to a closed range, and the replica does not learn of those.
+/// Which readings a caller needs. The replica reads the refuted readings of an undeclared sensor at a
+/// limited rate, so it can lack those of a flood.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Detail {
     /// Refuted readings may be missing.
@@ -150,14 +150,7 @@ impl PageReader {
                 .ranges
                 .pop_front_if(|range| range.sensor.cell() == cell)
         {
-            let fork_check_ms = match self.detail {
-                Detail::Values => None,
-                _ => (snapshot.cell.lock_state().fork_checks_ms.get(&range.sensor)).copied(),
-            };
-            let needs_stations = fork_check_ms
-                .is_some_and(|checked_ms| checked_ms == 0 || checked_ms < snapshot.min_as_of_ms)
-                || self.detail.needs_stations(&snapshot.registry, range.sensor);
-            if has_quorum && needs_stations {
+            if has_quorum && self.detail.needs_stations(&snapshot.registry, range.sensor) {
                 self.start_remote_read(snapshot, range, range.to_ms);
                 break;
             }
@@ -188,7 +181,7 @@ impl PageReader {
                 (self.ranges).push_front(create_range(range.sensor, &(resume_ms..range.to_ms)));
             }
             reading_count += loaded.readings.len();
-            as_of_ms = (as_of_ms.min(loaded.as_of_ms)).min(fork_check_ms.unwrap_or(u64::MAX));
+            as_of_ms = as_of_ms.min(loaded.as_of_ms);
             series.extend((range.from_ms < loaded.until_ms).then_some(Series {
                 sensor: range.sensor,
                 from_ms: range.from_ms,
@@ -269,7 +262,7 @@ mod tests {
 
     /// Returns the as-of time of the first page of [`SENSOR`] that the replica serves, or `None` if it
     /// starts a read from the stations. The cell's proof is as of [`HEADER_MS`].
-    async fn read_as_of_ms(is_sent: bool, lagging_ms: u64, fork_check_ms: u64) -> Option<u64> {
+    async fn read_as_of_ms(is_sent: bool, lagging_ms: u64) -> Option<u64> {
         let directory = tempfile::tempdir().unwrap();
         let transport = RequestClient::new(TransportKey::from_seed(&[1; 32]));
         // A read from the stations fails before it sends a request.
@@ -293,10 +286,14 @@ mod tests {
             let series = state.edit_series(SENSOR).unwrap();
             series.acknowledge_basis(HEADER_MS, false);
             let open_ranges_ms = std::slice::from_ref(&range_ms);
-            series.apply_update((HEADER_MS, &context), &range_ms, &[], open_ranges_ms);
+            series.apply_update(
+                (HEADER_MS, &context),
+                (&range_ms, None),
+                &[],
+                open_ranges_ms,
+            );
             let lagging = vec![(range_ms.clone(), Some(create_proof(lagging_ms)))];
             state.lagging.insert(SENSOR, lagging);
-            state.fork_checks_ms.insert(SENSOR, fork_check_ms);
         }
         let replica = Arc::new(Replica {
             client,
@@ -324,16 +321,8 @@ mod tests {
     #[tokio::test(flavor = "multi_thread")]
     async fn no_page_is_older_than_a_header_that_has_been_sent() {
         let earlier_ms = HEADER_MS - 1;
-        for (lagging_ms, fork_check_ms) in [(earlier_ms, HEADER_MS), (HEADER_MS, earlier_ms)] {
-            assert_eq!(
-                read_as_of_ms(false, lagging_ms, fork_check_ms).await,
-                Some(earlier_ms)
-            );
-            assert_eq!(read_as_of_ms(true, lagging_ms, fork_check_ms).await, None);
-        }
-        assert_eq!(
-            read_as_of_ms(true, HEADER_MS, HEADER_MS).await,
-            Some(HEADER_MS)
-        );
+        assert_eq!(read_as_of_ms(false, earlier_ms).await, Some(earlier_ms));
+        assert_eq!(read_as_of_ms(true, earlier_ms).await, None);
+        assert_eq!(read_as_of_ms(true, HEADER_MS).await, Some(HEADER_MS));
     }
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Run {
     pub range_ms: Range<u64>,
-    /// Whether these are only the readings so far of a suspended range. They apply while it is open.
+    /// Set only by release 0.5, for readings that may be incomplete. Such a run is ignored.
     pub is_provisional: bool,
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,

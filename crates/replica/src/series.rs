@@ -1,4 +1,4 @@
-//! What the replica keeps in memory for one sensor: its open ranges, the closed ones that await
+//! What the replica keeps in memory for one sensor: its open ranges, its gaps, the closed ranges that await
 //! storing, and the history of its changes.
 //!
 //! The stored entry has the open ranges and the changes together. Whatever was learned after an entry
@@ -17,11 +17,13 @@ use tokio::time::Instant;
 use crate::basis::{Basis, UNCERTIFIED_MS, get_latest_time_ms};
 use crate::change_history::{ChangeHistory, ChangedRange};
 use crate::database::StoredValue;
-use crate::history::HOUR_MS;
+use crate::history::{EntryVersions, HOUR_MS};
 use crate::run::Run;
 
 /// A longer closed range without readings is stored as one range, and not as empty hours.
 const MAX_EMPTY_HOURS: u64 = 48;
+/// The default `k`. With a greater one, the follower's limit for one listing bounds the invented rows.
+const MAX_INVENTING_STATIONS: usize = 2;
 
 #[derive(Clone, Debug, Default)]
 pub enum Content {
@@ -31,12 +33,10 @@ pub enum Content {
     /// The range was closed, and new records let further evidence change a verdict in it. The closed
     /// readings still apply. It has the time of that.
     Reopened(Instant),
-    /// The follower has suspended the range, and will read it again. Provisional runs are its last state.
-    Suspended,
     Followed(Run),
 }
 
-/// A range in which readings or evidence can still arrive.
+/// A range that the follower polls, or has yet to read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenRange {
     pub range_ms: Range<u64>,
@@ -63,6 +63,16 @@ pub struct Series {
     max_delay_ms: u64,
     /// The earliest timestamp of a closed reading without a certificate.
     first_uncertified_ms: u64,
+    /// The closed ranges to which a reading can still be added; see [`pastnet_client::FollowerStart::gaps`].
+    pub gaps_ms: RangeSet<u64>,
+    pub entry_versions: EntryVersions,
+    /// The time at which the series was last stored, and that of the entry which this process has loaded.
+    pub version: u64,
+    #[serde(skip)]
+    pub loaded_version: u64,
+    /// The ranges whose readings have been replaced, and of which the history may have the earlier ones.
+    #[serde(skip)]
+    replaced_ms: RangeSet<u64>,
     /// The closed ranges that are not in the history yet. A later one replaces what it overlaps.
     #[serde(skip)]
     pub unstored: Vec<Run>,
@@ -134,6 +144,11 @@ impl Series {
             changes: ChangeHistory::default(),
             max_delay_ms: 0,
             first_uncertified_ms: u64::MAX,
+            gaps_ms: RangeSet::new(),
+            entry_versions: EntryVersions::default(),
+            version: 0,
+            loaded_version: 0,
+            replaced_ms: RangeSet::new(),
             unstored: Vec::new(),
             is_followed: false,
             is_scheduled: false,
@@ -151,13 +166,19 @@ impl Series {
         (open_ranges.iter().filter(|open| open.is_awaited())).map(|open| &open.range_ms)
     }
 
-    /// Returns whether one open range that is not suspended includes all of `range_ms`.
-    pub fn is_open(&self, range_ms: &Range<u64>) -> bool {
-        self.open_ranges.iter().any(|open| {
-            !matches!(open.content, Content::Suspended)
-                && open.range_ms.start <= range_ms.start
-                && range_ms.end <= open.range_ms.end
-        })
+    /// Returns whether the follower has delivered each part of `range_ms`, and some have left memory.
+    pub fn has_closed_part(&self, range_ms: &Range<u64>) -> bool {
+        let mut followed_until_ms = range_ms.start;
+        for open in
+            (self.open_ranges.iter()).filter(|open| is_overlapping(&open.range_ms, range_ms))
+        {
+            if open.is_awaited() {
+                return false;
+            } else if open.range_ms.start <= followed_until_ms {
+                followed_until_ms = open.range_ms.end;
+            }
+        }
+        followed_until_ms < range_ms.end
     }
 
     fn log_change(&mut self, now_ms: u64, range_ms: Range<u64>, has_removal: bool) {
@@ -211,10 +232,13 @@ impl Series {
             .open_ranges
             .iter()
             .filter(|open| open.get_run().is_some_and(|run| run.get_size_bytes() > 0));
+        let gaps_ms = (self.gaps_ms.iter()).filter(|gap_ms| self.first_uncertified_ms < gap_ms.end);
         for range_ms in Vec::from_iter(
-            open_ranges.map(|open| open.range_ms.start..open.range_ms.end.min(from_ms)),
+            gaps_ms
+                .chain(open_ranges.map(|open| &open.range_ms))
+                .cloned(),
         ) {
-            self.log_change(now_ms, range_ms, true);
+            self.log_change(now_ms, range_ms.start..range_ms.end.min(from_ms), true);
         }
         self.log_change(now_ms, from_ms..u64::MAX, true);
         from_ms
@@ -239,14 +263,16 @@ impl Series {
         .map(|open| open.narrow(range_ms.end..open.range_ms.end));
         (self.open_ranges).splice(start..end, before.into_iter().chain(inserted).chain(after));
         self.open_ranges.shrink_to_fit();
+        if !self.gaps_ms.is_empty() {
+            self.gaps_ms.remove(range_ms.clone());
+        }
         self.is_followed = !self.open_ranges.iter().any(OpenRange::is_awaited);
     }
 
-    /// Opens the closed and the suspended parts of `range_ms`, and returns them.
+    /// Opens the closed parts of `range_ms`, and returns them.
     pub fn reopen_range(&mut self, range_ms: Range<u64>, content: &Content) -> Vec<Range<u64>> {
-        let open_ranges =
-            (self.open_ranges.iter()).filter(|open| !matches!(open.content, Content::Suspended));
-        let open_ranges_ms = RangeSet::from_iter(open_ranges.map(|open| open.range_ms.clone()));
+        let open_ranges_ms =
+            RangeSet::from_iter(self.open_ranges.iter().map(|open| open.range_ms.clone()));
         let closed_ranges_ms = Vec::from_iter(open_ranges_ms.gaps(&range_ms));
         for range_ms in &closed_ranges_ms {
             let content = content.clone();
@@ -262,27 +288,46 @@ impl Series {
         closed_ranges_ms
     }
 
-    /// Moves the readings of the open ranges in `range_ms` out of memory, and makes those one range.
-    pub fn suspend_range(&mut self, context: &VerdictContext, range_ms: Range<u64>) {
+    /// Makes a gap of the followed parts of `range_ms`, and moves their readings out of memory.
+    pub fn release_range(&mut self, context: &VerdictContext, range_ms: &Range<u64>) {
         let runs = self.open_ranges.iter().filter_map(OpenRange::get_run);
-        let runs = runs.filter(|run| is_overlapping(&run.range_ms, &range_ms));
-        for run in Vec::from_iter(runs.map(|run| run.narrow(&range_ms))) {
+        let runs = runs.filter(|run| is_overlapping(&run.range_ms, range_ms));
+        for run in Vec::from_iter(runs.map(|run| run.narrow(range_ms))) {
             let readings = Vec::from_iter(run.list_facts(0..u64::MAX));
-            self.add_unstored_range(context, run.range_ms, &Vec::from_iter(&readings), true);
+            self.add_unstored_range(context, run.range_ms.clone(), &Vec::from_iter(&readings));
+            self.replace_open_ranges(&run.range_ms, []);
+            self.gaps_ms.insert(run.range_ms);
         }
-        let suspended = OpenRange {
-            range_ms: range_ms.clone(),
-            content: Content::Suspended,
-        };
-        self.replace_open_ranges(&range_ms, [suspended]);
+        // A search has ended at the open ranges.
+        self.found_latest = None;
+    }
+
+    /// Returns the runs for the history and the versions of its present entries. The entries that the runs
+    /// replace are outdated from `version` on, which must exceed all earlier ones.
+    pub fn take_unstored_runs(&mut self, version: u64) -> (Vec<Run>, EntryVersions) {
+        let (runs, previous) = (
+            std::mem::take(&mut self.unstored),
+            self.entry_versions.clone(),
+        );
+        for run in (runs.iter()).filter(|run| self.replaced_ms.overlaps(&run.range_ms)) {
+            self.entry_versions
+                .raise_version(run.range_ms.start / HOUR_MS, version);
+        }
+        // An open range replaces the history when it closes.
+        let open_ms =
+            RangeSet::from_iter(self.open_ranges.iter().map(|open| open.range_ms.clone()));
+        let replaced_ms = self.replaced_ms.intersection(&open_ms).collect();
+        (self.replaced_ms, self.version) = (replaced_ms, version);
+        (runs, previous)
     }
 
     /// Replaces the readings of `range_ms` by those of `readings` that are in it, and closes it but for
-    /// `open_ranges_ms`, which ascend. Logs the rows that differ under `context`.
+    /// `open_ranges_ms`, which ascend. Logs the rows that differ under `context`: from `previous` if
+    /// the range has a closed part, and all of them without that.
     pub fn apply_update(
         &mut self,
         (now_ms, context): (u64, &VerdictContext),
-        range_ms: &Range<u64>,
+        (range_ms, previous): (&Range<u64>, Option<Vec<Reading>>),
         readings: &[&ReadingFacts],
         open_ranges_ms: &[Range<u64>],
     ) {
@@ -303,7 +348,18 @@ impl Series {
                 followed_until_ms = open.range_ms.end;
             }
         }
-        if followed_until_ms < range_ms.end {
+        let is_followed = followed_until_ms >= range_ms.end;
+        if !is_followed {
+            self.replaced_ms.insert(range_ms.clone());
+            versions.clear();
+            versions.extend(
+                previous
+                    .iter()
+                    .flatten()
+                    .map(|reading| (reading.clone(), false)),
+            );
+        }
+        if !is_followed && previous.is_none() {
             self.log_change(now_ms, range_ms.clone(), true);
         } else {
             let current = readings
@@ -316,7 +372,7 @@ impl Series {
         }
         let mut closed_from_ms = range_ms.start;
         for open_ms in open_ranges_ms.iter().chain([&(range_ms.end..range_ms.end)]) {
-            self.add_unstored_range(context, closed_from_ms..open_ms.start, readings, false);
+            self.add_unstored_range(context, closed_from_ms..open_ms.start, readings);
             closed_from_ms = open_ms.end;
         }
         let open_ranges = open_ranges_ms.iter().map(|range_ms| OpenRange {
@@ -326,13 +382,12 @@ impl Series {
         self.replace_open_ranges(range_ms, open_ranges);
     }
 
-    /// Queues the readings of a closed range, or the provisional ones of a suspended range, for the history.
+    /// Queues the readings of a closed range for the history.
     fn add_unstored_range(
         &mut self,
         context: &VerdictContext,
         range_ms: Range<u64>,
         readings: &[&ReadingFacts],
-        is_provisional: bool,
     ) {
         if range_ms.is_empty() {
             return;
@@ -340,14 +395,16 @@ impl Series {
         let mut readings = SmallVec::<[_; 8]>::from_iter(
             (readings.iter().copied()).filter(|facts| range_ms.contains(&facts.timestamp_ms)),
         );
-        // One captured station can invent any number of omitted rows. A clone has about one per reading.
+        // Captured stations can invent any number of omitted rows. What an honest one lists, it also stores.
         let mut allowance = readings
             .iter()
             .filter(|facts| facts.proven_s.is_some())
             .count()
             + 1;
         readings.retain(|facts| {
-            let is_omitted = facts.proven_s.is_none() && context.evaluate(facts).is_omitted;
+            let is_omitted = facts.proven_s.is_none()
+                && facts.listing_stations.len() <= MAX_INVENTING_STATIONS
+                && context.evaluate(facts).is_omitted;
             let remaining = allowance.checked_sub(is_omitted.into());
             remaining
                 .inspect(|remaining| allowance = *remaining)
@@ -381,7 +438,10 @@ impl Series {
                 .map_or(range_ms.end, |facts| facts.timestamp_ms)
                 / HOUR_MS;
             if from_ms.is_multiple_of(HOUR_MS) && next_hour > from_ms / HOUR_MS + MAX_EMPTY_HOURS {
-                let to_ms = next_hour * HOUR_MS;
+                let to_ms = match (remaining, range_ms.end) {
+                    ([], u64::MAX) => u64::MAX,
+                    _ => next_hour * HOUR_MS,
+                };
                 (self.unstored).retain(|run| !is_overlapping(&run.range_ms, &(from_ms..to_ms)));
                 self.empty_ranges_ms.reserve_exact(1);
                 self.empty_ranges_ms
@@ -398,18 +458,12 @@ impl Series {
                 .iter()
                 .copied();
             match self.unstored.last_mut() {
-                Some(run)
-                    if run.range_ms.end == from_ms
-                        && run.is_provisional == is_provisional
-                        && !from_ms.is_multiple_of(HOUR_MS) =>
-                {
+                Some(run) if run.range_ms.end == from_ms && !from_ms.is_multiple_of(HOUR_MS) => {
                     run.extend_to(to_ms, readings)
                 }
                 _ => {
                     self.unstored.reserve_exact(self.unstored.len().max(1));
-                    let mut run = Run::new(from_ms..to_ms, readings);
-                    run.is_provisional = is_provisional;
-                    self.unstored.push(run);
+                    self.unstored.push(Run::new(from_ms..to_ms, readings));
                 }
             }
             from_ms = to_ms;
@@ -544,7 +598,7 @@ pub mod tests {
         let mut series = Series::new(Basis::default(), 0);
         series.apply_update(
             (START_MS, &context),
-            &(START_MS..START_MS + 1),
+            (&(START_MS..START_MS + 1), None),
             &Vec::from_iter(&facts),
             &[],
         );
@@ -560,7 +614,7 @@ pub mod tests {
     }
 
     #[test]
-    fn a_suspended_range_keeps_its_rows_and_can_be_reopened() {
+    fn a_released_range_keeps_its_rows_and_can_be_reopened() {
         let context = VerdictContext::new(&TestCell::new(1).registry, SENSOR, START_MS);
         let get_time_ms = |index: u32| START_MS + u64::from(index) * 10_000;
         let facts = Vec::from_iter(
@@ -571,24 +625,20 @@ pub mod tests {
         let mut series = Series::new(Basis::default(), 0);
         series.apply_update(
             (START_MS, &context),
-            &(0..u64::MAX),
+            (&(0..u64::MAX), None),
             &Vec::from_iter(&facts),
             &holes_ms,
         );
         let (expected, hull_ms) = (list_readings(&series, &context), START_MS..holes_ms[24].end);
-        series.suspend_range(&context, hull_ms.clone());
-        assert_eq!(
-            (
-                series.open_ranges.len(),
-                series.list_awaited_ranges().count()
-            ),
-            (1, 0)
-        );
+        series.release_range(&context, &hull_ms);
+        assert!(series.open_ranges.is_empty());
+        assert_eq!(Vec::from_iter(series.gaps_ms.clone()), holes_ms);
         assert_eq!(list_readings(&series, &context), expected);
         assert_eq!(
             series.reopen_range(hull_ms.clone(), &Content::Unknown),
             [hull_ms]
         );
+        assert!(series.gaps_ms.is_empty());
     }
 
     #[test]
@@ -632,7 +682,9 @@ pub mod tests {
                 let facts = ((0..).zip(&times_ms).zip(states)).filter(|((_, time_ms), state)| *state > 0 && range_ms.contains(time_ms));
                 let facts = Vec::from_iter(facts.map(|((index, time_ms), state)| create_facts(index, *time_ms, state)));
                 let open_ranges_ms = Vec::from_iter(Some(closed_ms..to_ms).filter(|open_ms| !open_ms.is_empty()));
-                series.apply_update((now_ms, &context), &range_ms, &Vec::from_iter(&facts), &open_ranges_ms);
+                let previous = expected.iter().filter(|reading| range_ms.contains(&reading.timestamp_ms));
+                let previous = (series.has_closed_part(&range_ms) && now_ms % 3 > 0).then(|| previous.cloned().collect());
+                series.apply_update((now_ms, &context), (&range_ms, previous), &Vec::from_iter(&facts), &open_ranges_ms);
                 expected.retain(|reading| !range_ms.contains(&reading.timestamp_ms));
                 expected.extend(facts.iter().map(|facts| context.evaluate(facts)));
                 expected.sort_by_key(|reading| reading.index);

@@ -107,7 +107,9 @@ impl Snapshot<'_> {
                 ..loaded
             };
         };
-        let (mut overdue_ms, mut suspended_ms) = (Vec::new(), RangeSet::new());
+        let mut overdue_ms = Vec::new();
+        let released_ms =
+            RangeSet::from_iter(series.gaps_ms.overlapping(&coverage.range_ms).cloned());
         // A read from the stations writes the records back before it relies on them.
         if !series.is_basis_acknowledged() {
             overdue_ms.push(coverage.range_ms.clone());
@@ -119,7 +121,6 @@ impl Snapshot<'_> {
                 Content::Followed(run) => (loaded.readings)
                     .extend(coverage.add_run(run).map(|facts| context.evaluate(&facts))),
                 Content::Unknown => loaded.unknown_ms.extend(coverage.add_range(&open.range_ms)),
-                Content::Suspended => suspended_ms.insert(open.range_ms.clone()),
                 Content::Reopened(since) if since.elapsed() < MAX_REOPENED_AGE => {}
                 Content::Reopened(_) => {
                     overdue_ms.push(intersect_ranges(&open.range_ms, &coverage.range_ms))
@@ -137,7 +138,10 @@ impl Snapshot<'_> {
         let mut reopened_ms = BTreeSet::new();
         let mut add_closed = |facts| {
             let mut reading = context.evaluate(&facts);
-            if needs_reopening(&reading) && !suspended_ms.contains(&reading.timestamp_ms) {
+            // The follower has looked for the further evidence of a gap's unverifiable readings.
+            if needs_reopening(&reading)
+                && (reading.verdict.is_pending() || !released_ms.contains(&reading.timestamp_ms))
+            {
                 reading.verdict = Verdict::AwaitingWitnesses;
                 reopened_ms.insert(reading.timestamp_ms);
             }
@@ -147,10 +151,7 @@ impl Snapshot<'_> {
             coverage.add_run(run).for_each(&mut add_closed);
         }
         (series.empty_ranges_ms.iter()).for_each(|range_ms| drop(coverage.add_range(range_ms)));
-        let open_ms = series.open_ranges.iter().map(|open| open.range_ms.clone());
-        let open_ms = RangeSet::from_iter(
-            open_ms.filter(|open_ms| is_overlapping(open_ms, &coverage.range_ms)),
-        );
+        let versions = series.entry_versions.narrow(&coverage.range_ms);
         drop(state);
         // What was closed and not in memory has been stored, or is being stored under this lock.
         let mut gaps_ms = coverage.list_gaps();
@@ -159,7 +160,7 @@ impl Snapshot<'_> {
                 &mut self.cell.lock_database(),
                 sensor,
                 &mut coverage,
-                &open_ms,
+                &versions,
                 max_count,
                 add_closed,
             );
@@ -215,10 +216,14 @@ impl Snapshot<'_> {
     ) -> Option<Option<Reading>> {
         let (context, state) = (self.create_context(sensor), self.cell.lock_state());
         let series = (state.series.get(sensor)).filter(|series| series.is_basis_acknowledged())?;
-        let tail = series.open_ranges.last()?.get_run()?;
-        let readings = tail
-            .list_facts(0..u64::MAX)
-            .map(|facts| context.evaluate(&facts));
+        let tail = match (series.open_ranges.last()).filter(|open| open.range_ms.end == u64::MAX) {
+            Some(open) => Some(open.get_run()?),
+            None => None,
+        };
+        let readings = (tail
+            .into_iter()
+            .flat_map(|tail| tail.list_facts(0..u64::MAX)))
+        .map(|facts| context.evaluate(&facts));
         let mut latest = match readings.filter(has_verified_row).last() {
             None => *series.found_latest.clone()?,
             latest => latest,
@@ -252,7 +257,8 @@ impl Snapshot<'_> {
         length_ms: u64,
         mut visit: impl FnMut(u64, Vec<Statistics>),
     ) {
-        let state = self.cell.lock_state();
+        // A rebuilt rollup has the series' version, which must not change meanwhile.
+        let (mut database, state) = (self.cell.lock_database(), self.cell.lock_state());
         let Some(series) = (state.series.get(sensor))
             .filter(|series| self.proof.is_some() && series.is_basis_acknowledged())
         else {
@@ -263,19 +269,23 @@ impl Snapshot<'_> {
         let mut excluded_ms = RangeSet::from_iter(open_ms.chain(&series.empty_ranges_ms).cloned());
         // The rollup of a range that was reopened precedes the readings with which it has closed again.
         excluded_ms.extend(series.unstored.iter().map(|run| run.range_ms.clone()));
+        // A read of a lagging range states its time, or asks the stations.
+        let lagging = state.lagging.get(&sensor).into_iter().flatten();
+        excluded_ms.extend(lagging.map(|(range_ms, _)| range_ms.clone()));
+        let (versions, version) = (series.entry_versions.narrow(range_ms), series.version);
         drop(state);
-        let (cell_basis, mut database) = (
-            Basis::from_cell(&self.registry, self.cell.id),
-            self.cell.lock_database(),
-        );
-        History::open(&mut database, &self.registry, &cell_basis, sensor).visit_rollups(
-            range_ms,
-            length_ms,
-            |start_ms, statistics| {
-                if !excluded_ms.overlaps(&(start_ms..start_ms + length_ms)) {
-                    visit(start_ms, statistics);
-                }
-            },
-        );
+        let cell_basis = Basis::from_cell(&self.registry, self.cell.id);
+        History::open(
+            &mut database,
+            &self.registry,
+            &cell_basis,
+            sensor,
+            (&versions, version),
+        )
+        .visit_rollups(range_ms, length_ms, |start_ms, statistics| {
+            if !excluded_ms.overlaps(&(start_ms..start_ms + length_ms)) {
+                visit(start_ms, statistics);
+            }
+        });
     }
 }

@@ -5,9 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pastnet_archive::Archive;
-use pastnet_client::{CellUpdate, FollowerOptions};
-use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Registry, VerdictContext};
+use pastnet_client::{CellFollower, CellUpdate, FollowerOptions, FollowerStart, RangeUpdate};
+use pastnet_evidence::{Reading, Registry, VerdictContext};
 use pastnet_protocol::SensorId;
 use smallvec::SmallVec;
 use tokio::runtime::Handle;
@@ -15,8 +14,8 @@ use tokio::sync::Semaphore;
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::Instant;
 
+use crate::Proof;
 use crate::cell::{Cell, PollStatus};
-use crate::{Proof, create_range};
 
 /// Below 5 s by the time that an answer takes to leave.
 const PROOF_LIFETIME_MS: u64 = 4750;
@@ -41,39 +40,30 @@ pub async fn start_cell(
     let registry = block_in_place(|| cell.apply_records());
     let import =
         archive.and_then(|archive| block_in_place(|| cell.plan_import(&registry, archive)));
-    let mut open_ranges = Vec::new();
-    for (sensor, series) in cell.lock_state().series.iter() {
-        let from_ms = import
-            .as_ref()
-            .map_or(0, |import| import.get_end_ms(sensor));
-        let ranges_ms = (series.list_awaited_ranges())
-            .map(|range_ms| range_ms.start.max(from_ms)..range_ms.end);
-        open_ranges.extend(
-            ranges_ms
-                .filter(|range_ms| !range_ms.is_empty())
-                .map(|range_ms| create_range(sensor, &range_ms)),
-        );
+    let mut start = block_in_place(|| cell.create_follower_start());
+    if let Some(import) = &import {
+        import.defer_history(&mut start);
+        cell.lock_state().is_importing = true;
     }
     let options = FollowerOptions {
         poll_interval_ms: (registry.parameters().testimony_interval_ms * 2 / 5)
             .clamp(MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS),
         proof_lifetime_ms: PROOF_LIFETIME_MS,
+        max_idle_ms: FollowerOptions::DEFAULT_MAX_IDLE_MS,
     };
     drop(registry);
-    followers.spawn(follow_cell(cell.clone(), open_ranges, options));
-    tokio::spawn(super::forks::find_forks(cell.clone()));
+    followers.spawn(follow_cell(cell.clone(), start, options));
     super::import::import_history(cell, import, imports).await;
 }
 
-async fn follow_cell(cell: Arc<Cell>, open_ranges: Vec<SensorRange>, options: FollowerOptions) {
-    let mut driver = cell.client.follow(cell.id, open_ranges, options);
+async fn follow_cell(cell: Arc<Cell>, start: FollowerStart, options: FollowerOptions) {
+    let mut driver = cell.client.follow(cell.id, start, options);
     loop {
         let result = tokio::select! {
             result = driver.next_update() => result,
             () = cell.poll_request.notified() => {
-                let (follower, ranges) = (driver.get_follower_mut(), std::mem::take(&mut cell.lock_state().reopened_ranges));
-                ranges.into_iter().for_each(|range| follower.open_range(range));
-                follower.request_poll();
+                cell.pass_requests(driver.get_follower_mut());
+                driver.get_follower_mut().request_poll();
                 continue;
             }
         };
@@ -84,6 +74,9 @@ async fn follow_cell(cell: Arc<Cell>, open_ranges: Vec<SensorRange>, options: Fo
                     expires_at: driver.convert_time(proof.expires_at_ms),
                     as_of_ms: proof.as_of_ms,
                 });
+                if let Some(positions) = driver.get_follower_mut().list_log_positions() {
+                    cell.set_log_positions(positions);
+                }
                 if !large_sensors.is_empty() {
                     let cell = cell.clone();
                     drop(spawn_blocking(move || cell.store_series(&large_sensors)).await);
@@ -111,19 +104,52 @@ impl Cell {
         self.store_due_series(max_age, STORE_INTERVAL);
     }
 
+    /// Tells `follower` which ranges the replica needs.
+    pub fn pass_requests(&self, follower: &mut CellFollower) {
+        let mut state = self.lock_state();
+        (state.reopened_ranges.drain(..)).for_each(|range| follower.open_range(range));
+        if !state.is_importing {
+            follower.resume_history();
+        }
+    }
+
+    /// Returns, by index in `updates`, the present readings of those that replace closed ranges. The feed
+    /// then repeats only the rows that differ. It does not wait for the database, since the proof would expire.
+    fn load_replaced_readings(
+        &self,
+        updates: &[RangeUpdate],
+        proof: Proof,
+    ) -> BTreeMap<usize, Vec<Reading>> {
+        let state = self.lock_state();
+        let replacing = Vec::from_iter(updates.iter().enumerate().filter(|(_, update)| {
+            (state.series.get(update.range.sensor)).is_some_and(|series| {
+                series.has_closed_part(&(update.range.from_ms..update.range.to_ms))
+            })
+        }));
+        drop(state);
+        let replacing = (replacing.into_iter()).filter(|_| !self.is_database_busy());
+        BTreeMap::from_iter(replacing.filter_map(|(index, RangeUpdate { range, .. })| {
+            let snapshot = self.create_snapshot(Some(proof));
+            let loaded = snapshot.load_range(*range, MAX_CHECKED_READINGS);
+            let is_whole = loaded.until_ms == range.to_ms && loaded.unknown_ms.is_empty();
+            (is_whole && !loaded.has_reopened_part).then_some((index, loaded.readings))
+        }))
+    }
+
     /// Returns the sensors that must be stored at once.
-    fn apply_update(
+    pub(crate) fn apply_update(
         &self,
         update: CellUpdate,
         convert_proof: impl Fn(pastnet_client::Proof) -> Proof,
     ) -> Vec<SensorId> {
         let (proof, received_at) = (convert_proof(update.proof), Instant::now());
         let registry: &Registry = &self.apply_records();
+        let mut replaced = self.load_replaced_readings(&update.ranges, proof);
         let (mut state, mut large_sensors) = (self.lock_state(), Vec::new());
         let now_ms = state.advance_log_time(proof.as_of_ms);
         state.acknowledge_records(self.id, &update, now_ms);
         let mut updates = update.ranges.into_iter();
-        loop {
+        for index in 0.. {
             state.prefetch_updates(updates.as_slice());
             let Some(update) = updates.next() else {
                 break;
@@ -138,7 +164,10 @@ impl Cell {
                     now_ms,
                     &VerdictContext::new(registry, sensor, proof.as_of_ms),
                 ),
-                &(update.range.from_ms..update.range.to_ms),
+                (
+                    &(update.range.from_ms..update.range.to_ms),
+                    replaced.remove(&index),
+                ),
                 &SmallVec::<[_; 8]>::from_iter(
                     update
                         .readings
@@ -159,12 +188,13 @@ impl Cell {
             large_sensors
                 .extend((size_bytes.sum::<usize>() > MAX_UNSTORED_BYTES).then_some(sensor));
         }
-        for range in update.suspended {
+        for range in update.released {
             if let Some(series) = state.edit_series(range.sensor) {
                 let context = VerdictContext::new(registry, range.sensor, proof.as_of_ms);
-                series.suspend_range(&context, range.from_ms..range.to_ms);
+                series.release_range(&context, &(range.from_ms..range.to_ms));
             }
         }
+        state.omitted_rows_as_of_ms = (update.omitted_rows_proof).map_or(0, |proof| proof.as_of_ms);
         state.lagging = BTreeMap::new();
         for (range, proof) in update.lagging {
             (state.lagging.entry(range.sensor).or_default())

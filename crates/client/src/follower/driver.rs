@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use pastnet_evidence::read::SensorRange;
 use pastnet_protocol::CellId;
 use tokio::time::Instant;
 
-use super::{CellFollower, CellUpdate, FollowerOptions};
+use super::{CellFollower, CellUpdate, FollowerOptions, FollowerStart};
 use crate::driver::Driver;
 use crate::{Client, ClientError, Operation};
 
@@ -18,16 +17,10 @@ impl Client {
     pub fn follow(
         &self,
         cell: CellId,
-        open_ranges: Vec<SensorRange>,
+        start: FollowerStart,
         options: FollowerOptions,
     ) -> FollowerDriver {
-        let follower = CellFollower::new(
-            self.get_registry(),
-            cell,
-            open_ranges,
-            options,
-            rand::random(),
-        );
+        let follower = CellFollower::new(self.get_registry(), cell, start, options, rand::random());
         FollowerDriver(Driver::start(self.clone(), follower))
     }
 }

@@ -10,6 +10,7 @@ use pastnet_evidence::{
 use pastnet_protocol::{MAX_SLOTS, SensorId};
 use smallvec::SmallVec;
 
+use super::change_logs::ChangeLogs;
 use super::pool::Pool;
 use super::ranges::{MAX_MERGED_WEIGHT, OpenRange, OpenRanges, SensorRanges, merge_ranges};
 use super::slot::Slot;
@@ -23,16 +24,15 @@ const BYTES_PER_READING: usize = 16;
 /// evaluated only if the others do not suffice, so one captured slot cannot fill the follower with rows.
 const OUTLIER_MARGIN_BYTES: usize = 256;
 const MAX_PREFIX_LAG_MS: u64 = 15_000;
-/// For this long after its receipt, a reading stays open while more testimony can lower `received_at`.
-const SETTLING_MS: u64 = 60_000;
-/// See [`get_fork_delay_ms`]. The first covers the time until the cell declares a fork.
-const DECLARED_DELAY_MS: u64 = 120_000;
-const CLONED_DELAY_MS: u64 = 3_600_000;
+/// For this long a range waits for `q` slots to list its certificates, or for their evidence, before it is
+/// reported without.
+const MAX_UNSTABLE_DELAY_MS: u64 = 10_000;
 
 pub(super) struct Evaluator<'a> {
     pub registry: &'a Registry,
     pub slots: &'a [Slot],
     pub pool: &'a Pool,
+    pub change_logs: &'a mut ChangeLogs,
     /// Those of the cell's latest proof.
     pub requested_at_ms: u64,
     pub as_of_ms: u64,
@@ -94,20 +94,11 @@ pub(super) fn combine_proofs(
     slots: &[Slot],
     counted_slots: u16,
 ) -> Option<Proof> {
-    let select_latest = |get_time: fn(Proof) -> u64| {
-        let counted = slots
-            .iter()
-            .filter(|slot| counted_slots & slot.get_bit() != 0);
-        let mut times_ms: SmallVec<[u64; MAX_SLOTS]> =
-            counted.filter_map(Slot::get_proof).map(get_time).collect();
-        times_ms.sort_unstable();
-        (times_ms.into_iter()).nth_back(registry.parameters().quorum.size() - 1)
-    };
-    Some(Proof {
-        requested_at_ms: select_latest(|proof| proof.requested_at_ms)?,
-        expires_at_ms: select_latest(|proof| proof.expires_at_ms)?,
-        as_of_ms: select_latest(|proof| proof.as_of_ms)?,
-    })
+    let counted = (slots.iter()).filter(|slot| counted_slots & slot.get_bit() != 0);
+    Proof::combine(
+        counted.map(Slot::get_proof),
+        registry.parameters().quorum.size(),
+    )
 }
 
 impl Evaluator<'_> {
@@ -134,6 +125,16 @@ impl Evaluator<'_> {
             open.fetched_slots = 0;
             return index + 1;
         };
+        // The caller's copy may have these readings as verified, and captured slots can omit them.
+        if open.is_named && (prefix.evaluation.unstable_readings.iter()).any(|own| !own.is_new) {
+            if self.requested_at_ms < open.opened_at_ms + MAX_UNSTABLE_DELAY_MS {
+                return index + 1;
+            }
+            open.proof = None;
+        }
+        if self.awaits_evidence(open, &prefix) {
+            return index + 1;
+        }
         let is_whole = prefix.to_ms == open.range.to_ms;
         if !is_whole {
             let mut rest = open.split_off(prefix.to_ms);
@@ -141,22 +142,32 @@ impl Evaluator<'_> {
             ranges.insert(index + 1, rest);
         }
         let range = ranges[index].range;
+        let has_gap = |time_ms: u64| {
+            let point = SensorRange::new(range.sensor, time_ms, time_ms.saturating_add(1));
+            self.change_logs.has_gap(point)
+        };
         let has_neighbors = [
-            (ranges[..index].last()).is_some_and(|left| left.range.to_ms == range.from_ms),
-            (ranges.get(index + 1)).is_some_and(|right| right.range.from_ms == range.to_ms),
+            (ranges[..index].last()).is_some_and(|left| left.range.to_ms == range.from_ms)
+                || range.from_ms.checked_sub(1).is_some_and(has_gap),
+            (ranges.get(index + 1)).is_some_and(|right| right.range.from_ms == range.to_ms)
+                || has_gap(range.to_ms),
         ];
         let open = &mut ranges[index];
+        open.is_named = false;
+        open.unread_slots &= !prefix.counted_slots;
+        open.unread_slots |= self.change_logs.mark_read(range, prefix.counted_slots);
+        if open.held_until_ms > 0 && self.change_logs.find_unread_slots(range) == 0 {
+            open.held_until_ms = 0;
+        }
         let has_changed = self.apply_evaluation(open, prefix);
-        let closable_ms = self
-            .as_of_ms
-            .saturating_sub(get_fork_delay_ms(self.registry, range.sensor));
-        let is_closable =
-            |reading: &Reading| closable_ms == self.as_of_ms || reading.timestamp_ms < closable_ms;
-        let parts = open.list_open_parts(has_neighbors, |reading| {
-            let is_awaited = (open.awaited.as_ref())
-                .is_some_and(|awaited| awaited.unstable.contains(reading.timestamp_ms));
-            is_closable(reading) && self.is_anchor(reading) && !is_awaited
-        });
+        let parts = match open.held_until_ms {
+            0 => open.list_open_parts(has_neighbors, |reading| {
+                let is_awaited = (open.awaited.as_ref())
+                    .is_some_and(|awaited| awaited.unstable.contains(reading.timestamp_ms));
+                is_anchor(reading) && !is_awaited
+            }),
+            _ => vec![range],
+        };
         let is_reported = std::mem::replace(&mut open.is_reported, true);
         self.has_progress |= match is_whole {
             true => !is_reported,
@@ -186,6 +197,33 @@ impl Evaluator<'_> {
         ranges.insert_many(index, narrowed);
         ranges.shrink_to_fit();
         index + part_count
+    }
+
+    /// Returns whether `prefix` has a reading that a counted slot's evidence may yet verify. It must not
+    /// replace the caller's verdict before that has arrived.
+    fn awaits_evidence(&self, open: &mut OpenRange, prefix: &Prefix) -> bool {
+        if !prefix.evaluation.lacks_evidence {
+            open.evidence_search = None;
+            return false;
+        }
+        let record_count = self.registry.len();
+        let search = open
+            .evidence_search
+            .filter(|(count, _)| *count == record_count);
+        let (_, started_ms) = *open.evidence_search.insert(search.unwrap_or_else(|| {
+            open.fetched_slots = 0;
+            (record_count, self.requested_at_ms)
+        }));
+        let sending = self
+            .slots
+            .iter()
+            .filter(|slot| slot.evidence_due_ms != [None; 2]);
+        let unfetched_slots = prefix.counted_slots & !open.fetched_slots;
+        (open.lacks_evidence, open.undelivered_slots) =
+            (true, open.undelivered_slots | unfetched_slots);
+        sending.fold(unfetched_slots, |slots, slot| slots | slot.get_bit()) & prefix.counted_slots
+            != 0
+            && self.requested_at_ms < started_ms + MAX_UNSTABLE_DELAY_MS
     }
 
     /// Evaluates the changed ranges of `sensors` that `is_due` accepts.
@@ -413,13 +451,7 @@ impl Evaluator<'_> {
         self.restore_listed_times(open, &mut readings, &mut unstable_readings);
         unstable_readings.retain(|unstable| !unstable.is_new);
         (open.counted_slots, open.weight) = (prefix.counted_slots, prefix.weight);
-        if has_new_records || !open.is_reported {
-            open.fetched_slots = 0;
-        }
         open.lacks_evidence = lacks_evidence;
-        if lacks_evidence {
-            open.undelivered_slots |= prefix.counted_slots & !open.fetched_slots;
-        }
         open.update_proof(prefix.proof, &readings, &unstable_readings);
         let retention_ms = self.registry.parameters().witness_retention_ms;
         let expiries_ms = (readings.iter().filter(|reading| !reading.is_certified()))
@@ -443,40 +475,17 @@ impl Evaluator<'_> {
             || (self.registry.list_tenures(sensor.cell()).iter())
                 .any(|tenure| self.registry.get_capture_period(tenure.station).is_some())
     }
+}
 
-    /// Returns whether `reading` is final, and missing testimony is unlikely to lower its `received_at`.
-    fn is_anchor(&self, reading: &Reading) -> bool {
-        let (Some(received_s), Some(facts)) = (reading.received_at_s, &reading.facts) else {
-            return false;
-        };
-        let quorum = self.registry.parameters().quorum;
-        // A seal states one time for all its signers, so it passes this test whatever they testified.
-        let is_settled = |proof: &pastnet_evidence::Proof| {
-            let later = proof
-                .0
-                .iter()
-                .filter(|signed| signed.received_s >= received_s);
-            SlotSet::from_iter(later.map(|signed| signed.slot)).len()
-                >= quorum.slot_count() - usize::from(quorum.k)
-        };
-        reading.is_final()
-            && (u64::from(received_s) * 1000 + SETTLING_MS < self.as_of_ms
-                || facts.proven_s == Some(received_s) && facts.proofs.iter().all(is_settled))
-    }
+/// Returns whether `reading` is final, and no other quorum lists it with an earlier time. A slot that
+/// lowers the time later names that in its log.
+fn is_anchor(reading: &Reading) -> bool {
+    reading.is_final()
+        && (reading.facts.as_ref()).is_some_and(|facts| facts.listed_s <= facts.proven_s)
 }
 
 fn has_same_row(first: &Reading, second: &Reading) -> bool {
     let get_status =
         |reading: &Reading| (reading.verdict, reading.is_omitted, reading.received_at_s);
     first.as_reading_ref() == second.as_reading_ref() && get_status(first) == get_status(second)
-}
-
-/// Returns for how long the ranges of `sensor` stay open for the readings that lose a fork. Those get no
-/// certificate, and are still acked and shown. The original sensor can deliver them after an outage.
-fn get_fork_delay_ms(registry: &Registry, sensor: SensorId) -> u64 {
-    match registry.get_compromise_time_ms(sensor) {
-        None => 0,
-        Some(_) if registry.find_cell_declaration(sensor).is_none() => DECLARED_DELAY_MS,
-        Some(_) => CLONED_DELAY_MS,
-    }
 }

@@ -1,10 +1,11 @@
 //! The reader that follows one cell and yields what changes.
 //!
-//! In each round it polls every slot for the difference of its summary of the open ranges. Each slot
-//! adds its own new testimony, so no single station is a source that others wait for. [`evaluation`]
-//! applies the verdict function to the ranges whose listings changed, and [`repair`] requests what a
-//! range still lacks. `docs/protocol.md` describes the protocol.
+//! In each round it polls every slot for its change log, and for the difference of its summary of the
+//! open ranges. Each slot adds its own new testimony, so no single station is a source that others wait for.
+//! [`watch`] opens the ranges that the logs name, [`evaluation`] applies the verdict function to those whose
+//! listings changed, and [`repair`] requests what a range still lacks. `docs/protocol.md` describes the protocol.
 
+mod change_logs;
 mod driver;
 mod evaluation;
 mod pool;
@@ -12,24 +13,26 @@ mod ranges;
 mod repair;
 mod rounds;
 mod slot;
-mod suspension;
+mod watch;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use pastnet_evidence::read::{Refusal, Request, Response, SensorRange, SummaryUpdate, TestimonyId};
-use pastnet_evidence::{Reading, Registry, SignatureVerifier};
-use pastnet_protocol::{CellId, SensorId};
+use pastnet_evidence::{Exposure, Reading, Registry, SignatureVerifier, VerdictContext};
+use pastnet_protocol::{CellId, MAX_SLOTS, SensorId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use smallvec::SmallVec;
 
+pub use self::change_logs::LogPosition;
+use self::change_logs::{ChangeLogs, SlotLog};
 pub use self::driver::FollowerDriver;
 use self::evaluation::{Evaluator, combine_proofs};
 use self::pool::Pool;
 use self::ranges::{OpenRange, OpenRanges};
 use self::repair::EvidenceRequest;
 use self::slot::Slot;
-use self::suspension::SuspendedRanges;
 use crate::operation::{Failure, Outcome, RequestTable, decode_outcome};
 use crate::prefetch::PREFETCH_DISTANCE;
 use crate::registry::{RegistryView, list_member_stations};
@@ -47,6 +50,13 @@ pub struct FollowerOptions {
     /// For how long after its arrival a proof should stay fresh. If the round trip is too long for
     /// that, the follower takes a lease, which delays the acknowledgement of declarations.
     pub proof_lifetime_ms: u64,
+    /// A range is released once it has had no update for this long. Until then it keeps the testimony
+    /// that the slots push, which is far smaller than the excerpts of a later fetch.
+    pub max_idle_ms: u64,
+}
+
+impl FollowerOptions {
+    pub const DEFAULT_MAX_IDLE_MS: u64 = 600_000;
 }
 
 /// The statement of `q` slots that they knew of no other reading or record.
@@ -60,7 +70,44 @@ pub struct Proof {
     pub as_of_ms: u64,
 }
 
-/// The present state of a range that was open.
+impl Proof {
+    /// Returns the proof of the `quorum_size` latest of `proofs`, which are of distinct slots.
+    fn combine(proofs: impl Iterator<Item = Option<Self>>, quorum_size: usize) -> Option<Self> {
+        let proofs = SmallVec::<[Self; MAX_SLOTS]>::from_iter(proofs.flatten());
+        let select_latest = |get_time: fn(&Self) -> u64| {
+            let mut times_ms = SmallVec::<[u64; MAX_SLOTS]>::from_iter(proofs.iter().map(get_time));
+            times_ms.sort_unstable();
+            times_ms.into_iter().nth_back(quorum_size - 1)
+        };
+        Some(Self {
+            requested_at_ms: select_latest(|proof| proof.requested_at_ms)?,
+            expires_at_ms: select_latest(|proof| proof.expires_at_ms)?,
+            as_of_ms: select_latest(|proof| proof.as_of_ms)?,
+        })
+    }
+
+    /// Returns whether `own` is absent, or of an earlier round than `other`.
+    fn is_before(own: Option<Self>, other: &Self) -> bool {
+        own.is_none_or(|own| own.requested_at_ms < other.requested_at_ms)
+    }
+}
+
+/// What the caller already has of a cell. A sensor without an open range or a gap that ends at `u64::MAX`,
+/// also a later one, is read from the end of its last open range on.
+#[derive(Clone, Debug, Default)]
+pub struct FollowerStart {
+    /// The ranges to read.
+    pub open_ranges: Vec<SensorRange>,
+    /// The ranges that the caller has, and to which a reading can still be added. All others that it has lie
+    /// between final readings with consecutive indices.
+    pub gaps: Vec<SensorRange>,
+    /// From [`CellFollower::list_log_positions`]. A slot without one lists the gaps again.
+    pub log_positions: Vec<LogPosition>,
+    /// By sensor, the time before which nothing is read until [`CellFollower::resume_history`].
+    pub deferred_until_ms: BTreeMap<SensorId, u64>,
+}
+
+/// The present state of a range. It replaces what the caller has of it.
 #[derive(Clone, Debug)]
 pub struct RangeUpdate {
     pub range: SensorRange,
@@ -77,15 +124,17 @@ pub struct RangeUpdate {
 pub struct CellUpdate {
     /// The registry under which the verdicts hold.
     pub registry: Arc<Registry>,
-    /// It had not expired when the update was made. Each open range is complete as of it, unless the
+    /// It had not expired when the update was made. Each range is complete as of it, unless the
     /// range is in `lagging`.
     pub proof: Proof,
     pub ranges: Vec<RangeUpdate>,
-    /// Ranges that the follower has dropped, after `ranges`, to bound its memory. They can include closed
-    /// parts, and are in `lagging` until they have been read again.
-    pub suspended: Vec<SensorRange>,
-    /// All open ranges that are complete only as of an earlier proof, or not yet at all.
+    /// The open ranges that the follower no longer polls, after `ranges`. They become gaps; see
+    /// [`FollowerStart::gaps`].
+    pub released: Vec<SensorRange>,
+    /// All ranges that are complete only as of an earlier proof, or not yet at all. They can overlap.
     pub lagging: Vec<(SensorRange, Option<Proof>)>,
+    /// The proof as of which the other ranges also have the refuted readings that default output omits.
+    pub omitted_rows_proof: Option<Proof>,
     /// The sensors with a deciding record that fewer than `q` summaries name, ascending. No answer may rest
     /// on it until it has been written back. Those that the cell has declared get no update meanwhile.
     pub unacknowledged_sensors: Vec<SensorId>,
@@ -114,9 +163,15 @@ pub struct CellFollower {
     random: ChaCha20Rng,
     slots: Vec<Slot>,
     ranges: OpenRanges,
-    suspended: SuspendedRanges,
-    /// The round in which idle ranges were last suspended.
-    suspension_round: u64,
+    change_logs: ChangeLogs,
+    /// Those of [`FollowerStart`], until the slots exist.
+    initial_positions: Vec<LogPosition>,
+    /// See [`FollowerStart::deferred_until_ms`].
+    deferred_until_ms: BTreeMap<SensorId, u64>,
+    /// What the latest update said of the unread changes: the lagging ranges, and the proof of omitted rows.
+    log_lag: (Vec<(SensorRange, Option<Proof>)>, Option<Proof>),
+    /// The capture period of each past or present member, and what those expose of their successors.
+    captures: (Vec<Option<u32>>, Vec<Exposure>),
     pool: Pool,
     /// The sensors with a deciding record that fewer than `q` summaries have named, ascending.
     unacknowledged_sensors: Vec<SensorId>,
@@ -126,6 +181,8 @@ pub struct CellFollower {
     round: u64,
     round_started_ms: u64,
     is_round_requested: bool,
+    /// Whether the present round was requested.
+    is_extra_round: bool,
     has_round_failed: bool,
     has_lagging_ranges: bool,
     /// The latest proof, also if it arrived expired, and the time that it took.
@@ -138,12 +195,11 @@ pub struct CellFollower {
 }
 
 impl CellFollower {
-    /// Starts with `open_ranges`. A sensor of `cell` without one, also a later one, starts with all
-    /// time. `nonce_seed` must be secret and never reused.
+    /// `nonce_seed` must be secret and never reused.
     pub fn new(
         registry: Arc<Registry>,
         cell: CellId,
-        open_ranges: Vec<SensorRange>,
+        start: FollowerStart,
         options: FollowerOptions,
         nonce_seed: [u8; 32],
     ) -> Self {
@@ -160,14 +216,18 @@ impl CellFollower {
             random: ChaCha20Rng::from_seed(nonce_seed),
             slots: Vec::new(),
             ranges: OpenRanges::default(),
-            suspended: SuspendedRanges::default(),
-            suspension_round: 0,
+            change_logs: ChangeLogs::default(),
+            initial_positions: start.log_positions,
+            deferred_until_ms: start.deferred_until_ms,
+            log_lag: Default::default(),
+            captures: Default::default(),
             pool: Pool::default(),
             unacknowledged_sensors: Vec::new(),
             requested_ids: BTreeMap::new(),
             round: 0,
             round_started_ms: 0,
             is_round_requested: false,
+            is_extra_round: false,
             has_round_failed: false,
             has_lagging_ranges: false,
             proof: None,
@@ -176,7 +236,8 @@ impl CellFollower {
             repair_at_ms: None,
             updates: VecDeque::new(),
         };
-        (open_ranges.into_iter()).for_each(|range| follower.open_range(range));
+        (start.gaps.into_iter()).for_each(|range| follower.change_logs.add_gap(range));
+        (start.open_ranges.into_iter()).for_each(|range| follower.open_range(range));
         follower
     }
 
@@ -193,10 +254,15 @@ impl CellFollower {
     /// neither a certified reading nor adjacent to an open range stays open.
     pub fn open_range(&mut self, range: SensorRange) {
         if range.sensor.cell() == self.cell {
-            self.suspended.resume_overlapping(&mut self.ranges, range);
-            self.ranges.open_range(range);
+            self.change_logs.remove_gaps(range);
+            self.ranges.open_range(range, self.now_ms);
             self.mark_polls_incomplete();
         }
+    }
+
+    /// Ends [`FollowerStart::deferred_until_ms`]. The caller has opened what it still lacks.
+    pub fn resume_history(&mut self) {
+        self.deferred_until_ms.clear();
     }
 
     fn mark_polls_incomplete(&mut self) {
@@ -272,8 +338,14 @@ impl CellFollower {
             return;
         }
         let mut previous_slots = std::mem::take(&mut self.slots).into_iter();
+        let mut previous_logs = std::mem::take(&mut self.change_logs.logs).into_iter();
         for (index, station) in (0..).zip(list_member_stations(registry, self.cell)) {
             let previous = previous_slots.next().filter(|slot| slot.station == station);
+            let log = previous_logs.next().filter(|_| previous.is_some());
+            let mut positions =
+                (self.initial_positions).extract_if(.., |own| own.station == station);
+            let log = log.or_else(|| positions.next().map(SlotLog::from_position));
+            self.change_logs.logs.push(log.unwrap_or_default());
             let mut slot =
                 previous.unwrap_or_else(|| Slot::new(index, station, self.random.random()));
             // A revoked station may list certificates that its replacement voids.
@@ -285,13 +357,36 @@ impl CellFollower {
         }
         self.requested_ids.clear();
         self.unacknowledged_sensors.clear();
-        for (sensor, _) in registry.list_cell_sensors(self.cell) {
-            self.ranges.open_tail(sensor);
+        self.change_logs.discard_proofs_of_shown_changes(registry);
+        let has_new_captures = self.update_captures();
+        for (sensor, _) in self.view.0.list_cell_sensors(self.cell) {
+            let last = self.ranges.get_sensor_ranges(sensor).last();
+            let tail = SensorRange::new(sensor, last.map_or(0, |open| open.range.to_ms), u64::MAX);
+            if !(self.change_logs).has_gap(SensorRange::new(sensor, u64::MAX - 1, u64::MAX)) {
+                self.ranges.open_range(tail, self.now_ms);
+            }
+            // The stations may have replaced pooled testimony by a seal that is now void.
+            if has_new_captures {
+                self.pool.remove_testimony(sensor);
+            }
             self.unacknowledged_sensors.push(sensor);
         }
         for open in self.ranges.iter_mut() {
             (open.is_changed, open.counted_slots) = (true, 0);
         }
+    }
+
+    /// Returns whether over `k` members are declared, and their declarations have changed.
+    fn update_captures(&mut self) -> bool {
+        let registry = &*self.view.0;
+        let tenures = registry.list_tenures(self.cell).iter();
+        let periods = tenures.map(|tenure| registry.get_capture_period(tenure.station));
+        let previous = std::mem::replace(
+            &mut self.captures,
+            (periods.collect(), registry.list_exposures(self.cell)),
+        );
+        VerdictContext::new(registry, SensorId::new(self.cell, 0), 0).needs_proofs()
+            && previous != self.captures
     }
 
     fn handle_outcome(&mut self, slot_index: usize, pending: Pending, outcome: Outcome) {
@@ -347,9 +442,11 @@ impl CellFollower {
         if slot.session.is_poll_incomplete {
             (self.ranges.iter_mut()).for_each(|open| open.is_changed = true);
         }
-        for range in decoded.changed_ranges {
+        for &range in &decoded.changed_ranges {
             (self.ranges.list_overlapping(range)).for_each(|open| open.is_changed = true);
         }
+        self.record_changes(slot_index, &update.report, &decoded.changed_ranges);
+        let registry = &*self.view.0;
         for testimony in decoded.testimony {
             let signer_index = registry.get_slot(self.cell, testimony.signature.station);
             let (verifier, ranges) = (&mut self.verifier, &mut self.ranges);
@@ -364,19 +461,6 @@ impl CellFollower {
         let announcements = &mut self.slots[slot_index].session.announcements;
         announcements.retain(|announcement| !self.pool.is_known(&announcement.id));
         Ok(())
-    }
-
-    /// Returns the ranges that have been suspended, if that was due.
-    fn suspend_idle_ranges(&mut self) -> Vec<SensorRange> {
-        if self.round < self.suspension_round + rounds::RELEASE_INTERVAL_ROUNDS {
-            return Vec::new();
-        }
-        self.suspension_round = self.round;
-        let suspended = self.suspended.suspend_ranges(&mut self.ranges, self.now_ms);
-        for range in &suspended {
-            self.pool.prune_sensor(&self.ranges, range.sensor);
-        }
-        suspended
     }
 
     /// Evaluates the changed ranges if the cell has a new proof, and otherwise only the lagging ones.
@@ -401,11 +485,13 @@ impl CellFollower {
             std::mem::replace(&mut self.evaluated_record_count, registry.len()) != registry.len();
         let is_new = previous.is_none() || has_new_records || has_acknowledged;
         let (mut lagging, mut has_progress) = (Vec::new(), is_new);
+        let mut has_named_ranges = false;
         let mut range_proofs = BTreeMap::new();
         let mut evaluator = Evaluator {
             registry,
             slots: &self.slots,
             pool: &self.pool,
+            change_logs: &mut self.change_logs,
             requested_at_ms: proof.requested_at_ms,
             as_of_ms: proof.as_of_ms,
             listings: Vec::new(),
@@ -417,6 +503,9 @@ impl CellFollower {
         let mut due_sensors = Vec::new();
         for (sensor, ranges) in self.ranges.0.iter_mut() {
             for open in ranges.iter_mut() {
+                if (1..=self.now_ms).contains(&open.held_until_ms) {
+                    (open.held_until_ms, open.is_changed) = (0, true);
+                }
                 open.is_changed |= open.expiry_ms < proof.as_of_ms
                     || is_new && (open.counted_slots == 0 || open.is_lagging(&latest));
             }
@@ -434,12 +523,13 @@ impl CellFollower {
                     .or_insert_with(|| combine_proofs(registry, &self.slots, open.counted_slots));
                 has_progress |= open.advance_proof(counted);
             }
-            if open.is_lagging(&proof) {
+            has_named_ranges |= open.is_named;
+            if open.is_lagging(&proof) && !open.is_named {
                 lagging.push((open.range, open.proof));
             }
         }
         let updates = evaluator.updates;
-        self.has_lagging_ranges = !lagging.is_empty();
+        self.has_lagging_ranges = !lagging.is_empty() || has_named_ranges;
         self.is_round_requested |= evaluator.has_progress && self.has_lagging_ranges;
         let narrowed_sensors = evaluator.narrowed_sensors;
         for (index, sensor) in narrowed_sensors.iter().enumerate() {
@@ -448,18 +538,30 @@ impl CellFollower {
             }
             self.pool.prune_sensor(&self.ranges, *sensor);
         }
+        let released = match is_new {
+            true => self.release_idle_ranges(&proof),
+            false => Vec::new(),
+        };
+        let changed = self.list_changed_ranges(&proof);
+        // One further round reads the changes. Those that it brings wait, so that rounds stay apart.
+        self.is_round_requested |=
+            !self.is_extra_round && self.list_needed_ranges(&changed, &proof).next().is_some();
+        self.has_lagging_ranges |= !changed.is_empty();
+        let log_lag = (
+            Vec::from_iter(changed.iter().map(|changed| (changed.range, changed.proof))),
+            self.get_omitted_rows_proof(),
+        );
+        has_progress |= log_lag != self.log_lag;
+        lagging.extend(&log_lag.0);
+        self.log_lag = log_lag;
         if has_progress || !updates.is_empty() {
-            let suspended = self.suspend_idle_ranges();
-            if !suspended.is_empty() {
-                lagging.retain(|(range, _)| self.ranges.list_overlapping(*range).next().is_some());
-            }
-            lagging.extend(self.suspended.iter());
             self.updates.push_back(Ok(CellUpdate {
                 registry: self.view.0.clone(),
                 proof,
                 ranges: updates,
-                suspended,
+                released,
                 lagging,
+                omitted_rows_proof: self.log_lag.1,
                 unacknowledged_sensors: self.unacknowledged_sensors.clone(),
             }));
         }

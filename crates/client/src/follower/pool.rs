@@ -367,6 +367,13 @@ impl Pool {
         }
     }
 
+    /// Removes the testimony for `sensor`, so that only what the stations still hold is fetched again.
+    pub fn remove_testimony(&mut self, sensor: SensorId) {
+        if let Some(excerpts) = self.excerpts.get_mut(sensor) {
+            excerpts.retain(|pooled| pooled.source.0 != StatementKind::Testimony);
+        }
+    }
+
     /// Removes the excerpts of `sensor` that overlap no open range.
     pub fn prune_sensor(&mut self, ranges: &OpenRanges, sensor: SensorId) {
         let ranges = ranges.get_sensor_ranges(sensor);
@@ -392,7 +399,7 @@ mod tests {
     fn padded_testimony_of_one_signer_stays_within_its_limit() {
         let (cell, mut pool, mut ranges) =
             (TestCell::new(1), Pool::default(), OpenRanges::default());
-        ranges.open_tail(SENSOR);
+        ranges.open_range(SensorRange::new(SENSOR, 0, u64::MAX), 0);
         let padding = [(0, 0)].into_iter().chain((1..60).map(|index| (1, index)));
         for (station, index) in padding {
             let leaves = vec![

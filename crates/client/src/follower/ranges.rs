@@ -1,9 +1,9 @@
-//! The ranges in which a follower still expects changes.
+//! The ranges that a follower polls.
 //!
 //! In an honest cell, certified readings have distinct indices and timestamps that ascend with them,
-//! so nothing between two with consecutive indices can get a certificate. An **anchor** is a certified
-//! reading that no further evidence changes. The span between consecutive anchors is closed, and an
-//! open range includes the anchors at its ends.
+//! so nothing between two with consecutive indices can get a certificate. An **anchor** is a final reading.
+//! The span between consecutive anchors is **settled**: it leaves the open range at once, and only a revised
+//! or a refuted reading opens it again. An open range includes the anchors at its ends.
 
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, UnstableReading};
@@ -11,6 +11,7 @@ use pastnet_protocol::{MAX_SLOTS, SensorId};
 use smallvec::SmallVec;
 
 use super::Proof;
+use super::change_logs::get_earlier_proof;
 use crate::SensorMap;
 
 /// Adjacent ranges merge while their total [`OpenRange::weight`] is below this. A station truncates
@@ -52,6 +53,8 @@ pub(super) struct OpenRange {
     pub undelivered_slots: u16,
     /// Whether a slot may hold evidence that changes a verdict, although no listing names it.
     pub lacks_evidence: bool,
+    /// While it does, the length of the registry, and since when the slots are asked for that evidence.
+    pub evidence_search: Option<(usize, u64)>,
     /// The bitmap of the slots that have sent or are sending their evidence of the whole range. A slot is
     /// removed if the registry or its entry in `seal_counts` changes.
     pub fetched_slots: u16,
@@ -63,6 +66,16 @@ pub(super) struct OpenRange {
     pub is_reported: bool,
     /// The `requested_at_ms` of the cell's proof at the latest update.
     pub reported_at_ms: u64,
+    pub opened_at_ms: u64,
+    /// Whether a change log has named the range, and it has not been evaluated since. The caller has a copy,
+    /// and the logs tell as of when that is complete.
+    pub is_named: bool,
+    /// Whether the start, and the end, was in a settled span when the range was opened.
+    pub has_settled_ends: [bool; 2],
+    /// Until this time no part closes while a slot has an unread change in the range.
+    pub held_until_ms: u64,
+    /// The bitmap of the slots that may have added a reading since an evaluation last counted them.
+    pub unread_slots: u16,
     /// About the number of readings. At most `k` slots cannot raise it.
     pub weight: usize,
     pub awaited: Option<Box<AwaitedCertificates>>,
@@ -75,7 +88,7 @@ pub(super) struct OpenRange {
 }
 
 impl OpenRange {
-    fn new(range: SensorRange) -> Self {
+    pub fn new(range: SensorRange, now_ms: u64) -> Self {
         Self {
             range,
             evidence_from_ms: range.from_ms,
@@ -85,11 +98,17 @@ impl OpenRange {
             counted_slots: 0,
             undelivered_slots: 0,
             lacks_evidence: false,
+            evidence_search: None,
             fetched_slots: 0,
             seal_counts: [0; MAX_SLOTS],
             is_changed: true,
             is_reported: false,
             reported_at_ms: 0,
+            opened_at_ms: now_ms,
+            is_named: false,
+            has_settled_ends: [false; 2],
+            held_until_ms: 0,
+            unread_slots: u16::MAX,
             weight: 0,
             awaited: None,
             expiry_ms: u64::MAX,
@@ -120,7 +139,17 @@ impl OpenRange {
 
     /// Returns whether the view is complete only as of a proof older than `proof`.
     pub fn is_lagging(&self, proof: &Proof) -> bool {
-        (self.proof).is_none_or(|own| own.requested_at_ms < proof.requested_at_ms)
+        Proof::is_before(self.proof, proof)
+    }
+
+    /// Returns whether the caller has the state of the range as of `proof`, and no request can improve it.
+    pub fn is_releasable(&self, proof: &Proof) -> bool {
+        self.is_reported
+            && !self.is_changed
+            && !self.is_lagging(proof)
+            && self.awaited.is_none()
+            && self.held_until_ms == 0
+            && self.expiry_ms > proof.as_of_ms
     }
 
     /// Returns `requested_at_ms` of the latest proof that the view has or awaits.
@@ -196,10 +225,11 @@ impl OpenRange {
 
     /// Ends this range at `time_ms`, and returns the rest, which no listing counts for yet.
     pub fn split_off(&mut self, time_ms: u64) -> Self {
-        let mut rest = Self::new(SensorRange {
-            from_ms: time_ms,
-            ..self.range
-        });
+        let range = SensorRange::new(self.range.sensor, time_ms, self.range.to_ms);
+        let mut rest = Self::new(range, self.opened_at_ms);
+        (rest.is_named, rest.unread_slots) = (self.is_named, self.unread_slots);
+        rest.held_until_ms = self.held_until_ms;
+        rest.has_settled_ends[1] = std::mem::take(&mut self.has_settled_ends[1]);
         self.range.to_ms = time_ms;
         let is_later = |reading: &mut Reading| reading.timestamp_ms >= time_ms;
         rest.readings.extend(self.readings.extract_if(.., is_later));
@@ -207,8 +237,8 @@ impl OpenRange {
         rest
     }
 
-    /// Returns the parts of the range that stay open. `has_neighbors` says whether another open range
-    /// ends at `from_ms`, and whether one starts at `to_ms`.
+    /// Returns the parts of the range that stay open. `has_neighbors` says whether another open range or
+    /// a gap ends at `from_ms`, and whether one starts at `to_ms`.
     pub fn list_open_parts(
         &self,
         has_neighbors: [bool; 2],
@@ -235,7 +265,9 @@ impl OpenRange {
             let is_consecutive = match previous {
                 Some(previous) => previous.index + 1 == reading.index,
                 None => {
-                    reading.index == 0 || reading.timestamp_ms == range.from_ms && !has_neighbors[0]
+                    reading.index == 0
+                        || self.has_settled_ends[0]
+                        || reading.timestamp_ms == range.from_ms && !has_neighbors[0]
                 }
             };
             if std::mem::take(&mut has_open_certificate) || !is_consecutive {
@@ -245,8 +277,11 @@ impl OpenRange {
             previous = Some(reading);
         }
         let last_ms = previous.map(|previous| previous.timestamp_ms);
-        let is_end_open = has_open_certificate || has_neighbors[1] || range.to_ms == u64::MAX;
-        if is_end_open || last_ms != Some(range.to_ms - 1) {
+        let is_end_settled = match self.has_settled_ends {
+            [is_start_settled, true] => is_start_settled || last_ms.is_some(),
+            _ => !has_neighbors[1] && last_ms == Some(range.to_ms - 1),
+        };
+        if has_open_certificate || range.to_ms == u64::MAX || !is_end_settled {
             add_part(last_ms.unwrap_or(range.from_ms), range.to_ms);
         }
         parts
@@ -273,6 +308,15 @@ impl OpenRange {
         Self {
             range: part,
             evidence_from_ms,
+            has_settled_ends: [
+                self.has_settled_ends[0] && part.from_ms == self.range.from_ms,
+                self.has_settled_ends[1] && part.to_ms == self.range.to_ms,
+            ],
+            // A hole that has just left its sensor's last range is new.
+            opened_at_ms: match self.range.to_ms {
+                u64::MAX => self.reported_at_ms,
+                _ => self.opened_at_ms,
+            },
             weight: (self.weight * readings.len())
                 .checked_div(self.readings.len())
                 .unwrap_or(self.weight),
@@ -294,7 +338,7 @@ fn retain_reading(reading: &Reading) -> Reading {
     }
 }
 
-/// One sensor's open ranges, ascending. The last ends at `u64::MAX`, and is mostly the only one.
+/// One sensor's open ranges, ascending. Mostly there is one, which ends at `u64::MAX`.
 pub(super) type SensorRanges = SmallVec<[OpenRange; 1]>;
 
 #[derive(Default)]
@@ -325,34 +369,38 @@ impl OpenRanges {
         })
     }
 
-    /// Opens the closed parts of `range`, and has the others reported again.
-    pub fn open_range(&mut self, range: SensorRange) {
-        let (mut gaps, mut from_ms) = (Vec::new(), range.from_ms);
-        for open in self.list_overlapping(range) {
-            gaps.push(from_ms..open.range.from_ms);
-            (from_ms, open.is_changed, open.is_reported) = (open.range.to_ms, true, false);
+    /// Returns the parts of `range` that are not open.
+    pub fn list_closed_parts(&self, range: SensorRange) -> Vec<SensorRange> {
+        let ranges = self.get_sensor_ranges(range.sensor);
+        let start = ranges.partition_point(|open| open.range.to_ms <= range.from_ms);
+        let (mut parts, mut from_ms) = (Vec::new(), range.from_ms);
+        for open in (ranges[start..].iter()).take_while(|open| open.range.from_ms < range.to_ms) {
+            parts.push(SensorRange::new(range.sensor, from_ms, open.range.from_ms));
+            from_ms = open.range.to_ms;
         }
-        gaps.push(from_ms..range.to_ms);
-        let ranges = self.0.get_or_insert_with(range.sensor, SmallVec::new);
-        ranges.extend(gaps.into_iter().filter(|gap| !gap.is_empty()).map(|gap| {
-            OpenRange::new(SensorRange {
-                from_ms: gap.start,
-                to_ms: gap.end,
-                ..range
-            })
-        }));
-        ranges.sort_by_key(|open| open.range);
+        parts.push(SensorRange::new(range.sensor, from_ms, range.to_ms));
+        parts.retain(|part| part.from_ms < part.to_ms);
+        parts
     }
 
-    /// Adds a range that ends at `u64::MAX` to `sensor`, unless it has one.
-    pub fn open_tail(&mut self, sensor: SensorId) {
-        let last = self.get_sensor_ranges(sensor).last();
-        let from_ms = last.map_or(0, |open| open.range.to_ms);
-        self.open_range(SensorRange {
-            sensor,
-            from_ms,
-            to_ms: u64::MAX,
-        });
+    /// Adds `open`, which overlaps no other range.
+    pub fn insert_range(&mut self, open: OpenRange) {
+        let ranges = self.0.get_or_insert_with(open.range.sensor, SmallVec::new);
+        let index = ranges.partition_point(|other| other.range < open.range);
+        ranges.insert(index, open);
+    }
+
+    /// Opens the closed parts of `range`, and has the others reported again.
+    pub fn open_range(&mut self, range: SensorRange, now_ms: u64) {
+        for open in self.list_overlapping(range) {
+            (open.is_changed, open.is_reported) = (true, false);
+            if std::mem::take(&mut open.is_named) {
+                (open.proof, open.has_settled_ends) = Default::default();
+            }
+        }
+        for part in self.list_closed_parts(range) {
+            self.insert_range(OpenRange::new(part, now_ms));
+        }
     }
 
     /// Splits each last range whose view is `2 * TAIL_MS` old, so that its history does not delay its
@@ -368,6 +416,7 @@ impl OpenRanges {
             {
                 let mut rest = tail.split_off(wall_ms - TAIL_MS);
                 (tail.proof, tail.counted_slots, rest.proof) = (None, 0, None);
+                tail.opened_at_ms = now_ms;
                 ranges.push(rest);
             }
         }
@@ -379,6 +428,7 @@ pub(super) fn merge_ranges(ranges: &mut SensorRanges) {
     ranges.dedup_by(|right, left| {
         let is_merged = left.range.to_ms == right.range.from_ms
             && left.proof.is_some()
+            && !(left.is_named || right.is_named)
             // The next round would split such a tail again, and count its history as progress.
             && (right.proof.is_some() || right.range.to_ms < u64::MAX)
             && left.weight + right.weight < MAX_MERGED_WEIGHT;
@@ -390,8 +440,10 @@ pub(super) fn merge_ranges(ranges: &mut SensorRanges) {
             left.record_count = left.record_count.min(right.record_count);
             left.weight += right.weight;
             left.fetched_slots &= right.fetched_slots;
-            let get_time = |proof: &Option<Proof>| proof.map(|proof| proof.requested_at_ms);
-            left.proof = std::cmp::min_by_key(left.proof, right.proof, get_time);
+            left.proof = get_earlier_proof(left.proof, right.proof);
+            left.has_settled_ends[1] = right.has_settled_ends[1];
+            left.unread_slots |= right.unread_slots;
+            left.held_until_ms = left.held_until_ms.max(right.held_until_ms);
             left.is_reported &= right.is_reported;
             left.reported_at_ms = left.reported_at_ms.max(right.reported_at_ms);
             (left.counted_slots, left.awaited) = (0, None);
@@ -409,7 +461,7 @@ mod tests {
     #[test]
     fn history_is_read_once_while_the_tail_has_no_proof() {
         let mut ranges = OpenRanges::default();
-        ranges.open_tail(SENSOR);
+        ranges.open_range(SensorRange::new(SENSOR, 0, u64::MAX), 0);
         ranges.split_stale_tails(0, START_MS);
         let sensor_ranges = ranges.0.get_mut(SENSOR).unwrap();
         sensor_ranges[0].is_reported = true;

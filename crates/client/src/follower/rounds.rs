@@ -21,7 +21,7 @@ const CONGESTED_LEASE_FACTOR: u64 = 6;
 /// Above this latency each slot pushes all testimony, because asking for it would cost another round.
 const PUSH_ALL_LATENCY_MS: u64 = 3000;
 /// The rounds between two passes that release memory.
-pub(super) const RELEASE_INTERVAL_ROUNDS: u64 = 32;
+const RELEASE_INTERVAL_ROUNDS: u64 = 32;
 
 impl CellFollower {
     pub(super) fn get_next_round_ms(&self) -> u64 {
@@ -60,16 +60,12 @@ impl CellFollower {
 
     pub(super) fn start_round(&mut self) {
         (self.round, self.round_started_ms) = (self.round + 1, self.now_ms);
-        (self.is_round_requested, self.has_round_failed) = (false, false);
+        self.is_extra_round = std::mem::take(&mut self.is_round_requested);
+        self.has_round_failed = false;
         if let Some(wall_ms) = self.estimate_wall_time_ms() {
             self.ranges.split_stale_tails(self.now_ms, wall_ms);
         }
-        if self
-            .suspended
-            .resume_due_range(&mut self.ranges, self.now_ms)
-        {
-            self.mark_polls_incomplete();
-        }
+        self.open_named_ranges();
         self.ranges.iter_mut().for_each(|open| open.asked_slots = 0);
         if self.round.is_multiple_of(RELEASE_INTERVAL_ROUNDS) {
             self.pool.release_testimony();
@@ -154,6 +150,8 @@ impl CellFollower {
             cell: self.cell,
             session_id: slot.session_id,
             sequence: slot.session.next_sequence,
+            cursor: (self.change_logs.logs[slot_index].cursor)
+                .filter(|_| slot.session.next_sequence == 0),
             nonce: self.random.random(),
             lease_ms,
             ranges: slot.session.mirror.compute_range_changes(ranges),

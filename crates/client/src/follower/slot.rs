@@ -22,7 +22,7 @@ pub(super) struct Session {
     pub mirror: SummaryMirror,
     pub next_sequence: u32,
     /// The slot's part of a proof, from the summary in `mirror`.
-    proof: Option<Proof>,
+    pub proof: Option<Proof>,
     /// The records that the summary names and the registry lacks.
     pub missing_records: Option<RecordFetch>,
     pub has_records_request: bool,

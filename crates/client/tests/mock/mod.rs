@@ -2,16 +2,20 @@
 
 #![allow(dead_code, reason = "each test binary uses a part of the mock")]
 
+mod change_log;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pastnet_client::{CellReader, ClientError, Operation, Page, Query, ReaderOptions, Reading};
 use pastnet_evidence::read::{
-    Cursor, Listing, Refusal, Request, Response, Selection, SensorRange, Summary, SummaryBody,
-    SummaryMirror, SummaryPoll,
+    Change, ChangeKind, Cursor, Listing, Refusal, Request, Response, Selection, SensorRange,
+    Summary, SummaryBody, SummaryMirror, SummaryPoll,
 };
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{Excerpt, LeafRef, Record, Registry, UNCERTIFIED, hash_leaf};
+
+use self::change_log::MockChangeLog;
 
 pub const READINGS_PER_SEAL: u32 = 300;
 pub const LATENCY_MS: u64 = 10;
@@ -48,9 +52,11 @@ pub enum Behavior {
     EndlessEvidence,
     /// Lists everything in one summary, and then withholds the evidence.
     OversizedSummaries,
+    /// Claims in each update that its log is new, and that every reading has been revised.
+    NameEverything,
 }
 
-pub const FAULTY_BEHAVIORS: [Behavior; 14] = {
+pub const FAULTY_BEHAVIORS: [Behavior; 15] = {
     use Behavior::*;
     [
         Down,
@@ -67,6 +73,7 @@ pub const FAULTY_BEHAVIORS: [Behavior; 14] = {
         TinySummaries,
         EndlessEvidence,
         OversizedSummaries,
+        NameEverything,
     ]
 };
 
@@ -90,6 +97,9 @@ pub struct MockStation {
     /// Replaces the cell's seals in the evidence that the station sends.
     pub seals: Option<Vec<Excerpt>>,
     pub session: Option<SummaryMirror>,
+    pub change_log: MockChangeLog,
+    /// Uncertified readings that only this station holds.
+    pub own_readings: Vec<TestReading>,
 }
 
 #[derive(Clone)]
@@ -147,6 +157,8 @@ impl MockCell {
             listed_delay_s: 0,
             seals: None,
             session: None,
+            change_log: MockChangeLog::default(),
+            own_readings: Vec::new(),
         };
         Self {
             initial_registry: Arc::new(keys.registry.clone()),
@@ -416,6 +428,13 @@ impl MockCell {
         (unsealed.iter_mut()).for_each(|reading| reading.received_s += station.listed_delay_s);
         (unsealed.iter_mut().skip(certified_count))
             .for_each(|reading| reading.received_s = UNCERTIFIED);
+        let own_readings = station.own_readings.iter().cloned();
+        unsealed.extend(
+            own_readings.filter(|row| range.sensor == SENSOR && range.contains(row.timestamp_ms)),
+        );
+        if !station.own_readings.is_empty() {
+            unsealed.sort_by_key(|reading| (reading.index, reading.timestamp_ms));
+        }
         match station.behavior {
             Behavior::Omit => (unsealed, sealed) = Default::default(),
             Behavior::InventedRows => {
@@ -487,6 +506,21 @@ impl MockCell {
             return Response::Refused(Refusal::UnknownSession);
         };
         mirror.apply_range_changes(CELL, &poll.ranges).unwrap();
+        let whole = SensorRange::new(SENSOR, 0, u64::MAX);
+        let unsealed = self.create_listing(&self.stations[index], whole).unsealed;
+        let station = &mut self.stations[index];
+        if poll.sequence == 0 {
+            station.change_log.start_session(poll.cursor);
+        }
+        let mut report = station.change_log.create_report(&unsealed, &self.seals);
+        match station.behavior {
+            Behavior::Omit => report.changes.clear(),
+            Behavior::NameEverything => {
+                let (kind, range) = (ChangeKind::Revised, whole);
+                (report.is_reset, report.changes) = (true, vec![Change { kind, range }]);
+            }
+            _ => {}
+        }
         let create_body = |range| {
             let selection = Selection {
                 cell: CELL,
@@ -503,12 +537,12 @@ impl MockCell {
         let writer = mirror.start_update(|range, _| {
             let body = create_body(range.get_requested_range());
             let (covered, listing) = body.list_entries().next().unwrap();
-            (covered.to_ms, listing.clone())
+            Some((covered.to_ms, listing.clone()))
         });
         let update = writer.finish(
             &self.keys.registry.fingerprint(),
             (&header.nonce, header.as_of_ms, header.record_ids),
-            Vec::new(),
+            (Vec::new(), report),
             |digest| self.keys.signers[index].sign(digest),
         );
         self.stations[index].session = Some(mirror);

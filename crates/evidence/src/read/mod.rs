@@ -40,8 +40,6 @@ pub const TARGET_RESPONSE_BYTES: usize = 4 << 20;
 pub const MAX_LEASE_MS: u64 = 30_000;
 /// The most sensors that a [`Selection`] may name.
 pub const MAX_SELECTION_SENSORS: usize = 1024;
-/// The length of the aligned intervals in which a [`Response::Uncertified`] groups the readings.
-pub const UNCERTIFIED_RANGE_MS: u64 = 60_000;
 
 /// The readings of `sensor` with `from_ms <= timestamp_ms < to_ms`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -236,10 +234,6 @@ pub enum Request {
         selection: Selection,
         skipped_count: usize,
     },
-    /// Asks where the station has uncertified readings in memory, of the sensors with a declaration.
-    ListUncertified {
-        cell: CellId,
-    },
 }
 
 impl Request {
@@ -320,8 +314,6 @@ pub enum Response {
     /// Replaces [`Self::RecordIds`] while a slot of the station is stale. The station may have lost
     /// a record that it acknowledged, so its list counts for no quorum.
     IncompleteRecordIds(Vec<Hash>),
-    /// For each interval of [`UNCERTIFIED_RANGE_MS`] with such readings, their range and their digest.
-    Uncertified(Vec<(SensorRange, u32)>),
 }
 
 /// Why a station does not serve a request.

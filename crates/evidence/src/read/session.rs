@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::columns::{CompressedColumn, decompress_columns};
 use super::leaf_edits::{COLUMN_COUNT, EditReader, EditWriter, HEADERS};
-use super::{Listing, ListingRef, SensorRange, wire};
+use super::{ChangeCursor, ChangeReport, Listing, ListingRef, SensorRange, wire};
 use crate::hash::hash_parts;
 use crate::{
     Error, Hash, KEY_PROOF_BYTES, Result, RootFingerprint, Signature, get_leaf_sensor, push_varint,
@@ -42,6 +42,8 @@ pub struct SummaryPoll {
     pub session_id: u64,
     /// The number of earlier polls. 0 starts the session again from an empty mirror.
     pub sequence: u32,
+    /// In the first poll, the position from which the session reports the slot's changes.
+    pub cursor: Option<ChangeCursor>,
     pub nonce: [u8; 16],
     /// As in [`super::Request::Summary`].
     pub lease_ms: u64,
@@ -107,6 +109,8 @@ pub struct SummaryUpdate {
     /// The edits of the changed listings, and then the testimony's leaves as edits of the listings.
     edits: [CompressedColumn; COLUMN_COUNT],
     pub announcements: Vec<Announcement>,
+    /// The connection authenticates it. It only decides what the follower has listed.
+    pub report: ChangeReport,
     signature: Signature,
 }
 
@@ -473,17 +477,21 @@ impl<T: Default> SummaryMirror<T> {
     }
 
     /// At a station: starts an update, and calls `list_range` for each range with its previous listing.
-    /// It returns the end of the covered prefix and its valid listing.
+    /// It returns the end of the covered prefix and its valid listing, or `None` if neither has changed.
     pub fn start_update(
         &mut self,
-        mut list_range: impl FnMut(&mut MirroredRange<T>, ListingRef<'_>) -> (u64, Listing),
+        mut list_range: impl FnMut(&mut MirroredRange<T>, ListingRef<'_>) -> Option<(u64, Listing)>,
     ) -> UpdateWriter<'_, T> {
         let (mut edits, mut sealed) = (EditWriter::default(), Vec::new());
         let (mut skipped_count, mut changed_range_count) = (0, 0);
         let mut listings = self.listings.create_successor();
         for range in &mut self.ranges {
             let previous = self.listings.get_listing(range.offset);
-            let (until_ms, listing) = list_range(range, previous);
+            let Some((until_ms, listing)) = list_range(range, previous) else {
+                (range.offset, skipped_count) =
+                    (listings.push_listing(previous), skipped_count + 1);
+                continue;
+            };
             range.offset = listings.push_listing(listing.as_listing_ref());
             // `memcmp` of an empty `Vec` makes a masked load from an unmapped page, which takes over 100 ns.
             let has_same_seals = listing.sealed.iter().eq(previous.sealed);
@@ -526,6 +534,11 @@ pub struct UpdateWriter<'a, T> {
 }
 
 impl<T: Default> UpdateWriter<'_, T> {
+    /// Returns the mirror with the listings of this update.
+    pub fn get_mirror(&self) -> &SummaryMirror<T> {
+        self.mirror
+    }
+
     /// Adds the testimony that has `signature` and consists of the valid `leaves`.
     pub fn add_testimony<'a>(
         &mut self,
@@ -549,7 +562,7 @@ impl<T: Default> UpdateWriter<'_, T> {
         self,
         fingerprint: &RootFingerprint,
         (nonce, as_of_ms, record_ids): (&[u8; 16], u64, Vec<Hash>),
-        announcements: Vec<Announcement>,
+        (announcements, report): (Vec<Announcement>, ChangeReport),
         sign_digest: impl FnOnce(&Hash) -> Signature,
     ) -> SummaryUpdate {
         self.mirror.record_ids.extend(&record_ids);
@@ -562,6 +575,7 @@ impl<T: Default> UpdateWriter<'_, T> {
             testimony: self.testimony,
             edits: self.edits.columns.finish(),
             announcements,
+            report,
             signature: self.mirror.remove_key_proof(signature),
         }
     }

@@ -13,6 +13,9 @@ use crate::error::strip_version;
 use crate::{Error, Excerpt, Hash, Result, Signature};
 
 const VERSION: u8 = 5;
+/// The version of a poll and its update. The other messages keep [`VERSION`], so that commands still reach
+/// the cells that await their upgrade.
+const SESSION_VERSION: u8 = 6;
 
 impl Request {
     /// Returns the wire form.
@@ -45,9 +48,21 @@ impl Response {
     }
 }
 
+/// Returns the version of a message whose encoding starts with `variant`.
+fn get_version(variant: Option<&u8>) -> u8 {
+    /// That of [`Request::Poll`] and of [`Response::Update`].
+    const SESSION_VARIANT: u8 = 1;
+    match variant {
+        Some(&SESSION_VARIANT) => SESSION_VERSION,
+        _ => VERSION,
+    }
+}
+
 fn encode_message(message: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(message, vec![VERSION])
-        .expect("messages have no type that postcard rejects")
+    let mut bytes =
+        postcard::to_extend(message, vec![0]).expect("messages have no type that postcard rejects");
+    bytes[0] = get_version(bytes.get(1));
+    bytes
 }
 
 fn decode_message<T: DeserializeOwned>(format: &'static str, bytes: &[u8]) -> Result<T> {
@@ -58,7 +73,11 @@ fn decode_message<T: DeserializeOwned>(format: &'static str, bytes: &[u8]) -> Re
         );
         return Err(Error::malformed(format, cause));
     }
-    match crate::memory_limit::take_from_bytes(strip_version(format, VERSION, bytes)?) {
+    match crate::memory_limit::take_from_bytes(strip_version(
+        format,
+        get_version(bytes.get(1)),
+        bytes,
+    )?) {
         Ok((message, [])) => Ok(message),
         Ok((_, trailing)) => Err(Error::malformed(
             format,

@@ -209,6 +209,7 @@ impl Write for ElementChunks {
 struct Feed<'a> {
     selection: &'a RowSelection,
     verdicts: VerdictSet,
+    has_all_rows: bool,
     writer: RowWriter<ElementChunks>,
     changes: Changes,
     /// See [`Cursor::lost_ranges_ms`].
@@ -325,8 +326,12 @@ impl Feed<'_> {
         }) {
             return Ok(None);
         }
+        let mut mark = snapshot.create_mark(sensors, from_ms);
+        if self.has_all_rows {
+            mark.as_of_ms = mark.as_of_ms.min(snapshot.get_omitted_rows_as_of_ms());
+        }
         let current = Version {
-            mark: snapshot.create_mark(sensors, from_ms),
+            mark,
             next_sensor_number,
             selection_digest: digest_selection(sensors, next_sensor_number),
         };
@@ -620,6 +625,7 @@ pub async fn get_changes(
     let mut feed = Feed {
         selection: &selection,
         verdicts: options.verdicts,
+        has_all_rows: options.has_all_rows,
         writer: options.create_writer(&selection, ElementChunks::default())?,
         changes: Changes::default(),
         lost_ranges_ms: std::mem::take(&mut cursor.lost_ranges_ms),

@@ -19,10 +19,7 @@ impl Notary {
         io.store.commit_testimony()?;
         let (segments, cell) = (io.store.segments(), context.membership.cell.0);
         let response = match request {
-            Request::Summary { .. }
-            | Request::Poll(_)
-            | Request::ListUnsealable { .. }
-            | Request::ListUncertified { .. }
+            Request::Summary { .. } | Request::Poll(_) | Request::ListUnsealable { .. }
                 if !context.is_caught_up =>
             {
                 Ok(Response::Refused(Refusal::CatchingUp))
@@ -51,9 +48,6 @@ impl Notary {
                 }),
             Request::ListUnsealable { to_ms, .. } => {
                 Ok(Response::Unsealable(list_unsealable(io, to_ms)))
-            }
-            Request::ListUncertified { .. } => {
-                Ok(Response::Uncertified(read::list_uncertified(io)))
             }
             Request::ListStatements(query) => list_statements(io, &query),
             Request::PutSegment { id, bytes, .. } => {

@@ -5,7 +5,6 @@ mod contradictions;
 mod kept_testimony;
 mod lease;
 mod session;
-mod uncertified;
 mod write_back;
 
 use std::collections::BTreeMap;
@@ -28,7 +27,6 @@ use self::kept_testimony::read_kept_testimony;
 pub use self::kept_testimony::{attach_testimony, has_bounded_testimony};
 pub use self::lease::Leases;
 pub use self::session::Sessions;
-pub use self::uncertified::list_uncertified;
 pub use self::write_back::{store_certificate_page, store_certificates};
 use crate::context::SlotIo;
 use crate::ledger::Series;

@@ -1,18 +1,20 @@
-//! The sessions of followers, whose summaries are sent as differences.
+//! The sessions of followers, which get the change log, and their summaries as differences.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use pastnet_evidence::read::{
-    Announcement, ChangeCursor, Listing, ListingRef, MAX_SESSION_BYTES, MAX_SESSION_RANGES,
-    MirroredRange, Refusal, SensorRange, SummaryMirror, SummaryPoll, SummaryUpdate, TestimonyId,
-    UpdateWriter, merge_listed_leaves,
+    Announcement, Change, ChangeKind, ChangeReport, Listing, ListingRef, MAX_SESSION_BYTES,
+    MAX_SESSION_RANGES, MirroredRange, Refusal, SensorRange, SummaryMirror, SummaryPoll,
+    SummaryUpdate, TestimonyId, UpdateWriter, merge_listed_leaves,
 };
 use pastnet_evidence::{Hash, Scope, hash_leaf, list_leaf_entries};
+use pastnet_protocol::SensorId;
 use pastnet_storage::{Leaf, SegmentScan};
 
 use super::SUMMARY_BUDGET_BYTES;
 use crate::context::{Context, SlotIo};
+use crate::ledger::ChangeLog;
 use crate::message::Evidence;
 use crate::packed::iterate_items;
 use crate::store::LogRecord;
@@ -50,8 +52,8 @@ struct Session {
     added_from_ms: u64,
     /// The number of the first testimony that has been neither sent nor announced.
     next_number: u32,
-    /// The position in the change log at the previous update.
-    cursor: Option<ChangeCursor>,
+    /// The sequence of the change log up to which it has been reported, or `None` before any report.
+    reported_sequence: Option<u64>,
 }
 
 /// What the segments hold of one range. They are read again only after a segment is added.
@@ -64,7 +66,7 @@ struct StoredLeaves {
     /// A leaf of the sealed readings that stay listed one by one, which spares the follower their seal.
     relisted: Vec<u8>,
     uncertified: Vec<Leaf>,
-    /// The start of the range at the previous update.
+    /// The start of the range when it was last listed up to its end.
     listed_from_ms: Option<u64>,
 }
 
@@ -91,12 +93,54 @@ struct RangeLister<'a> {
     scan: Option<SegmentScan<'a>>,
     /// As in [`Session`].
     added_from_ms: u64,
+    /// The sensors with a change since the previous update, ascending.
+    changed_sensors: Vec<SensorId>,
     growth_bytes: usize,
     /// The bytes of the recent ranges and of history. Each kind has half of `MAX_SESSION_BYTES`.
     session_bytes: [usize; 2],
 }
 
 impl RangeLister<'_> {
+    /// Like [`Self::list_range`], but returns `None` if the listing cannot have changed.
+    fn update_range(
+        &mut self,
+        range: &mut MirroredRange<StoredLeaves>,
+        listed: ListingRef<'_>,
+    ) -> Option<(u64, Listing)> {
+        let requested = range.get_requested_range();
+        if range.state.listed_from_ms == Some(requested.from_ms)
+            && requested.to_ms <= self.added_from_ms
+            && self
+                .changed_sensors
+                .binary_search(&requested.sensor)
+                .is_err()
+        {
+            let is_history = requested.is_history(self.io.context.get_as_of_ms());
+            if self.charge_bytes(is_history, &range.state, listed) {
+                return None;
+            }
+        }
+        let (until_ms, listing) = self.list_range(range, listed);
+        range.state.listed_from_ms = (until_ms == requested.to_ms).then_some(requested.from_ms);
+        Some((until_ms, listing))
+    }
+
+    /// Adds a range to `session_bytes`. Returns false if it does not fit.
+    fn charge_bytes(
+        &mut self,
+        is_history: bool,
+        stored: &StoredLeaves,
+        listing: ListingRef<'_>,
+    ) -> bool {
+        let used_bytes = &mut self.session_bytes[usize::from(is_history)];
+        let max_bytes = MAX_SESSION_BYTES / 2 - MAX_SESSION_RANGES * size_of::<SensorId>();
+        let total_bytes = *used_bytes + stored.get_size_bytes() + listing.get_size_bytes();
+        if total_bytes <= max_bytes {
+            *used_bytes = total_bytes;
+        }
+        total_bytes <= max_bytes
+    }
+
     /// Returns the end of the covered prefix and its listing. An unreadable segment leaves it empty.
     fn list_range(
         &mut self,
@@ -112,14 +156,10 @@ impl RangeLister<'_> {
         let prefix = scanned.and_then(|()| self.list_prefix(limit, &range.state));
         let create_empty = || (limit.from_ms, Listing::new_empty(limit.sensor));
         let (until_ms, listing) = prefix.unwrap_or_else(create_empty);
-        let used_bytes = &mut self.session_bytes[usize::from(is_history)];
-        let max_bytes = MAX_SESSION_BYTES / 2 - MAX_SESSION_RANGES * size_of_val(&limit.sensor);
-        let size_bytes = range.state.get_size_bytes() + listing.get_size_bytes();
-        if *used_bytes + size_bytes > max_bytes {
+        if !self.charge_bytes(is_history, &range.state, listing.as_listing_ref()) {
             range.state = StoredLeaves::default();
             return create_empty();
         }
-        *used_bytes += size_bytes;
         if is_history && until_ms > previous.to_ms {
             self.growth_bytes += listing.get_size_bytes();
         }
@@ -219,7 +259,7 @@ impl Sessions {
             now_ms < session.polled_ms + SESSION_TIMEOUT_MS
         });
         let mut session = match (self.0.remove(&poll.session_id), poll.sequence) {
-            (_, 0) => Session::new(io),
+            (_, 0) => Session::new(io, poll),
             (Some(session), sequence) if sequence == session.next_sequence => session,
             _ => return Err(Refusal::UnknownSession),
         };
@@ -228,43 +268,26 @@ impl Sessions {
             .apply_range_changes(context.membership.cell, &poll.ranges)
             .map_err(|error| Refusal::Invalid(error.to_string()))?;
         let record_ids = session.list_new_record_ids(context);
-        let change_log = store.ledger().change_log();
-        let cursor = session.cursor.replace(change_log.get_cursor());
-        let changes = (cursor.and_then(|cursor| change_log.find_sequence(cursor)))
-            .map(|sequence| change_log.list_changes(sequence));
-        let sensors = changes.iter().flatten().map(|change| change.range.sensor);
-        let changed_sensors = BTreeSet::from_iter(sensors);
-        let is_unchanged = changes.is_some() && session.added_from_ms == u64::MAX;
+        let mut report = session.create_report(store.ledger().change_log());
+        let mut changed_sensors =
+            Vec::from_iter(report.changes.iter().map(|change| change.range.sensor));
+        changed_sensors.sort();
         let mut lister = RangeLister {
             io,
+            changed_sensors,
             scan: None,
             added_from_ms: std::mem::replace(&mut session.added_from_ms, u64::MAX),
             growth_bytes: 0,
             session_bytes: [0; 2],
         };
         let (mirror, next_number) = (&mut session.mirror, &mut session.next_number);
-        let mut writer = mirror.start_update(|range, listed| {
-            let requested = range.get_requested_range();
-            let is_kept = is_unchanged
-                && range.get_covered_range() == requested
-                && requested.to_ms == u64::MAX
-                && range.state.listed_from_ms == Some(requested.from_ms)
-                && !changed_sensors.contains(&requested.sensor);
-            range.state.listed_from_ms = Some(requested.from_ms);
-            match is_kept {
-                true => {
-                    lister.session_bytes[0] +=
-                        range.state.get_size_bytes() + listed.get_size_bytes();
-                    (requested.to_ms, listed.to_listing())
-                }
-                false => lister.list_range(range, listed),
-            }
-        });
+        let mut writer = mirror.start_update(|range, listed| lister.update_range(range, listed));
+        remove_listed_changes(&mut report.changes, writer.get_mirror());
         let announcements = add_testimony(io, poll, next_number, &mut writer);
         let update = writer.finish(
             &context.registry.fingerprint(),
             (&poll.nonce, context.get_as_of_ms(), record_ids),
-            announcements,
+            (announcements, report),
             |digest| context.signer.sign(digest),
         );
         let oldest = self.0.iter().min_by_key(|(_, session)| session.polled_ms);
@@ -277,13 +300,27 @@ impl Sessions {
 }
 
 impl Session {
-    fn new(SlotIo { context, store, .. }: &SlotIo<'_>) -> Self {
+    fn new(SlotIo { context, store, .. }: &SlotIo<'_>, poll: &SummaryPoll) -> Self {
+        let change_log = store.ledger().change_log();
         let interval_ms = context.parameters().testimony_interval_ms.max(1);
         let interval_count = (ANNOUNCED_HISTORY_MS / interval_ms) as usize + 1;
         let count = MAX_ANNOUNCEMENTS.min(interval_count * context.membership.slot_count());
         Self {
             next_number: (store.evidence().committed_count()).saturating_sub(count as u32),
+            reported_sequence: (poll.cursor).and_then(|cursor| change_log.find_sequence(cursor)),
             ..Self::default()
+        }
+    }
+
+    fn create_report(&mut self, change_log: &ChangeLog) -> ChangeReport {
+        let cursor = change_log.get_cursor();
+        let sequence = self.reported_sequence.replace(cursor.sequence);
+        let mut changes = change_log.list_changes(sequence.unwrap_or(0));
+        changes.retain(|change| sequence.is_some() || change.kind != ChangeKind::Added);
+        ChangeReport {
+            cursor,
+            is_reset: sequence.is_none(),
+            changes,
         }
     }
 
@@ -296,6 +333,19 @@ impl Session {
         let ids = (scopes.into_iter()).flat_map(|scope| registry.list_record_ids(scope));
         ids.filter(|id| self.sent_record_ids.insert(*id)).collect()
     }
+}
+
+/// Removes from the added readings of `changes` what the listing of a sensor's last range shows.
+fn remove_listed_changes(changes: &mut Vec<Change>, mirror: &SummaryMirror<StoredLeaves>) {
+    changes.retain_mut(|Change { kind, range }| {
+        let tail =
+            (mirror.find_range(range.sensor, u64::MAX)).map(MirroredRange::get_covered_range);
+        if let Some(tail) = tail.filter(|tail| *kind == ChangeKind::Added && tail.to_ms == u64::MAX)
+        {
+            range.to_ms = range.to_ms.min(tail.from_ms);
+        }
+        range.from_ms < range.to_ms
+    });
 }
 
 /// Adds the whole testimony that `poll` asks for, and returns the announcements of the other

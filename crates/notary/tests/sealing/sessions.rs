@@ -2,11 +2,13 @@
 
 use pastnet_evidence::list_leaf_entries;
 use pastnet_evidence::read::{
-    Listing, Refusal, Request, Response, SensorRange, SummaryMirror, SummaryPoll, is_listed_time,
+    ChangeCursor, ChangeKind, ChangeReport, Listing, RangeChanges, Refusal, Request, Response,
+    SensorRange, SummaryMirror, SummaryPoll, is_listed_time,
 };
 use pastnet_protocol::SensorId;
 
 use crate::cell::{CELL, TestCell};
+use crate::conflicts::{CONFLICT_COUNT, save_forged_blocks, start_sealed_cell};
 use crate::{INTERVAL_MS, start_cell};
 
 const SENSOR: SensorId = SensorId::new(CELL, 0);
@@ -33,6 +35,7 @@ impl Session {
             cell: CELL,
             session_id: self.session_id,
             sequence: self.next_sequence,
+            cursor: None,
             nonce: [0; 16],
             lease_ms: 0,
             ranges,
@@ -122,4 +125,61 @@ fn only_a_ninth_session_or_a_restart_ends_a_session() {
         sessions[1].poll_listing(&mut cell),
         Err(Refusal::UnknownSession)
     );
+}
+
+/// Returns the first report of a new session, without ranges, with the station at `station_index`.
+fn poll_changes(
+    cell: &mut TestCell,
+    station_index: usize,
+    cursor: Option<ChangeCursor>,
+) -> ChangeReport {
+    let poll = SummaryPoll {
+        cell: CELL,
+        session_id: 0,
+        sequence: 0,
+        cursor,
+        nonce: [0; 16],
+        lease_ms: 0,
+        ranges: RangeChanges::default(),
+        pushed_slots: 0,
+        requested_numbers: Vec::new(),
+    };
+    match cell.send_request(station_index, &Request::Poll(poll)) {
+        Response::Update(update) => update.report,
+        response => panic!("unexpected {response:?}"),
+    }
+}
+
+#[test]
+fn cursor_outlasts_seals_checkpoints_and_restarts() {
+    // The longer time has enough seals for a checkpoint.
+    for duration_ms in [INTERVAL_MS, 20 * INTERVAL_MS] {
+        let (mut cell, honest) = start_sealed_cell();
+        let first = poll_changes(&mut cell, honest, None);
+        assert!(first.is_reset);
+        assert_eq!(
+            poll_changes(&mut cell, honest, Some(first.cursor)).changes,
+            []
+        );
+        let polled_ms = cell.now_ms;
+        save_forged_blocks(&mut cell, honest, 0..CONFLICT_COUNT);
+        for _ in 0..2 {
+            cell.run_for(duration_ms);
+            cell.restart(honest);
+        }
+        cell.run_for(INTERVAL_MS);
+        let report = poll_changes(&mut cell, honest, Some(first.cursor));
+        let is_named = |kind, time_ms| {
+            (report.changes.iter()).any(|change| {
+                (change.kind, change.range.sensor) == (kind, SENSOR)
+                    && change.range.contains(time_ms)
+            })
+        };
+        assert!(!report.is_reset && is_named(ChangeKind::Refuted, polled_ms));
+        let mut added_ms = (polled_ms..cell.now_ms - INTERVAL_MS).step_by(100);
+        assert!(added_ms.all(|time_ms| is_named(ChangeKind::Added, time_ms)));
+        let earlier_ms = (polled_ms - 4 * INTERVAL_MS..polled_ms - INTERVAL_MS).step_by(1000);
+        let repeated = earlier_ms.filter(|time_ms| is_named(ChangeKind::Added, *time_ms));
+        assert!(repeated.count() <= 2, "{report:?} after {polled_ms}");
+    }
 }

@@ -26,9 +26,9 @@ fn find_colliding_payloads() -> [Vec<u8>; 2] {
     (0..).find_map(find_collision).unwrap()
 }
 
-/// Starts a cluster whose declared sensor `a` has two verified readings and a forgery of each. Each of
+/// Starts a cluster whose sensor `a` has two verified readings and a forgery of each. Each of
 /// [`find_colliding_payloads`] is genuine in one of them, so no order of payloads favors both.
-fn start_cluster_with_forgeries() -> Cluster {
+fn start_cluster_with_omitted_forgeries() -> Cluster {
     let cluster = create_cluster_with_options(SENSORS, &["--window-length", "1"]);
     let deployment = cluster.open_deployment();
     let registry = deployment.load_registry().unwrap();
@@ -71,6 +71,12 @@ fn start_cluster_with_forgeries() -> Cluster {
     wait_for_new_proofs(&cluster);
     // Every quorum has some of these origins.
     send_readings(true, 2..7, "unverifiable");
+    cluster
+}
+
+/// The same, after the declaration of `a`, with which default output shows the forgeries.
+fn start_cluster_with_forgeries() -> Cluster {
+    let cluster = start_cluster_with_omitted_forgeries();
     cluster.run_ok(&[
         "declare", "--sensor", "a", "--at", "now", "--reason", "stolen", "--yes",
     ]);
@@ -95,6 +101,19 @@ fn wait_for_response(cluster: &Cluster, target: &str) -> Response {
             _ => Ok(response),
         }
     })
+}
+
+#[test]
+fn the_feed_with_all_rows_has_the_forgeries_that_arrive_after_the_genuine_readings() {
+    let cluster = start_cluster_with_omitted_forgeries();
+    let mut copy = FeedCopy::new("all_rows=true");
+    wait_for("the copy to have the forged temperatures", || {
+        let rows = copy.update(&cluster)?;
+        let counts = ["verified", "unverifiable"].map(|verdict| count_rows(&rows, verdict));
+        (counts == [4, 2])
+            .then_some(())
+            .ok_or(format!("{counts:?}"))
+    });
 }
 
 #[test]
@@ -144,18 +163,13 @@ fn a_forgery_with_a_colliding_digest_takes_no_page_position_and_no_observation_i
         Some(link.split_once('>')?.0.to_owned())
     };
     let first_page = "/api/v1/readings?sensor=a&format=jsonl&limit=1";
-    // A page just after the declaration can lack a forgery, which is a known issue. None may lack a
-    // verified row.
-    wait_for("the pages to have the forgeries", || {
-        let (mut link, mut rows) = (Some(first_page.to_owned()), Vec::new());
-        while let Some(target) = link {
-            let response = wait_for_response(&cluster, &target);
-            rows.extend(response.parse_rows());
-            link = find_next_link(&response);
-        }
-        assert_eq!(count_rows(&rows, "verified"), 4, "{rows:?}");
-        (rows.len() == 8).then_some(()).ok_or(format!("{rows:?}"))
-    });
+    let (mut link, mut rows) = (Some(first_page.to_owned()), Vec::new());
+    while let Some(target) = link {
+        let response = wait_for_response(&cluster, &target);
+        rows.extend(response.parse_rows());
+        link = find_next_link(&response);
+    }
+    assert_eq!((rows.len(), count_rows(&rows, "verified")), (8, 4));
 
     let fetch_json = |target: &str| wait_for_response(&cluster, target).parse_json();
     let all_verdicts = "$filter=parameters/verdict ne null";

@@ -150,7 +150,10 @@ impl World {
             link_arrivals_ms: BTreeMap::new(),
             field: Field::new(context.clone(), 0, sensors)?,
             is_radio_connected: true,
-            readers: CellReaders::create_all(&context, &provisioned.operator_key, &may_finish)?,
+            readers: (CellReaders::create_all(&context, &provisioned.operator_key, &may_finish)?)
+                .into_iter()
+                .map(CellReaders::with_replica)
+                .collect::<Result<_>>()?,
             operator: Operator::new(&context, &deployment, start_ms - WARM_UP_MS),
             scanner: probes::SecretScanner::create(&context, &provisioned.issuer)?,
             certificates: Default::default(),

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use pastnet_evidence::read::{
-    Listing, Refusal, Request, Response, Selection, SensorRange, Summary, SummaryMirror,
-    SummaryPoll, SummaryUpdate, WholeTestimony, is_listed_time,
+    Change, ChangeKind, ChangeReport, Listing, Refusal, Request, Response, Selection, SensorRange,
+    Summary, SummaryMirror, SummaryPoll, SummaryUpdate, WholeTestimony, is_listed_time,
 };
 use pastnet_evidence::{Excerpt, LeafRef, LeafWriter, Registry, UNCERTIFIED};
 use pastnet_notary::Output;
@@ -160,7 +160,7 @@ impl Adversary {
                 session.honest.get_listing(honest).to_listing(),
             );
             self.rewrite_listing(range, &mut listing);
-            (range.to_ms, listing)
+            Some((range.to_ms, listing))
         });
         for WholeTestimony { signature, leaves } in decoded.testimony {
             let is_selective = self.has_behaviour(Behaviour::SelectiveTestimony)
@@ -174,10 +174,11 @@ impl Adversary {
         if self.has_behaviour(Behaviour::LieAboutTimes) {
             as_of_ms = self.falsify_time_ms(as_of_ms);
         }
+        let report = self.rewrite_report(registry, poll, update.report.clone());
         let update = writer.finish(
             &registry.fingerprint(),
             (&poll.nonce, as_of_ms, record_ids),
-            update.announcements.clone(),
+            (update.announcements.clone(), report),
             |digest| {
                 self.sign_digest(now_ms, digest)
                     .unwrap_or(decoded.signature)
@@ -186,6 +187,28 @@ impl Adversary {
         session.next_sequence = poll.sequence + 1;
         self.sessions.insert(poll.session_id, session);
         Some(update)
+    }
+
+    /// Hides changes, or names all time of all sensors.
+    fn rewrite_report(
+        &mut self,
+        registry: &Registry,
+        poll: &SummaryPoll,
+        mut report: ChangeReport,
+    ) -> ChangeReport {
+        if self.has_behaviour(Behaviour::OmitRows) {
+            report.changes.clear();
+        }
+        if self.has_behaviour(Behaviour::ForgeRows) {
+            report.is_reset = true;
+            (report.changes).extend(registry.list_cell_sensors(poll.cell).map(|(sensor, _)| {
+                Change {
+                    kind: ChangeKind::Revised,
+                    range: SensorRange::new(sensor, 0, u64::MAX),
+                }
+            }));
+        }
+        report
     }
 
     fn rewrite_listing(&mut self, range: SensorRange, listing: &mut Listing) {

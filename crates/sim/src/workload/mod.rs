@@ -9,6 +9,7 @@ mod lora;
 mod queries;
 mod radio;
 mod readers;
+mod replica;
 mod sweeps;
 mod thief;
 

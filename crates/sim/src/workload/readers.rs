@@ -16,7 +16,8 @@ use rand_chacha::ChaCha8Rng;
 use super::RunContext;
 use super::declarations::{Submission, create_submissions, record_stored_times};
 use super::queries::{Purpose, QueryLog};
-use super::sweeps::{SETTLE_INTERVAL_MS, Sweeps};
+use super::replica::ReplicaCheck;
+use super::sweeps::{SETTLE_INTERVAL_MS, Sweeps, has_no_limits};
 use crate::history::{Event, Rule};
 use crate::schedule::Schedule;
 use crate::timeline::NEVER;
@@ -25,6 +26,7 @@ use crate::timeline::NEVER;
 const RETRY_DELAY_MS: u64 = 1_000;
 /// Point queries are skipped while this many tasks are in progress.
 const MAX_TASKS: usize = 64;
+const MAX_REPLICA_SENSORS: usize = 128;
 
 enum ReaderAction {
     StartSweeps,
@@ -77,6 +79,7 @@ pub struct CellReaders {
     open_submission_count: usize,
     /// The sensors without a final query.
     unfinished: BTreeSet<SensorId>,
+    replica: Option<ReplicaCheck>,
 }
 
 impl CellReaders {
@@ -121,6 +124,7 @@ impl CellReaders {
             cancelled_ids: BTreeSet::new(),
             open_submission_count: 0,
             unfinished: sensors.iter().map(|sensor| sensor.id).collect(),
+            replica: None,
             context,
         };
         let start_ms = readers.context.timeline.start_ms;
@@ -141,9 +145,22 @@ impl CellReaders {
         Ok(readers)
     }
 
-    /// Returns whether every sensor has had its final query.
+    /// Runs the gateway's replica behind the sweeps, and compares it with the other reads. It is restarted
+    /// at random unless the scenario limits the sweeps' latency or traffic. Large scenarios have none.
+    pub fn with_replica(mut self) -> anyhow::Result<Self> {
+        if self.context.topology.sensors.len() <= MAX_REPLICA_SENSORS {
+            self.replica = Some(ReplicaCheck::new(&self.context, self.cell)?);
+        }
+        Ok(self)
+    }
+
+    /// Returns whether every sensor has had its final query, and the replica has been compared with it.
+    fn has_final_rows(&self) -> bool {
+        self.unfinished.is_empty() && !(self.replica.iter()).any(ReplicaCheck::has_final_answers)
+    }
+
     pub fn is_finished(&self) -> bool {
-        self.unfinished.is_empty() && self.open_submission_count == 0
+        self.has_final_rows() && self.open_submission_count == 0
     }
 
     fn schedule_point_query(&mut self, now_ms: u64) {
@@ -269,8 +286,18 @@ impl CellReaders {
     fn collect_output(&mut self, now_ms: u64, task_id: u64, mut task: Task) {
         let is_finished = match &mut task {
             Task::Follow(sweeps) => {
-                sweeps.collect_updates(&self.context, now_ms);
-                self.unfinished.is_empty()
+                sweeps.collect_updates(&self.context, self.replica.as_mut(), now_ms);
+                let may_restart = has_no_limits(&self.context);
+                if let Some(replica) =
+                    (self.replica).take_if(|own| own.is_restart_due && may_restart)
+                {
+                    let (replica, registry, start) = replica.restart();
+                    let (state, seed) = ((registry, self.cell, start), self.random.random());
+                    sweeps.restart_follower(&self.context, state, seed, now_ms);
+                    self.replica = Some(replica);
+                    self.cancel_requests(task_id);
+                }
+                self.has_final_rows()
             }
             Task::Read(reader, log) => self.collect_pages(now_ms, reader, log),
             Task::Write(writer, submission) => writer
@@ -297,11 +324,15 @@ impl CellReaders {
             }
         }
         if is_finished {
-            let open = (self.requests).extract_if(.., |_, (owner, ..)| *owner == task_id);
-            self.cancelled_ids.extend(open.map(|(id, _)| id));
+            self.cancel_requests(task_id);
         } else {
             self.tasks.insert(task_id, task);
         }
+    }
+
+    fn cancel_requests(&mut self, task_id: u64) {
+        let open = (self.requests).extract_if(.., |_, (owner, ..)| *owner == task_id);
+        self.cancelled_ids.extend(open.map(|(id, _)| id));
     }
 
     fn schedule_failure(&mut self, now_ms: u64, request_id: u64) {
@@ -326,7 +357,12 @@ impl CellReaders {
         let mut finished = Vec::new();
         while let Some(result) = reader.poll_page() {
             match result {
-                Ok(page) => finished.extend(log.add_page(&self.context, &page, now_ms)),
+                Ok(page) => {
+                    if let Some(replica) = &mut self.replica {
+                        replica.add_page(&page, log.purpose == Purpose::Final, now_ms);
+                    }
+                    finished.extend(log.add_page(&self.context, &page, now_ms));
+                }
                 Err(error) => {
                     tracing::debug!("read of cell {} failed: {error}", self.cell.0);
                     log.add_error();

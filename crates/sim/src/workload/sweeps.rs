@@ -6,14 +6,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pastnet_client::{CellFollower, CellUpdate, FollowerOptions, RangeUpdate, Reading};
+use pastnet_client::{
+    CellFollower, CellUpdate, FollowerOptions, FollowerStart, Operation, RangeUpdate, Reading,
+};
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Registry, VerdictContext};
+use pastnet_evidence::{Registry, Verdict, VerdictContext};
 use pastnet_protocol::{CellId, SensorId};
 
 use super::RunContext;
 use super::queries::{Purpose, QueryLog};
+use super::replica::ReplicaCheck;
 use crate::history::Event;
+use crate::scenario::Expectations;
 
 /// The poll interval after the workload has ended, if the scenario's is longer.
 pub const SETTLE_INTERVAL_MS: u64 = 12_000;
@@ -40,7 +44,7 @@ impl Sweeps {
     ) -> Self {
         let options = get_options(context, context.timeline.start_ms);
         Self {
-            follower: CellFollower::new(registry, cell, Vec::new(), options, seed),
+            follower: CellFollower::new(registry, cell, Default::default(), options, seed),
             cell_index: context.topology.find_cell(cell),
             closed_readings: BTreeMap::new(),
             record_count: 0,
@@ -48,7 +52,13 @@ impl Sweeps {
     }
 
     /// Records one query for each range that has changed.
-    pub fn collect_updates(&mut self, context: &RunContext, now_ms: u64) {
+    pub fn collect_updates(
+        &mut self,
+        context: &RunContext,
+        mut replica: Option<&mut ReplicaCheck>,
+        now_ms: u64,
+    ) {
+        let mut has_updates = false;
         self.follower.set_options(get_options(context, now_ms));
         while let Some(result) = self.follower.poll_update() {
             let mut update = match result {
@@ -60,7 +70,12 @@ impl Sweeps {
                     continue;
                 }
             };
-            for range in std::mem::take(&mut update.ranges) {
+            if let Some(replica) = &mut replica {
+                replica.apply_update(context, update.clone(), now_ms);
+                has_updates = true;
+            }
+            for mut range in std::mem::take(&mut update.ranges) {
+                self.restore_closed_proofs(&update, &mut range);
                 record_range(context, &update, &range, now_ms);
                 self.store_closed_readings(context, range);
             }
@@ -73,15 +88,56 @@ impl Sweeps {
                 }
             }
         }
+        if let Some(replica) = replica {
+            replica.serve_follower(&mut self.follower, has_updates);
+            replica.check_deadline(context, now_ms);
+        }
+    }
+
+    /// Replaces the follower by one that continues from `start`.
+    pub fn restart_follower(
+        &mut self,
+        context: &RunContext,
+        (registry, cell, start): (Arc<Registry>, CellId, FollowerStart),
+        seed: [u8; 32],
+        now_ms: u64,
+    ) {
+        let options = get_options(context, now_ms);
+        self.follower = CellFollower::new(registry, cell, start, options, seed);
+        (self.follower).merge_registry(&context.topology.get_latest_registry());
+        self.follower.handle_timeout(now_ms);
+    }
+
+    /// Adds their earlier proofs to the closed readings that have been read again. The stations may have
+    /// replaced those by a later seal, which a declaration can void. The replica forgets them, as `query` does.
+    fn restore_closed_proofs(&self, update: &CellUpdate, range: &mut RangeUpdate) {
+        let sensor = range.range.sensor;
+        let Some(closed_readings) = self.closed_readings.get(&sensor) else {
+            return;
+        };
+        for reading in &mut range.readings {
+            let closed = (closed_readings.get(&reading.index))
+                .filter(|closed| closed.as_reading_ref() == reading.as_reading_ref());
+            let Some(closed) = closed.and_then(|closed| closed.facts.as_deref()) else {
+                continue;
+            };
+            let mut facts = reading.facts.take().expect("a follower keeps the facts");
+            facts.proofs.retain(|proof| !closed.proofs.contains(proof));
+            facts.proofs.extend(closed.proofs.iter().cloned());
+            if reading.verdict == Verdict::NotariesCompromised {
+                *reading = VerdictContext::new(&update.registry, sensor, update.proof.as_of_ms)
+                    .evaluate(&facts);
+            }
+            reading.facts = Some(facts);
+        }
     }
 
     fn store_closed_readings(&mut self, context: &RunContext, update: RangeUpdate) {
         let closed = self.closed_readings.entry(update.range.sensor).or_default();
         for reading in update.readings.into_iter().filter(Reading::is_certified) {
-            match (update.open_ranges.iter()).any(|range| range.contains(reading.timestamp_ms)) {
-                true => closed.remove(&reading.index),
-                false => closed.insert(reading.index, reading),
-            };
+            if !(update.open_ranges.iter()).any(|range| range.contains(reading.timestamp_ms)) {
+                closed.insert(reading.index, reading);
+            }
         }
         while closed.len() > MAX_CLOSED_READINGS / context.topology.sensors.len() {
             closed.pop_first();
@@ -134,6 +190,16 @@ fn record_range(context: &RunContext, update: &CellUpdate, range: &RangeUpdate, 
     log.finish(context, now_ms);
 }
 
+/// Returns whether the scenario expects nothing of the sweeps' latency or traffic.
+pub fn has_no_limits(context: &RunContext) -> bool {
+    let expect = &context.scenario.expect;
+    *expect
+        == Expectations {
+            is_sealed: expect.is_sealed,
+            ..Expectations::default()
+        }
+}
+
 fn get_options(context: &RunContext, now_ms: u64) -> FollowerOptions {
     let queries = &context.scenario.queries;
     let interval_ms = queries.sweep_interval.ms;
@@ -143,5 +209,10 @@ fn get_options(context: &RunContext, now_ms: u64) -> FollowerOptions {
             false => interval_ms.min(SETTLE_INTERVAL_MS),
         },
         proof_lifetime_ms: if queries.keeps_proof { interval_ms } else { 0 },
+        // Every other random schedule releases its ranges early, so that it has gaps although it is short.
+        max_idle_ms: match context.scenario.seed % 2 == 1 && has_no_limits(context) {
+            true => 1,
+            false => FollowerOptions::DEFAULT_MAX_IDLE_MS,
+        },
     }
 }
