@@ -212,10 +212,7 @@ impl Series {
             _ => return Some(Progress::Unchecked),
         };
         state.list_secrets().nth(secret_number)?;
-        let outcome = match state.quotas.has_vouch_capacity(&self.usage) {
-            true => self.vouch_run_rows(state, &rows, (witness, secret_number), wall_ms),
-            false => VouchOutcome::Deferred,
-        };
+        let outcome = self.vouch_run_rows(state, &rows, (witness, secret_number), wall_ms);
         let is_deferred = outcome == VouchOutcome::Deferred;
         (outcome >= VouchOutcome::AwaitingTestimony).then_some(Progress::Valid {
             secret_number,
@@ -266,7 +263,11 @@ impl Series {
             |left: &usize, right: &usize| self.rows[*left].index + 1 == self.rows[*right].index;
         let mut outcome = VouchOutcome::Closed;
         for stretch in Vec::from_iter(open_offsets.chunk_by(is_adjacent)) {
+            let stretch_rows = &self.rows[stretch[0]..=stretch[stretch.len() - 1]];
             match self.is_consistent(stretch, &rules) {
+                true if !(state.quotas).admits_vouch(stretch_rows, &self.usage, rules.quorum) => {
+                    outcome = VouchOutcome::Deferred
+                }
                 true => {
                     outcome =
                         outcome.max(self.vouch_readings(state, &create_window(stretch), wall_ms))

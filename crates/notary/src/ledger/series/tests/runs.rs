@@ -170,3 +170,19 @@ fn runs_from_one_origin_exhaust_only_its_budget_of_hashes() {
     ledger.vouch_changed_windows(WALL_MS + 1_000);
     assert_eq!(take_indices(&mut ledger), [4]);
 }
+
+#[test]
+fn slot_without_vouch_capacity_vouches_for_a_run_once_k_plus_1_slots_have() {
+    let mut ledger = create_ledger();
+    let [first, second] = [1..41, 41..81].map(|indices| Vec::from_iter(indices.map(get_sample)));
+    deliver_run(&mut ledger, &encode_run(&first, SECRET), 1, WALL_MS);
+    assert_eq!(take_indices(&mut ledger).len(), 40);
+    (ledger.state.quotas).add_open_vouches(196_608, &mut Default::default());
+    deliver_run(&mut ledger, &encode_run(&second, SECRET), 1, WALL_MS);
+    assert!(take_indices(&mut ledger).is_empty());
+    let blocks = create_window(&second, SlotId(1));
+    (1..=3).for_each(|signer| add_peer_testimony(&mut ledger, &blocks, signer, WALL_MS));
+    ledger.collect_repairs(0, 1000, (0, &mut RepairBudget::default()));
+    ledger.vouch_changed_windows(WALL_MS);
+    assert_eq!(take_indices(&mut ledger).len(), 40);
+}
