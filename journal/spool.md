@@ -58,3 +58,16 @@ A restart in that state then stopped the cell for good. Each slot had spent its 
 certified 458 readings and held 424,000 without a certificate. The limit protects the peers' quota for readings with at most `k` signers, so a notary at the limit now still vouches for a window that `k + 1` slots have attested.
 
 The cost is that those frames wait for the other relay. If it never returns, they wait until the holes expire, which is after the delivery limit.
+
+## The drain's roofline
+
+Seven narrow links carry 13.4 MB a minute, and fresh readings take 2.7 MB of that. Three days are 24.6 million readings.
+
+| Bytes a reading | Drain | Share of the outage |
+|---|---|---|
+| 310, as measured on release 0.5.0 | 11.9 h | 17% |
+| 263, the [floor of the present messages](backlog.md) | 10.1 h | 14% |
+| 152: seven hops of a block's 21.7 bytes, with free testimony, reads and headers | 5.8 h | 8% |
+| 100 | 3.8 h | 5% |
+
+Witnesses do not compress, so 8% is out of reach while every slot gets every witness. The messages of the drain were not changed.
