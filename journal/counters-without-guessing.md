@@ -23,7 +23,7 @@ Each has the same readings as an honest history, so no rule can see it. The gene
 
 ## What the seeded histories found
 
-`counter/histories.rs` runs 100,000 histories of 7 to 13 days, and takes about 5 s on a loaded machine. In the last run the truth was between the bounds in all, and 47,953 had no exception.
+`counter/histories.rs` runs 100,000 histories of 7 to 13 days, and takes about 5 s on a loaded machine. The truth is between the bounds in all, and about 48% have no exception.
 
 | Run | Failures | Cause | Change |
 |---|---|---|---|

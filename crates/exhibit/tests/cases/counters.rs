@@ -2,9 +2,11 @@
 
 use std::path::Path;
 
+use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{CounterEffect, FieldValue, Quantity, SeriesEffect};
 use pastnet_protocol::Decimal;
+use pastnet_verify::totals::TotalKind;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -12,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use super::CaseWriter;
 use super::builder::*;
 use super::gauge::{Gauge, parse_decimal};
-use super::sites::HOUR_MS;
+use super::sites::{HOUR_MS, NEW_SENSOR, OLD_SENSOR, Season};
 
 const CORRECTED_TOTAL: &str = "under a corrected rule, the total of site \"weir\" changes";
 const RANDOM_CASE_COUNT: u64 = 60;
@@ -158,6 +160,7 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
     gauge.totals.boundaries_ms = vec![START_MS + 47 * HOUR_MS, END_MS - HOUR_MS];
     add_gauge(cases, "other-unit-in-margin", (0, " 240.000000 m3"), &gauge);
     add_margin_cases(cases);
+    add_logger_cases(cases);
     for seed in 0..RANDOM_CASE_COUNT {
         let gauge = generate_gauge(cases.history.clone(), &mut ChaCha8Rng::seed_from_u64(seed));
         add_gauge(cases, &format!("random-{seed}"), (0, "Totals of"), &gauge);
@@ -169,6 +172,69 @@ fn add_gauge(cases: &mut CaseWriter<'_>, name: &str, expected: (u8, &'static str
         gauge.write(directory);
         None
     });
+}
+
+/// A register gains 10 m3 an hour. Its old logger ends at hour 24, and the new one starts at hour 28
+/// with a dropout.
+fn add_logger_cases(cases: &mut CaseWriter<'_>) {
+    for (name, text, old_end_hour, expected) in [
+        (
+            "same-register",
+            "yes",
+            25,
+            " 575.000000 m3 (coverage 0.815603)",
+        ),
+        (
+            "same-register-overlap",
+            "yes",
+            33,
+            " 575.000000 m3 (coverage 0.815603)",
+        ),
+        (
+            "other-register",
+            "no",
+            25,
+            " 525.000000 m3 (coverage 0.744681), a lower bound with 1 exceptions",
+        ),
+    ] {
+        cases.add_case(
+            &format!("counter-{name}"),
+            (0, expected),
+            |directory, history| {
+                let mut season = Season::new(history);
+                for sensor in [OLD_SENSOR, NEW_SENSOR] {
+                    for value in [
+                        FieldValue::Unit(0, "m3".to_owned()),
+                        FieldValue::Attribute("same register".to_owned(), text.to_owned()),
+                    ] {
+                        amend_sensor(&mut season.cell, sensor, Some(0), value);
+                    }
+                }
+                season.header.totals.as_mut().unwrap().kind = TotalKind::Counter;
+                season.pages = Vec::from_iter(
+                    [(NEW_SENSOR, 28..59), (OLD_SENSOR, 0..old_end_hour)].map(|(sensor, hours)| {
+                        let readings = Vec::from_iter(hours.map(|hour: u32| {
+                            let value = if (sensor, hour) == (NEW_SENSOR, 28) {
+                                0
+                            } else {
+                                1000 + 10 * hour
+                            };
+                            TestReading::at_time(hour, START_MS + u64::from(hour) * HOUR_MS)
+                                .with_values(&[Some(Decimal::new(value.into(), 0))])
+                        }));
+                        let range = SensorRange {
+                            sensor,
+                            from_ms: START_MS - 4 * DAY_MS,
+                            to_ms: END_MS + 4 * DAY_MS,
+                        };
+                        create_sensor_page(&season.cell, range, END_MS, &readings, &[])
+                    }),
+                );
+                season.write(directory).unwrap();
+                None
+            },
+        );
+    }
 }
 
 /// The maker chooses where the evidence ends.
