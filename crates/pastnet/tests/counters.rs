@@ -117,6 +117,15 @@ fn annotations_resolve_the_exceptions_of_a_register_with_two_loggers() {
 
     // The attribute is not inherited.
     cluster.run_ok(&["replace-sensor", "--id", "b", "--new-id", "c"]);
+    let error = cluster.run_failing(&[
+        "replace-sensor",
+        "--id",
+        "b",
+        "--new-id",
+        "c",
+        "--same-register",
+    ]);
+    assert!(error.contains("was added without"), "{error}");
     replay_values(&cluster, "c", "5 6");
     assert_eq!(
         compute_figures(&cluster),

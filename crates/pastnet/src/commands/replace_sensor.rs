@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use anstream::println;
 use pastnet_admin::Session;
+use pastnet_client::rows::{SAME_REGISTER_ATTRIBUTE, is_attribute};
 use pastnet_deployment::Deployment;
 
 use crate::arguments::DeploymentArgument;
@@ -31,6 +32,23 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
     session.replace_sensor(&arguments.id, &arguments.new_id, arguments.same_register)?;
+    // A rerun only completes the first replacement, which may have lacked the option.
+    let registry = session.get_registry();
+    let has_attribute = (registry
+        .find_sensor(&arguments.new_id)
+        .and_then(|id| registry.get_sensor(id)))
+    .is_some_and(|sensor| {
+        sensor
+            .attributes
+            .iter()
+            .any(|(name, _)| is_attribute(name, SAME_REGISTER_ATTRIBUTE))
+    });
+    anyhow::ensure!(
+        has_attribute || !arguments.same_register,
+        "sensor {:?} was added without --same-register; give it `yes` in a column `{SAME_REGISTER_ATTRIBUTE}` with \
+     `pastnet add --sensors-file FILE --update --correct-past`",
+        arguments.new_id
+    );
     println!(
         "Sensor {} continues the site of {}.",
         arguments.new_id, arguments.id
