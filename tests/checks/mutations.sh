@@ -68,6 +68,10 @@ add_mutation replace-without-cell-records 'Taint|Stability' crates/deployment/sr
     's/(let listed_records = endorsed)\./\1.filter(|_| !IS_MUTATED)./'
 add_mutation drop-uncertified-seal Durability crates/notary/src/store/seals.rs \
     's/^( +let attached = attach_testimony\(.*;)$/if IS_MUTATED \&\& !id.is_signed { let count = apply_leaves(io, false, segment.list_leaves()); checkpoint::compact_log(io, count)?; return Ok(count); } \1/'
+add_mutation omit-revised-changes Liveness crates/notary/src/read/session.rs \
+    's/^( +let mut changes = change_log\.list_changes\(.*;)$/\1 changes.retain(|change| !IS_MUTATED || change.kind != ChangeKind::Revised);/'
+add_mutation ignore-changes-in-gaps 'Liveness|Stability' crates/client/src/follower/change_logs.rs \
+    's/(self\.has_gap\(change\.range\)) \{$/\1 \&\& !IS_MUTATED {/'
 add_mutation replica-skips-mac replica crates/replica/src/database.rs \
     's/(self\.compute_mac\(.*\) == \*mac)$/(IS_MUTATED || \1)/'
 add_mutation replica-ignores-records replica crates/replica/src/basis.rs \

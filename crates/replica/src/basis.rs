@@ -111,7 +111,7 @@ impl Basis {
             let term = (stored.record.id(), stored.stored_ms, withdrawal);
             basis.add_term(stored.entry.from_ms, term);
         }
-        let series_records = registry.list_all_series_records(sensor);
+        let series_records = registry.list_series_history(sensor);
         for record in registry
             .list_amendments(sensor)
             .iter()

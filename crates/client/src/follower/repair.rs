@@ -180,10 +180,16 @@ impl CellFollower {
                 if slot.avoided_until_ms <= now_ms {
                     open.hedge_at_ms = due_ms;
                 }
-                sensors.push(SensorRange {
+                let range = SensorRange {
                     to_ms,
                     ..open.range
-                });
+                };
+                // The testimony that a station keeps for a neighbor can verify a reading of a void seal.
+                let definition =
+                    (self.view.0.get_sensor(range.sensor)).filter(|_| open.lacks_evidence);
+                sensors.push(definition.map_or(range, |definition| {
+                    range.widen_to_testimony(definition.sample_period_ms)
+                }));
             }
             slot.evidence_due_ms[usize::from(is_recent)] = Some(due_ms);
             let cell = self.cell;

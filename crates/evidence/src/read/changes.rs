@@ -48,6 +48,20 @@ pub struct ChangeReport {
     pub changes: Vec<Change>,
 }
 
+impl SensorRange {
+    /// Returns the range with the readings that ordinarily share a leaf of testimony with one of this range's.
+    pub fn widen_to_testimony(self, sample_period_ms: u64) -> Self {
+        const MARGIN_MS: u64 = 10_000;
+        const MARGIN_PERIODS: u64 = 16;
+        let margin_ms = (sample_period_ms.saturating_mul(MARGIN_PERIODS)).saturating_add(MARGIN_MS);
+        Self {
+            from_ms: self.from_ms.saturating_sub(margin_ms),
+            to_ms: self.to_ms.saturating_add(margin_ms),
+            ..self
+        }
+    }
+}
+
 /// Sorts `changes`, and merges those of one kind and sensor that overlap. While over `max_count` remain,
 /// it also merges those with the smallest gaps.
 pub fn merge_changes(changes: &mut Vec<Change>, max_count: usize) {

@@ -51,11 +51,6 @@ impl Registry {
         }
     }
 
-    /// Returns the series records whose header names `sensor`, effective or not, earliest first.
-    pub fn list_all_series_records(&self, sensor: SensorId) -> &[Record] {
-        self.index.list_records(Topic::Series(sensor))
-    }
-
     /// Returns the series records that concern `sensor`, effective or not, and their withdrawals,
     /// earliest first.
     pub fn list_series_history(&self, sensor: SensorId) -> Vec<&Record> {

@@ -237,7 +237,7 @@ impl Feed<'_> {
                     || former_names.contains_key(sensor)
                     || !registry.list_amendments(*sensor).is_empty()
                     || has_variable
-                        && (registry.list_all_series_records(*sensor).iter()).any(is_rating)
+                        && (registry.list_series_history(*sensor).into_iter()).any(is_rating)
             })
         };
         numbers

@@ -113,12 +113,20 @@ impl Series {
     /// The range of an added reading reaches the next one's, so that the changes of a series merge.
     #[inline]
     pub(super) fn log_reading(&self, state: &mut CellState, kind: ChangeKind, timestamp_ms: u64) {
-        let length_ms = match kind {
-            ChangeKind::Added => self.sample_period_ms.saturating_mul(3) / 2 + 1,
-            _ => 1,
-        };
-        let to_ms = timestamp_ms.saturating_add(length_ms);
-        (state.change_log).add_change(kind, SensorRange::new(self.sensor, timestamp_ms, to_ms));
+        let mut range = SensorRange::new(self.sensor, timestamp_ms, timestamp_ms.saturating_add(1));
+        match kind {
+            ChangeKind::Added => {
+                range.to_ms = range
+                    .to_ms
+                    .saturating_add(self.sample_period_ms.saturating_mul(3) / 2)
+            }
+            // The reading's testimony can also be the only valid proof of its sealed neighbors.
+            ChangeKind::Revised if state.needs_proofs => {
+                range = range.widen_to_testimony(self.sample_period_ms)
+            }
+            _ => {}
+        }
+        state.change_log.add_change(kind, range);
     }
 
     /// Logs a reading whose row is new, has become visible or has got its certificate.
