@@ -56,6 +56,9 @@ The proof of new keys is a run of one closing block, in place of `2 L - 1` block
 before the proof, so the sensor waits for its ack without a timeout. A jam that starts within that round trip therefore skips samples, which would have had no proof. With fewer new keys the other
 `k + 1` slots can testify first, and the wait ends after 30 s. That leaves a loss if one of those slots is also captured or down for good.
 
+A running sensor lost a sample between its third rekey message and the next ack, when three slots get no tags. It now takes that sample late. After eight timeouts it samples again
+without a proof, because its values may still be of use.
+
 ## What stays
 
 - A reading that is not retained can be acked as a block after its predecessor was evicted for a forged receipt. It then has no proof. A jam would not have taken it.

@@ -39,7 +39,9 @@ impl Sensor {
     /// synchronizing its clock or after its index counter is exhausted.
     pub fn get_next_sample_time(&self) -> Option<u64> {
         self.check_can_measure().ok()?;
-        Some(self.clock.to_local_time(self.next_sample_ms))
+        // Until the time is proved, too few slots get tags. A late sample is better than one without a proof.
+        let is_postponed = self.clock.needs_time_proof(&self.config) && !self.link.is_down();
+        (!is_postponed).then(|| self.clock.to_local_time(self.next_sample_ms))
     }
 
     /// Takes the scheduled sample and schedules the next. Most samples of a long outage are not retained
