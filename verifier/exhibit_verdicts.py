@@ -38,6 +38,8 @@ class Excerpt(NamedTuple):
     entries: dict[Reading, int]
     signatures: list[Json]
     is_storable: bool  # Whether a notary would store it as testimony.
+    digest: bytes  # Of the statement.
+    tokens: list[bytes]
 
 
 class SignedTime(NamedTuple):
@@ -169,8 +171,7 @@ class Page(Quorum):
         )
         fields = bytes([kind]), (self.sensor >> 20).to_bytes(2), count.to_bytes(4), root
         digest = hash_parts(b"pastnet/statement/v1", registry.fingerprint, *fields)
-        for token in excerpt["timestamp_tokens"]:
-            decode_base64(token)
+        tokens = [decode_base64(token) for token in excerpt["timestamp_tokens"]]
         require(1 <= len(signatures) <= (32 if kind else 1), "wrong number of signatures")
         for signature in signatures:
             registry.verify_signature(signature, digest)
@@ -181,7 +182,8 @@ class Page(Quorum):
             item.timestamp_ms < END_OF_TIMESTAMPS_MS and parse_values(item.payload) is not None
             for item in entries
         )
-        return Excerpt(kind == 1, root, hash_parts(b"\0", leaf), entries, signatures, is_storable)
+        leaf_hash = hash_parts(b"\0", leaf)
+        return Excerpt(kind == 1, root, leaf_hash, entries, signatures, is_storable, digest, tokens)
 
 
 class Listing(NamedTuple):

@@ -4,7 +4,7 @@
 Needs Python 3.11, the `cryptography` package, and the exhibit_*.py files in its own directory.
 
 This is a second implementation of exhibit-format.md and the pages that it names, and shares no code
-with `pastnet-verify`. It ignores RFC 3161 tokens and does not check report.html.
+with `pastnet-verify`. It does not check the report.html of exhibits before version 6.
 
 A copy that came with an exhibit proves nothing unless it matches one obtained elsewhere.
 
@@ -52,15 +52,18 @@ from exhibit_registry import (
     parse_records,
 )
 from exhibit_renewal import CERTIFICATION_DELAY_MS, Renewals, Renewed
+from exhibit_report import TEMPLATE_HASH, Anchors, Report, Row
 from exhibit_schema import CLAIM, PAGE, convert_value
 from exhibit_series import Channel, SeriesEntry
 from exhibit_sites import SeriesTarget, list_withdrawn_ids, select_in_force
+from exhibit_tokens import TokenChecker
 from exhibit_totals import (
     Recalculation,
     SiteTotals,
     format_totals_header,
 )
 from exhibit_verdicts import Evaluation, Page, Quorum, Verdict, compute_clock_error_ms
+from exhibit_voided import VoidedDevice, VoidedDevices, create_whole_totals
 
 MAX_BYTES = 256 << 20  # Of a line of evidence, and of any other file but readings.csv.
 MAX_HOME_LAG_MS = 2 * HOUR_MS
@@ -77,6 +80,8 @@ VERSION_6_FILES = [
     "exhibit_sites.py",
     "exhibit_units.py",
 ]
+VERSION_6_FILES += ["exhibit_report.py", "exhibit_tokens.py", "exhibit_voided.py"]
+VERSION_6_FILES += ["report-format.md"]
 ALL_FILES = FILES + VERSION_2_FILES + VERSION_3_FILES + VERSION_4_FILES + VERSION_5_FILES
 ALL_FILES += [*VERSION_6_FILES, "totals.csv", "SHA256SUMS"]
 COUNTER_EFFECT_NAMES = {"max_flow": "maximum flow", "reset_schedule": "reset schedule"}
@@ -84,7 +89,12 @@ COUNTER_EFFECT_NAMES |= {"accept": "acceptance", "drop": "drop", "estimate": "es
 SHORT_NAME = r"[^~]{0,6}~[0-9].{0,4}"  # Windows gives each file such a second name.
 COLUMNS = "site,sensor,index,timestamp,variable,value,unit,verdict,reason,received_at"
 COLUMNS += ",clock_error_ms"
-ACCEPTED = "Accepted: the rows and totals. report.html and the timestamp tokens were not checked"
+REVOKED = "its key was revoked"
+ACCEPTED = "Accepted: the rows, the totals and report.html"
+ACCEPTED_WITHOUT_REPORT = (
+    "Accepted: only the rows and totals. Do not rely on report.html unless pastnet-verify accepts "
+    "it, because it is of an exhibit version before 6"
+)
 
 
 class UnreadableError(Exception):
@@ -244,6 +254,8 @@ class Exhibit:
         self.sites: list[str] = sites
         record_pages = claim.get("record_pages", []) if self.version > 4 else []
         self.record_pages = [Quorum(page, self.registry) for page in record_pages]
+        if self.version < 6:
+            self.claim.pop("voided_pages", None)
         self.warnings: set[str] = set()
         self.complete_times = {sensor: times_ms.stop for sensor, times_ms in self.ranges.items()}
         # By sensor: the last certified index, and the earliest as-of time from its page on.
@@ -259,6 +271,14 @@ class Exhibit:
         self.totals = [
             SiteTotals(self.registry, site, request, self.version) for site in sites if request
         ]
+        # The report has each site's total for all periods together.
+        self.whole_totals = [
+            create_whole_totals(self.registry, totals.site, totals.request, self.version)
+            if len(totals.boundaries) > 2 and self.version > 5
+            else totals
+            for totals in self.totals
+        ]
+        self.report = Report(self.registry, self.claim, self.ranges)
         for totals in self.totals:
             if difference := totals.describe_unequal_adjustments():
                 self.warnings.add(f"{difference}; use a new exhibit")
@@ -368,6 +388,7 @@ class Exhibit:
                         last_indices[page.sensor] = reading.number
                     if evaluation.is_omitted(reading, verdict):
                         continue
+                    self.report.add_reading(page.sensor, reading, verdict)
                     for row in map(str.encode, self.list_rows(page.sensor, reading, verdict)):
                         require(rows.read(len(row)) == row, f"readings.csv lacks the row {row!r}")
                         row_counts[verdict.verdict] += 1
@@ -387,7 +408,27 @@ class Exhibit:
         else:
             require(not self.files.has_file("totals.csv"), "totals.csv is not part of the exhibit")
 
-    def verify_manifest(self) -> None:
+    def verify_report(
+        self,
+        exhibit_id: str,
+        as_of_times: tuple[int, int],
+        anchors: Anchors,
+        voided: list[VoidedDevice],
+    ) -> None:
+        template = self.files.read_file("report.template")
+        if hash_parts(template).hex() != TEMPLATE_HASH:
+            self.warnings.add("report.html was not checked: its template is altered or is newer")
+            return
+        records = list_report_records(self.registry, self.ranges)
+        lists = self.report.collect_lists(self.complete_times, self.whole_totals, voided, records)
+        expected = self.report.render_report(
+            template.decode(), exhibit_id, as_of_times, anchors, lists
+        )
+        is_equal = self.files.read_file("report.html") == expected
+        require(is_equal, "report.html does not match the evidence")
+
+    def verify_manifest(self) -> str:
+        """Returns the exhibit id."""
         names = FILES + VERSION_2_FILES * (self.version > 1) + ["totals.csv"] * bool(self.totals)
         names += VERSION_3_FILES * (self.version > 2) + VERSION_4_FILES * (self.version > 3)
         names += VERSION_5_FILES * (self.version > 4) + VERSION_6_FILES * (self.version > 5)
@@ -396,7 +437,7 @@ class Exhibit:
         lines = BytesIO(self.files.read_file("SHA256SUMS")).readlines()
         require(sorted(lines) == sorted(expected), "SHA256SUMS does not match the files")
         parts = (hashes[name] for name in ("exhibit.json", "registry.txt", "evidence.jsonl"))
-        print("exhibit id", hash_parts(b"pastnet/exhibit-id/v1", *parts)[:16].hex("-", 4))
+        return hash_parts(b"pastnet/exhibit-id/v1", *parts)[:16].hex("-", 4)
 
 
 def read_records_file(path: Path) -> tuple[bytes, list[Json], list[Json]]:
@@ -416,6 +457,14 @@ def read_records_file(path: Path) -> tuple[bytes, list[Json], list[Json]]:
     except (ValueError, LookupError, AttributeError) as error:
         raise UnreadableError(f"{path}: {error}") from None
     return text, pages, evidence
+
+
+def read_roots_file(path: Path) -> TokenChecker:
+    try:
+        with path.open("rb") as file:
+            return TokenChecker(file.read(MAX_BYTES))
+    except ValueError as error:
+        raise UnreadableError(f"{path}: {error}") from None
 
 
 def reevaluate_page(exhibit: Exhibit, page: Page, registry: Registry) -> dict[Reading, Verdict]:
@@ -622,8 +671,8 @@ def list_omitted_devices(
                 yield f"under the newer records, device {item.name!r} of site {site!r} is left out"
 
 
-def describe_inactive_records(registry: Registry, sensor: int, times_ms: range) -> Iterator[str]:
-    """Yields a line for each series record of sensor that has no effect."""
+def list_record_states(registry: Registry, sensor: int, times_ms: range) -> Iterator[Json]:
+    """Yields the series records that concern times_ms, each with the cause if it has no effect."""
     effective_ids = {record.id for record in registry.effective}
     stored = registry.list_stored_series(sensor)
     stored_ids = {item.entry.record_id for item in stored}
@@ -632,7 +681,7 @@ def describe_inactive_records(registry: Registry, sensor: int, times_ms: range) 
     for entry, target in list_concerned_records(registry, sensor, times_ms):
         record_id, subject = entry.record_id, target.entry
         if record_id not in effective_ids:
-            cause = "its key was revoked"
+            cause = REVOKED
         elif record_id not in stored_ids:
             cause = "the cell has not attested its stored time"
         elif record_id in withdrawn_ids:
@@ -640,15 +689,35 @@ def describe_inactive_records(registry: Registry, sensor: int, times_ms: range) 
         elif entry.kind != "withdrawal" and record_id not in in_force_ids:
             cause = "an earlier record applies instead"
         else:
-            continue
+            cause = ""
         kind = {"exclude": "exclusion", "meter_change": "meter change"}.get(entry.kind, entry.kind)
         kind = COUNTER_EFFECT_NAMES[entry.effect[0]] if kind == "counter" else kind
-        yield f"{kind} {record_id[:12]} of {subject.variable!r} at site {subject.site!r}: {cause}"
+        names = {"site": subject.site, "variable": subject.variable, "reason": entry.reason}
+        yield names | {"full_id": record_id, "id": record_id[:12], "kind": kind, "cause": cause}
 
 
-def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
-    """Prints the findings and returns the warnings. Raises an exception to reject the exhibit."""
+def describe_inactive_records(registry: Registry, sensor: int, times_ms: range) -> Iterator[str]:
+    for item in list_record_states(registry, sensor, times_ms):
+        if item["cause"]:
+            yield "{kind} {id} of {variable!r} at site {site!r}: {cause}".format_map(item)
+
+
+def list_report_records(registry: Registry, ranges: dict[int, range]) -> list[Row]:
+    """Returns the rows of the report's list `records`."""
+    items = [item for scope in ranges.items() for item in list_record_states(registry, *scope)]
+    items.sort(key=lambda item: (item["full_id"], item["cause"]))
+    states = {"": "in force", REVOKED: "void"}
+    return [
+        item | {"state": states.get(item["cause"], "withdrawn or without effect")}
+        for item in {item["full_id"]: item for item in items}.values()
+        if item["kind"] != "withdrawal" or item["cause"] == REVOKED
+    ]
+
+
+def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
+    """Prints the findings, and returns the exhibit with its warnings. An exception rejects it."""
     files = [read_records_file(path) for path in arguments.records]
+    anchors = Anchors(arguments.timestamp_roots and read_roots_file(arguments.timestamp_roots))
     exhibit = Exhibit(arguments.path, arguments.root)
     records = [record for text, _, _ in files for record in parse_records(text, arguments.root)]
     newer = Registry(exhibit.records + records, arguments.root)
@@ -678,7 +747,8 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
         listed_ids[page.sensor] |= page.list_common_record_ids(exhibit.registry.k + 1)
         warnings.update(list_warnings(exhibit, page, verified, newer, renewed))
         as_of_times[page.sensor].append(page.as_of_ms)
-        for totals in exhibit.totals:
+        anchors.add_page(page, verified)
+        for totals in dict.fromkeys(exhibit.totals + exhibit.whole_totals):
             totals.add_page(page.sensor, page.range, page.as_of_ms, verified)
         if recalculations:
             readings = {
@@ -726,7 +796,8 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
         warnings.update(recalculation.list_changes())
     if newer.has_unattested_activation():
         print("Notice: the time of an activation rests on an operator key alone")
-    exhibit.verify_manifest()
+    exhibit_id = exhibit.verify_manifest()
+    print("exhibit id", exhibit_id)
     for site in arguments.site:
         exhibit.check_site(newer, site, max(complete_times.values()))
         require(exhibit.ranges.keys() & newer.list_devices(site), f"site {site!r} is not included")
@@ -734,6 +805,16 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
             warnings.add("a version 1 exhibit cannot prove that it has every device of a site")
     home_times_ms = list(list_home_times(exhibit, as_of_times))
     proven_ms = min([*map(min, as_of_times.values()), *home_times_ms])
+    declarations_ms = min([*map(max, as_of_times.values()), *home_times_ms])
+    voided = VoidedDevices(exhibit.registry, exhibit.records, exhibit.claim, proven_ms).devices
+    for device in voided:
+        print(f"Voided, and in no row or total: {device}")
+    if exhibit.version > 5:
+        exhibit.verify_report(exhibit_id, (proven_ms, declarations_ms), anchors, voided)
+    print(anchors)
+    if anchors.checker and anchors.covered_count < max(anchors.verified_count, 1):
+        counts = f"{anchors.covered_count} of {anchors.verified_count}"
+        warnings.add(f"only {counts} verified rows have a valid token from a trusted authority")
     proven_ms -= CERTIFICATION_DELAY_MS * is_superseded
     print(f"complete as of {format_time(max(proven_ms, 0))}")
     if files:
@@ -742,9 +823,9 @@ def verify_exhibit(arguments: argparse.Namespace) -> set[str]:
         as_of_ms = min(dict(sorted(trusted)).get(sensor, -1) for sensor in needed)
         if as_of_ms >= 0:
             print(f"newer records as of {format_time(as_of_ms)}")
-        if as_of_ms < min([*map(max, as_of_times.values()), *home_times_ms]):
+        if as_of_ms < declarations_ms:
             warnings.add("the newer records have no signed as-of time later than the exhibit's")
-    return warnings
+    return exhibit
 
 
 def main() -> int:
@@ -753,18 +834,20 @@ def main() -> int:
     parser.add_argument("--root", required=True, type=bytes.fromhex, help="the root fingerprint")
     parser.add_argument("--records", action="append", default=[], type=Path, help="newer records")
     parser.add_argument("--site", action="append", default=[], help="require all of its devices")
+    parser.add_argument("--timestamp-roots", type=Path, help="require RFC 3161 tokens under these")
     arguments = parser.parse_args()
     cast(TextIOWrapper, sys.stdout).reconfigure(errors="backslashreplace")
     try:
-        warnings = verify_exhibit(arguments)
+        exhibit = verify_exhibit(arguments)
     except (UnreadableError, OSError, zipfile.BadZipFile, zlib.error, EOFError) as error:
         print(f"Cannot be read: {error}", file=sys.stderr)
         return 4
     except (ValueError, LookupError, TypeError, AttributeError, OverflowError) as error:
         print(f"Rejected: {type(error).__name__}: {error}", file=sys.stderr)
         return 1
-    print("\n".join(f"Not accepted: {warning}" for warning in sorted(warnings)) or ACCEPTED)
-    return 3 if warnings else 0
+    accepted = ACCEPTED if exhibit.version > 5 else ACCEPTED_WITHOUT_REPORT
+    print("\n".join(f"Not accepted: {item}" for item in sorted(exhibit.warnings)) or accepted)
+    return 3 if exhibit.warnings else 0
 
 
 if __name__ == "__main__":

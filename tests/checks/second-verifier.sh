@@ -11,6 +11,8 @@ imported_symbols=$(nm --dynamic --undefined-only "$verifier")
 grep -qw read <<< "$imported_symbols"
 if grep -Ew 'socket|connect|getaddrinfo' <<< "$imported_symbols"; then exit 1; fi
 
+python -B -m unittest discover --start-directory verifier
+
 work_directory=$(mktemp -d)
 export PASTNET_DEPLOYMENT=$work_directory/deployment
 trap '"$PASTNET" down > /dev/null 2>&1 || true; rm -rf "$work_directory"' EXIT
@@ -56,6 +58,16 @@ read -r -a arguments < <(grep unconfirmed-rating cases.txt)
 check_exit_codes "${arguments[@]}"
 [ "$(grep -c "summaries do not confirm" output.txt)" = 2 ]
 [ -n "$(list_inactive_records python.txt)" ]
+
+# Both verifiers state the same volume of a voided device, and the same time of the golden token.
+read -r -a arguments < <(grep ' voided-meter ' cases.txt)
+check_exit_codes "${arguments[@]}"
+[ "$(grep -c 'pump-b.*volume 518400.000000 m3' output.txt)" = 2 ]
+golden=$REPOSITORY/crates/exhibit/tests/golden
+check_exit_codes 3 "$golden/v1" --root "$(cat "$golden/root.txt")" --timestamp-roots "$golden/authority-root.pem"
+[ "$(grep -c '2 verified rows existed by 2027-01-07T23:58:41.154Z' output.txt)" = 2 ]
+check_exit_codes 3 "$golden/v1" --root "$(cat "$golden/root.txt")" --timestamp-roots "$golden/other-root.pem"
+[ "$(grep -c 'only 0 of 4 verified rows' output.txt)" = 2 ]
 
 # The command that a report prints must accept its exhibit.
 read -r -a arguments < <(grep ' counter-with-faults ' cases.txt)

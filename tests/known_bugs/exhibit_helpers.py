@@ -98,11 +98,6 @@ def run_python_verifier(cluster, exhibit, *arguments):
     )
 
 
-def read_report_text(cluster, exhibit):
-    html = open(cluster.get_path(exhibit, "report.html")).read().split("<body>")[1]
-    return re.sub(r"\s+", " ", re.sub(r"<[^>]+>", "", html))
-
-
 def get_archive_path(cluster):
     return os.path.join(cluster.deployment, "gateway", "archive")
 

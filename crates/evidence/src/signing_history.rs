@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_protocol::{CellId, StationId};
 
-use crate::read::Summary;
+use crate::read::{Summary, SummaryExcerpt};
 use crate::{Hash, Registry, Signature, SignatureVerifier, Statement, get_key_period};
 
 /// The statements that one station is proven to have signed.
@@ -53,6 +53,28 @@ impl SigningHistory {
                 (summary.body.selection.cell, digest),
                 summary.signature.period,
             );
+        }
+    }
+
+    /// Like [`Self::add_summary`], for those of `excerpts` that carry a valid signature of `signer`.
+    pub fn add_summary_excerpts(
+        &mut self,
+        registry: &Registry,
+        signer: StationId,
+        excerpts: &[SummaryExcerpt],
+    ) {
+        let mut verifier = SignatureVerifier::default();
+        for excerpt in excerpts.iter().filter(|it| it.signature.station == signer) {
+            if let Ok(digest) = excerpt.compute_digest(&registry.fingerprint())
+                && verifier
+                    .verify(registry, &digest, &excerpt.signature)
+                    .is_ok()
+            {
+                self.add_root(
+                    (excerpt.range.sensor.cell(), digest),
+                    excerpt.signature.period,
+                );
+            }
         }
     }
 

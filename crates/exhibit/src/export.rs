@@ -19,8 +19,8 @@ use pastnet_verify::{Findings, Header};
 use crate::records::read_record_pages;
 use crate::request::Plan;
 use crate::{
-    ExhibitRequest, ExhibitWriter, compute_archived_totals, compute_totals, find_archive_extent,
-    refresh_sites,
+    EvidenceSource, ExhibitRequest, ExhibitWriter, compute_archived_totals, compute_totals,
+    find_archive_extent, refresh_sites,
 };
 
 const CONCURRENT_TOKEN_READS: usize = 16;
@@ -108,6 +108,9 @@ pub async fn export_exhibit(
     }
     let mut header = plan.header;
     let sensors = (exporter.writer).list_unconfirmed_sensors(&client.get_registry(), &header.sites);
+    header.voided_pages = EvidenceSource::Stations(client)
+        .read_exhibit_pages(&header)
+        .await;
     header.record_pages = read_record_pages(client, sensors).await?;
     exporter.finish(client.get_registry(), header).await
 }
@@ -168,6 +171,8 @@ pub async fn export_archived_exhibit(
     }
     let mut header = plan.header;
     let sensors = (exporter.writer).list_unconfirmed_sensors(&registry, &header.sites);
+    header.voided_pages =
+        (EvidenceSource::Archive(archive, &registry).read_exhibit_pages(&header)).await;
     header.record_pages =
         (find_archive_extent(archive, &registry, &[], &sensors).await?).record_pages;
     exporter.finish(registry, header).await

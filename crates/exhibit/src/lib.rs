@@ -6,7 +6,9 @@ mod export;
 mod list;
 mod records;
 mod request;
+mod summary_store;
 mod totals;
+mod voided;
 mod writer;
 
 pub use archive_extent::{ArchiveExtent, find_archive_extent};
@@ -17,4 +19,5 @@ pub use records::{
 };
 pub use request::{ExhibitRequest, TotalsOptions, refresh_sites, resolve_time_zone};
 pub use totals::{MAX_TOTAL_ATTEMPTS, compute_archived_totals, compute_totals};
+pub use voided::{EvidenceSource, Voided};
 pub use writer::ExhibitWriter;

@@ -127,7 +127,7 @@ impl ExhibitEntry {
 /// Directories with one JSON file for each exhibit. New entries go to the first.
 #[derive(Clone, Debug)]
 pub struct ExhibitList {
-    directories: [PathBuf; 2],
+    pub(crate) directories: [PathBuf; 2],
 }
 
 impl ExhibitList {
@@ -140,30 +140,23 @@ impl ExhibitList {
         }
     }
 
-    /// Stores `entry` durably.
-    pub fn add_entry(&self, entry: &ExhibitEntry) -> Result<()> {
+    /// Durably stores `entry`, and the summaries of its exhibit in `exhibit_directory`.
+    pub fn add_entry(&self, entry: &ExhibitEntry, exhibit_directory: &Path) -> Result<()> {
         let directory = &self.directories[0];
-        let write_entry = || {
-            fs::create_dir_all(directory)?;
-            let mut file = tempfile::NamedTempFile::new_in(directory)?;
-            file.write_all(&serde_json::to_vec(entry)?)?;
-            file.as_file().sync_all()?;
-            file.persist(directory.join(format!("{}.json", entry.id)))?;
-            anyhow::Ok(fs::File::open(directory)?.sync_all()?)
-        };
-        write_entry().with_context(|| format!("cannot list the exhibit in {}", directory.display()))
+        write_file(
+            directory,
+            &format!("{}.json", entry.id),
+            &serde_json::to_vec(entry)?,
+        )
+        .and_then(|()| self.store_summaries(&entry.id, exhibit_directory))
+        .with_context(|| format!("cannot list the exhibit in {}", directory.display()))
     }
 
     /// Returns all entries, oldest first.
     pub fn list_entries(&self) -> Result<Vec<ExhibitEntry>> {
         let mut entries = Vec::new();
         for directory in &self.directories {
-            let files = match fs::read_dir(directory) {
-                Err(error) if error.kind() == ErrorKind::NotFound => continue,
-                result => result.with_context(|| format!("cannot read {}", directory.display()))?,
-            };
-            for file in files {
-                let path = file?.path();
+            for path in list_files(directory)? {
                 if path
                     .extension()
                     .is_some_and(|extension| extension == "json")
@@ -186,6 +179,25 @@ impl ExhibitList {
             .map(|path| read_entry(&path))
             .transpose()
     }
+}
+
+/// Replaces the file `name` in `directory` atomically and durably.
+pub(crate) fn write_file(directory: &Path, name: &str, bytes: &[u8]) -> Result<()> {
+    fs::create_dir_all(directory)?;
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(directory.join(name))?;
+    Ok(fs::File::open(directory)?.sync_all()?)
+}
+
+/// Returns the paths in `directory`, and none if it does not exist.
+pub(crate) fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    match fs::read_dir(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        result => result.and_then(|files| files.map(|file| Ok(file?.path())).collect()),
+    }
+    .with_context(|| format!("cannot read {}", directory.display()))
 }
 
 fn read_entry(path: &Path) -> Result<ExhibitEntry> {

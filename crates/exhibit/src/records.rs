@@ -56,7 +56,7 @@ pub(crate) async fn read_record_pages(
 }
 
 /// Returns the pages of `query`, up to the first for which `is_kept` is false.
-async fn read_pages(
+pub(crate) async fn read_pages(
     client: &Client,
     query: Query,
     mut is_kept: impl FnMut(&EvidencePage) -> bool,

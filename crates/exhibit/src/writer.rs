@@ -36,6 +36,10 @@ const ENCLOSED_TEXTS: [&str; ENCLOSED_FILES.len()] = [
     include_str!("../../../docs/counters.md"),
     include_str!("../../../verifier/exhibit_sites.py"),
     include_str!("../../../verifier/exhibit_units.py"),
+    include_str!("../../../verifier/exhibit_report.py"),
+    include_str!("../../../verifier/exhibit_tokens.py"),
+    include_str!("../../../verifier/exhibit_voided.py"),
+    include_str!("../../../docs/report-format.md"),
 ];
 
 /// Builds an exhibit in a temporary directory beside the output directory, which appears only
@@ -190,7 +194,11 @@ impl ExhibitWriter {
                 .iter()
                 .flat_map(|site| registry.list_site_devices(site)),
         );
-        let record_summaries = header.record_pages.iter().flat_map(|page| &page.summaries);
+        let void_devices = (header.sites.iter())
+            .flat_map(|site| registry.list_void_site_devices(site).into_keys());
+        sensors.extend(void_devices.filter(|id| registry.get_void_definition(*id).is_some()));
+        let record_summaries = (header.record_pages.iter().chain(&header.voided_pages))
+            .flat_map(|page| &page.summaries);
         (self.listed_record_ids).extend(record_summaries.flat_map(|summary| &summary.record_ids));
         let records = select_records(
             registry,

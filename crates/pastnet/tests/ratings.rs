@@ -53,6 +53,11 @@ fn query_values(cluster: &Cluster, variable: &str) -> Vec<String> {
     output.lines().skip(1).map(select_columns).collect()
 }
 
+fn render_details(cluster: &Cluster, exhibit: &str) -> String {
+    let root = cluster.open_deployment().get_root_fingerprint();
+    pastnet_verify::render_details(&cluster.get_path(exhibit), root).unwrap()
+}
+
 #[test]
 fn records_change_derived_and_corrected_values_until_they_are_withdrawn() {
     let cluster = start_cluster();
@@ -126,7 +131,7 @@ fn report_prints_the_start_of_an_old_record_in_its_time_zone() {
     cluster.run_ok(&split_words(
         "exhibit --site weir --time-zone America/Denver --output exhibit",
     ));
-    let report = fs::read_to_string(cluster.get_path("exhibit/report.html")).unwrap();
+    let report = render_details(&cluster, "exhibit");
     assert!(report.contains("2019-12-31 17:00:00 UTC-07:00"), "{report}");
 }
 
@@ -273,7 +278,7 @@ fn range_in_the_future_is_not_called_known() {
     cluster.run_ok(&split_words(&format!(
         "exhibit --site weir --total discharge {range} --output future"
     )));
-    let report = fs::read_to_string(cluster.get_path("future/report.html")).unwrap();
+    let report = render_details(&cluster, "future");
     assert!(!report.contains("until <time datetime=\"2098"));
     let root = cluster.open_deployment().get_root_fingerprint();
     let error = cluster.run_failing(&split_words(&format!(

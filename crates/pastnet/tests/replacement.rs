@@ -11,6 +11,7 @@ use pastnet_evidence::{
     StatementKind, get_key_period, hash_leaf,
 };
 use pastnet_protocol::{CellId, ClockError, Payload, ReadingRef, SensorId, StationId};
+use pastnet_verify::format::EvidencePage;
 use rustix::process::{Pid, Signal, kill_process};
 
 const FAST_PARAMETERS: [&str; 8] = [
@@ -401,4 +402,29 @@ fn readings_of_an_outage_verify_after_three_members_are_lost() {
 #[test]
 fn readings_of_an_outage_verify_after_all_members_are_lost() {
     assert_outage_readings_verify(7);
+}
+
+#[test]
+fn replacement_lists_the_summaries_of_an_exhibit() {
+    let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
+    cluster.run_fleet("1s");
+    cluster.run_ok(&["exhibit", "--sensor", "sensor-0", "--output", "exhibit"]);
+    let evidence = std::fs::read_to_string(cluster.get_path("exhibit/evidence.jsonl")).unwrap();
+    let page = EvidencePage::from_line(evidence.lines().next().unwrap().as_bytes()).unwrap();
+    let summary = &page.summaries[0];
+    let name = format!("station-{}", summary.signature.station.0);
+    cluster.run_ok(&[
+        "replace-station",
+        "--id",
+        &name,
+        "--reason",
+        "test",
+        "--yes",
+        "--no-wait",
+    ]);
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let digest = summary.compute_digest(&registry.fingerprint()).unwrap();
+    let cell = page.range.sensor.cell();
+    let tenure = registry.get_signer_tenure(cell, &summary.signature, &digest);
+    assert!(tenure.expect("the signature is void").until_ms.is_some());
 }

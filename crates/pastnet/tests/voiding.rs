@@ -63,4 +63,29 @@ fn voided_meter_and_annotation_are_named_by_every_output() {
         ],
     );
     assert_contains(&run("exhibit --list"), &["This list is partial"]);
+
+    let volume = r#""pump-b" of site "pumps", volume 30.000000 m3"#;
+    let totals = run("total --site pumps --variable register --kind counter");
+    assert_contains(&totals, &[",2.000000,m3,", volume, "without effect: flag "]);
+    run("exhibit --site pumps --total register --kind counter --output later");
+    let root = cluster.open_deployment().get_root_fingerprint();
+    let findings = run(&format!(
+        "verify later --root {root} --details details.html"
+    ));
+    assert_contains(&findings, &[volume, "its key was revoked", "\nAccepted"]);
+    for name in ["later/report.html", "details.html"] {
+        let page = fs::read_to_string(cluster.get_path(name)).unwrap();
+        assert_contains(
+            &page,
+            &[
+                "Voided device:",
+                "<q>pump-b</q>",
+                "<b>30.000000 m3",
+                "Voided ",
+            ],
+        );
+    }
+    let overwrite = format!("verify later --root {root} --details later/report.html");
+    let error = cluster.run_failing(&Vec::from_iter(overwrite.split(' ')));
+    assert_contains(&error, &["cannot create --details"]);
 }

@@ -1,5 +1,6 @@
 //! The command line that `pastnet verify` and `pastnet-verify` share.
 
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -11,7 +12,9 @@ use pastnet_evidence::RootFingerprint;
 use crate::files::read_outside_file;
 use crate::other_rating::RatingArguments;
 use crate::report::shorten_list;
-use crate::{Findings, RecordsFile, Requirements, Unreadable, VerifyOptions, verify_exhibit};
+use crate::{
+    Findings, RecordsFile, Requirements, Unreadable, VerifyOptions, render_details, verify_exhibit,
+};
 
 const REJECTED: u8 = 1;
 const INCONCLUSIVE: u8 = 3;
@@ -24,6 +27,7 @@ pub fn format_examples(name: &str) -> String {
 Examples:
   {name} exhibit.zip --root FINGERPRINT
   {name} january --root FINGERPRINT --site weir --from 2027-01-01T00:00:00Z --to 2027-02-01T00:00:00Z
+  {name} january --root FINGERPRINT --details january.html
   {name} january --root FINGERPRINT --records records.json
   {name} january --root FINGERPRINT --site weir --rating own-rating.csv --unit cfs
   {name} january --root FINGERPRINT --timestamp-roots authority.pem --json
@@ -72,6 +76,9 @@ pub struct Arguments {
     timestamp_roots: Option<PathBuf>,
     #[command(flatten)]
     rating: RatingArguments,
+    /// Write the charts, gaps, records and worked calculations to this new HTML file, from the evidence
+    #[arg(long, value_name = "FILE")]
+    details: Option<PathBuf>,
     /// Print the findings as JSON
     #[arg(long)]
     json: bool,
@@ -111,7 +118,14 @@ fn verify(arguments: Arguments) -> Result<Findings> {
             as_of_ms: arguments.as_of_ms,
         },
     };
-    verify_exhibit(&arguments.path, arguments.root, options)
+    let findings = verify_exhibit(&arguments.path, arguments.root, options)?;
+    if let Some(path) = arguments.details {
+        let details = render_details(&arguments.path, arguments.root)?;
+        // An existing file could be one of the exhibit.
+        (File::create_new(&path).and_then(|mut file| file.write_all(details.as_bytes())))
+            .map_err(|error| Unreadable(format!("cannot create --details {path:?}: {error}")))?;
+    }
+    Ok(findings)
 }
 
 /// Returns the exit code for the result of [`verify_exhibit`].
@@ -140,8 +154,14 @@ fn print_findings(findings: &Findings, is_json: bool) -> Result<()> {
                 " Notice: the date of an amendment, retirement or delivery limit rests on an operator key alone; check it with --records of a migrated deployment."
             }
         };
+        let voided = match findings.voided_devices.len() {
+            0 => String::new(),
+            count => format!(
+                " Notice: no row or total has the readings of the voided devices above ({count})."
+            ),
+        };
         format!(
-            "{findings}\nAccepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above that the stations had saved by {}. The exhibit proves nothing about later deliveries, or about other sensors or times.{notice}",
+            "{findings}\nAccepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above that the stations had saved by {}. The exhibit proves nothing about later deliveries, or about other sensors or times.{notice}{voided}",
             pastnet_rows::format_timestamp(findings.get_proven_as_of_ms())
         )
     } else {

@@ -21,7 +21,7 @@ pub const REPORT_FILE: &str = "report.html";
 pub const TEMPLATE_FILE: &str = "report.template";
 pub const MANIFEST_FILE: &str = "SHA256SUMS";
 /// The second verifier and the format description. Only their hashes are checked.
-pub const ENCLOSED_FILES: [&str; 18] = [
+pub const ENCLOSED_FILES: [&str; 22] = [
     "verify_exhibit.py",
     "exhibit-format.md",
     "evidence-format.md",
@@ -40,6 +40,10 @@ pub const ENCLOSED_FILES: [&str; 18] = [
     "counters.md",
     "exhibit_sites.py",
     "exhibit_units.py",
+    "exhibit_report.py",
+    "exhibit_tokens.py",
+    "exhibit_voided.py",
+    "report-format.md",
 ];
 
 /// Returns those of [`ENCLOSED_FILES`] that an exhibit of `version` has.

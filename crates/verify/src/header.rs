@@ -34,6 +34,9 @@ pub struct Header {
     /// Pages without excerpts, which name the records that the evidence's pages do not.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub record_pages: Vec<EvidencePage>,
+    /// The evidence of the sites' voided devices, from which their volumes follow.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub voided_pages: Vec<EvidencePage>,
 }
 
 impl Header {
@@ -55,6 +58,9 @@ impl Header {
         }
         if version < 5 {
             header.record_pages.clear();
+        }
+        if version < 6 {
+            header.voided_pages.clear();
         }
         let sensors: BTreeSet<_> = header.ranges.iter().map(|range| range.sensor).collect();
         ensure!(!sensors.is_empty(), "the exhibit covers no sensor");

@@ -30,6 +30,7 @@ mod site_homes;
 mod stretches;
 mod total_changes;
 mod verifier;
+mod voided;
 mod zip_entries;
 
 pub use anchors::Anchors;
@@ -47,5 +48,10 @@ pub use requirements::Requirements;
 pub use stretches::Stretch;
 pub use total_changes::{LabelChange, TotalChange};
 pub use verifier::{
-    VerifyOptions, read_header, verify_exhibit, write_derived_files, write_derived_files_with,
+    VerifyOptions, read_header, render_details, verify_exhibit, write_derived_files,
+    write_derived_files_with,
+};
+pub use voided::{
+    VoidedDevice, VoidedEvidence, VoidedRecord, list_voided_devices, list_voided_ranges,
+    list_voided_records,
 };

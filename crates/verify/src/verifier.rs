@@ -35,6 +35,7 @@ use crate::requirements::{
 };
 use crate::series_records::list_series_changes;
 use crate::total_changes::{TotalsRecalculation, list_label_changes};
+use crate::voided::check_voided_devices;
 
 /// Inputs to [`verify_exhibit`] that come from outside the exhibit.
 #[derive(Default)]
@@ -251,6 +252,7 @@ impl Exhibit {
         })?;
         let mut findings = findings.finish(self.compute_id()?);
         findings.check_remote_homes(registry, self.record_times_ms.clone());
+        findings.voided_devices = check_voided_devices(registry, header, findings.as_of_ms)?;
         findings.derived_row_count = row_count.saturating_sub(findings.count_rows());
         for (mut integrator, recalculation) in integrators {
             if let Err(error) = integrator.check_adjustments(registry) {
@@ -432,6 +434,17 @@ pub fn write_derived_files_with(
     write_file(TEMPLATE_FILE, template)?;
     write_file(REPORT_FILE, &exhibit.render_report(template, &derived)?)?;
     Ok(derived.findings)
+}
+
+/// Returns the charts, tables and calculations of the exhibit at `path` as HTML, from its evidence. Before
+/// version 6 they are its own report, so the caller must have verified that.
+pub fn render_details(path: &Path, fingerprint: RootFingerprint) -> Result<String> {
+    let exhibit = Exhibit::open(path, fingerprint)?;
+    if exhibit.header.version < 6 {
+        return Ok(String::from_utf8(exhibit.files.read_file(REPORT_FILE)?)?);
+    }
+    let derived = exhibit.derive_rows(None, None, &[], io::sink())?;
+    exhibit.render_report(report::DETAILS_TEMPLATE, &derived)
 }
 
 /// Checks that the exhibit at `path` has exactly the rows, verdicts, totals and report that its

@@ -3,10 +3,13 @@
 The exhibit has unsealed rows, and is made while two members are off, which fixes its five signers. Default: three of them are replaced, all healthy.
 `declared`: 4 hours later, one signer is declared captured from before the exhibit, and replaced. control: nothing is replaced.
 `by_site`: the records are requested for the site, without the exhibit. `by_id`: they are requested for the exhibit's id.
+`unlisted`: the machine that replaces the stations does not have the exhibit in its list.
 """
 
 import csv
+import os
 import re
+import shutil
 import sys
 import time
 
@@ -55,6 +58,8 @@ def main():
     )
     if not verify or verify.returncode:
         raise RuntimeError("the new exhibit is not accepted")
+    if "unlisted" in sys.argv:
+        shutil.rmtree(os.path.join(cluster.deployment, "exhibits"))
     if is_declared:
         # The readings are sealed in the next hour, and the members run in two later key periods.
         for offset_s in -3 * 3600 + 300, -3600, 0:

@@ -1,38 +1,39 @@
-"""The enclosed Python verifier must not exit with 0 for an exhibit whose report states another total.
+"""The Python verifier must not exit with 0 for an exhibit of version 5 whose report states another total.
 
 control: the report is unchanged, and must be accepted.
 """
 
 import hashlib
+import os
+import subprocess
 import sys
-import time
+import tempfile
+import zipfile
+from pathlib import Path
 
-from exhibit_helpers import create_cluster, get_last_line, run_python_verifier, write_file
-from harness import check_condition, format_time, run_main
+from exhibit_helpers import get_last_line
+from harness import check_condition, run_main
+
+MARKER = b'totals <b class="whole">'
 
 
 def main():
     is_control = "control" in sys.argv
-    cluster = create_cluster("id,site,variables,units,sample period\nflow,weir,discharge,m3/s,1s\n")
-    cluster.run_fleet("4s")
-    cluster.wait_until_verified()
-    end = format_time(time.time() - 2)
-    cluster.run_command(
-        "exhibit", "--site=weir", "--total=discharge", "--to", end, "--output=exhibit"
-    )
-    genuine = run_python_verifier(cluster, "exhibit")
-    if genuine.returncode:
-        raise RuntimeError(f"the genuine exhibit is not accepted: {get_last_line(genuine)}")
-    report = open(cluster.get_path("exhibit", "report.html")).read()
-    marker = 'totals <b class="whole">'
-    if marker not in report:
-        raise RuntimeError("the report states no total")
-    changed = report if is_control else report.replace(marker, marker + "9")
-    write_file(cluster, "exhibit/report.html", changed)
-    digests = [hashlib.sha256(text.encode()).hexdigest() for text in (report, changed)]
-    sums = open(cluster.get_path("exhibit", "SHA256SUMS")).read()
-    write_file(cluster, "exhibit/SHA256SUMS", sums.replace(*digests))
-    result = run_python_verifier(cluster, "exhibit")
+    source = Path(os.environ["PASTNET_SOURCE"])
+    golden = source / "crates/exhibit/tests/golden"
+    with tempfile.TemporaryDirectory() as directory:
+        zipfile.ZipFile(golden / "v5-gauge.zip").extractall(directory)
+        (report_path,) = Path(directory).rglob("report.html")
+        report, sums_path = report_path.read_bytes(), report_path.with_name("SHA256SUMS")
+        if MARKER not in report:
+            raise RuntimeError("the report states no total")
+        changed = report if is_control else report.replace(MARKER, MARKER + b"9")
+        report_path.write_bytes(changed)
+        digests = [hashlib.sha256(text).hexdigest() for text in (report, changed)]
+        sums_path.write_text(sums_path.read_text().replace(*digests))
+        root = (golden / "root.txt").read_text().strip()
+        command = [sys.executable, source / "verifier/verify_exhibit.py", directory, "--root", root]
+        result = subprocess.run(command, capture_output=True, text=True)
     check_condition(
         (result.returncode == 0) == is_control,
         f"the verifier exits {result.returncode}: {get_last_line(result)}",

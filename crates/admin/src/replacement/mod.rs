@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use pastnet_deployment::{Change, ChangeBuilder};
-use pastnet_evidence::read::{Request, Response};
+use pastnet_evidence::read::{Request, Response, SummaryExcerpt};
 use pastnet_evidence::{Hash, Record, Registry};
 use pastnet_protocol::{CellId, StationId};
 
@@ -44,6 +44,10 @@ pub trait OperatorEnvironment {
     async fn refresh_registry(&self, cells: &[CellId]) -> Result<()>;
     /// Adds the valid ones of `records`, which a station holds, to the registry.
     fn insert_records(&self, records: Vec<Record>);
+    /// Returns the summaries of `station` that this machine's exhibits hold, unverified.
+    fn load_exhibit_summaries(&self, _station: StationId) -> Vec<SummaryExcerpt> {
+        Vec::new()
+    }
     /// Returns [`pastnet_evidence::Lease::holder`].
     fn get_lease_holder(&self) -> Hash;
     /// Starts a change that the root key signs.

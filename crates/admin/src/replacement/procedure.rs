@@ -165,6 +165,8 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         {
             succession.history.merge(history);
         }
+        let summaries = environment.load_exhibit_summaries(retired);
+        (succession.history).add_summary_excerpts(&environment.get_registry(), retired, &summaries);
         // The record probably needs no longer to reach a quorum than these steps took.
         let elapsed_ms = environment.get_time_ms().saturating_sub(start_ms);
         succession.delay_ms = 2 * environment.get_registry().parameters().clock_tolerance_ms

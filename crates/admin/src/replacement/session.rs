@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use pastnet_deployment::time::{TypedTime, get_wall_time_ms};
 use pastnet_deployment::{Change, ChangeBuilder};
-use pastnet_evidence::read::{Request, Response};
+use pastnet_evidence::read::{Request, Response, SummaryExcerpt};
 use pastnet_evidence::{Hash, Record, RecordBody, Registry};
+use pastnet_exhibit::ExhibitList;
 use pastnet_protocol::{CellId, StationId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -139,6 +140,12 @@ impl OperatorEnvironment for Session {
         let registry = self.deployment.load_published_registry()?;
         self.client.merge_registry(&Arc::new(registry));
         Ok(output)
+    }
+
+    fn load_exhibit_summaries(&self, station: StationId) -> Vec<SummaryExcerpt> {
+        let gateway_directory = self.deployment.get_gateway_directory();
+        ExhibitList::new(self.deployment.get_directory(), &gateway_directory)
+            .load_summaries(station)
     }
 
     async fn send_request(&self, station: StationId, request: &Request) -> Result<Response> {

@@ -23,6 +23,7 @@ mod site_records;
 pub mod sites;
 mod tampered;
 mod unpublished;
+mod voided;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -152,6 +153,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     sites::add_cases(&mut writer);
     site_records::add_cases(&mut writer);
     renewed::add_cases(&mut writer);
+    voided::add_cases(&mut writer);
     writer.add_case(
         "dispute",
         (0, "12 unverifiable (conflict)"),

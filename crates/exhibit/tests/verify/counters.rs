@@ -149,7 +149,7 @@ fn exceptions_and_estimates_are_in_the_totals_and_the_report() {
         exceptions.contains(",11490,16500,m3,0,0.000000,5010.000000,5010.000000,m3\n"),
         "{exceptions}"
     );
-    let report = read_text(directory.path(), "report.html");
+    let report = render_test_details(directory.path());
     for text in [
         "totals at least",
         "the rise exceeds the maximum flow",

@@ -35,6 +35,11 @@ fn read_text(directory: &Path, name: &str) -> String {
     fs::read_to_string(directory.join(name)).unwrap()
 }
 
+/// Returns what `verify --details` generates for an exhibit of `History::new(1)`.
+fn render_test_details(directory: &Path) -> String {
+    pastnet_verify::render_details(directory, History::new(1).cell.registry.fingerprint()).unwrap()
+}
+
 #[test]
 fn every_case_gets_its_expected_result() {
     let directory = tempfile::tempdir().unwrap();
@@ -86,18 +91,18 @@ fn every_case_gets_its_expected_result() {
     let expected = "65536,111000,2100000,clock_unknown,retired,awaiting_witnesses";
     assert_eq!(errors.join(","), expected);
 
-    let report = read_text(&directory.join("declared-by-cell"), "report.html");
+    let report = render_test_details(&directory.join("declared-by-cell"));
     assert!(report.contains("is in doubt before its declared compromise"));
 
-    let report = read_text(&directory.join("late-range"), "report.html");
+    let report = render_test_details(&directory.join("late-range"));
     assert!(report.contains("complete for every device only from"));
-    let report = read_text(&directory.join("private-definition"), "report.html");
+    let report = render_test_details(&directory.join("private-definition"));
     assert!(report.contains("do not rely on this exhibit yet"));
 
     let formulas = directory.join("channels-and-formulas");
     let first_row = "\"'@river\nbank\",'-007,0,2027-01-15T08:00:00.000Z,'=1+1,-0.05,°C,verified,";
     assert!(read_text(&formulas, "readings.csv").contains(first_row));
-    let report = read_text(&formulas, "report.html");
+    let report = render_test_details(&formulas);
     assert!(report.contains("&lt;script&gt;") && !report.contains("<script>"));
 }
 

@@ -13,7 +13,7 @@ fn remove_tags(html: &str) -> String {
 fn write_report(gauge: &Gauge) -> String {
     let directory = tempfile::tempdir().unwrap();
     gauge.write(directory.path());
-    read_text(directory.path(), "report.html")
+    render_test_details(directory.path())
 }
 
 /// Returns the text of the cells of each row of each ledger in `report`, without the headers.
@@ -80,7 +80,7 @@ fn rows_of_random_counter_ledgers_add_up_to_their_totals() {
     for seed in 0..16 {
         let directory = tempfile::tempdir().unwrap();
         cases::random_series::write_random_exhibit(directory.path(), History::new(1), seed, true);
-        for ledger in parse_ledgers(&read_text(directory.path(), "report.html")) {
+        for ledger in parse_ledgers(&render_test_details(directory.path())) {
             let (last, rows) = ledger.split_last().unwrap();
             let (total, sum) = (
                 parse_volume(last),
@@ -231,7 +231,7 @@ fn write_readings(
 /// Checks that the report in `directory` has `expected_texts`, and that it is not accepted with the
 /// template of version 4, because of `misstatement`.
 fn check_corrected_report(directory: &Path, expected_texts: &[&str], misstatement: &str) {
-    let report = remove_tags(&read_text(directory, "report.html"));
+    let report = remove_tags(&render_test_details(directory));
     for expected in expected_texts {
         assert!(report.contains(expected), "{expected} in {report}");
     }
@@ -377,9 +377,67 @@ fn period_before_the_installation_or_in_the_future_is_stated_as_requested() {
         };
         let page = create_sensor_page(&cell, range, END_MS, &[], &[]);
         write_exhibit(directory.path(), &cell, vec![page]);
-        let report = remove_tags(&read_text(directory.path(), "report.html"));
+        let report = remove_tags(&render_test_details(directory.path()));
         let date = &pastnet_rows::format_timestamp(from_ms)[..10];
         let expected = format!("from {date} 08:00:00 UTC to {date} 09:00:00 UTC , which is");
         assert!(report.contains(&expected), "{report}");
     }
+}
+
+#[test]
+fn first_page_names_declared_stations_and_the_start_of_a_compromise() {
+    let (directory, mut gauge) = (tempfile::tempdir().unwrap(), create_flow_gauge());
+    gauge.cell.declare_sensor(END_MS - HOUR_MS);
+    gauge.cell.declare_stations(6..7, START_MS, None);
+    gauge.write(directory.path());
+    let details = render_test_details(directory.path());
+    let first_page = details.split("Summary table").next().unwrap();
+    for page in [first_page, &read_text(directory.path(), "report.html")] {
+        for expected in [
+            "station 6 of group",
+            "dated at or after the time",
+            "one and a half sample periods",
+        ] {
+            assert!(page.contains(expected), "{expected} in {page}");
+        }
+    }
+}
+
+#[test]
+fn time_before_the_first_rating_is_not_blamed_on_the_device() {
+    let mut gauge = Gauge::new(
+        History::new(1).cell,
+        "stage",
+        "ft",
+        vec!["1".parse().ok(); 72],
+    );
+    let points = cases::gauge::create_points(&[("0", "0"), ("2", "10")]);
+    let rating = cases::gauge::create_rating(pastnet_evidence::Curve::Linear { points });
+    gauge.add_record(24.0..f64::MAX, SeriesEffect::Rating(rating));
+    let expected = [
+        "or to which a rating for it applied, was registered",
+        "and no rating derives it",
+    ];
+    assert_report_contains(&gauge, &expected);
+}
+
+#[test]
+fn text_in_the_report_is_neither_markup_nor_a_template() {
+    let (directory, gauge) = (tempfile::tempdir().unwrap(), create_flow_gauge());
+    let header = Header {
+        case_reference: "<b>\"A\" & {{k}}".to_owned(),
+        ..Header::default()
+    };
+    try_write_exhibit(
+        directory.path(),
+        &gauge.cell,
+        header,
+        vec![gauge.create_page()],
+    )
+    .unwrap();
+    let report = read_text(directory.path(), "report.html");
+    assert!(
+        report.contains("<bdi>&lt;b&gt;&quot;A&quot; &amp; {{k}}</bdi>"),
+        "{report}"
+    );
 }

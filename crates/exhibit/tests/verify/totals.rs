@@ -175,7 +175,7 @@ fn report_shows_how_stage_became_volume_and_every_record() {
         findings.count_rows(),
         read_text(directory.path(), "readings.csv").lines().count() as u64 - 1
     );
-    let report = read_text(directory.path(), "report.html");
+    let report = render_test_details(directory.path());
     for expected in [
         "<q>weir</q> totals <b class=\"whole\">9,693,000.000000 m3</b>",
         "In force are 2 ratings, 1 shift and 3 annotations, of which <b>6 were stored after",
@@ -212,7 +212,7 @@ fn records_without_effect_are_printed_with_their_cause() {
     let path = directory.path().join("after");
     let text = gauge.write(&path).to_string();
     assert_eq!(text.matches("its key was revoked").count(), 2, "{text}");
-    let report = read_text(&path, "report.html");
+    let report = render_test_details(&path);
     assert!(report.contains("has voided 2 of its") && report.contains("Withdrawal without effect"));
     assert_eq!(report.matches("revoked that key in record").count(), 2);
 }
@@ -237,7 +237,7 @@ fn records_that_the_summaries_do_not_name_are_reported() {
         let findings = write_exhibit(directory.path(), &later.cell, vec![page]);
         let is_reported = !findings.is_conclusive();
         assert_eq!(
-            read_text(directory.path(), "report.html").contains("Unconfirmed records"),
+            render_test_details(directory.path()).contains("Unconfirmed records"),
             is_reported
         );
         is_reported
@@ -267,7 +267,7 @@ fn write_season(change: impl FnOnce(&mut Season)) -> anyhow::Result<(DayTotals, 
         let total = day.total.as_ref().map(|total| total.parse().unwrap());
         (total, day.covered_ms as f64 / HOUR_MS as f64)
     });
-    Ok((days.collect(), read_text(directory.path(), "report.html")))
+    Ok((days.collect(), render_test_details(directory.path())))
 }
 
 #[test]

@@ -21,6 +21,7 @@ export type Sensor = Schemas["Sensor"];
 export type SilentSensor = Schemas["SilentSensor"];
 export type Site = Schemas["Site"];
 export type StationHealth = Schemas["StationHealth"];
+export type Voided = Schemas["VoidedBody"];
 
 /** The columns of `pastnet total` that the page shows. */
 export interface Total {

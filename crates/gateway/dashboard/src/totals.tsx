@@ -1,12 +1,13 @@
 // The volumes that passed the selected sites.
 
 import { useContext } from "preact/hooks";
-import { fetchTotals, type Total } from "./api";
+import { fetchJson, fetchTotals, type Total, type Voided } from "./api";
 import { formatCount, Loaded, Table, Time } from "./components";
 import { formatRange, type Range } from "./range";
 import { useResource } from "./resource";
 import { changeRoute, type Route } from "./route";
 import { formatDuration, Zone } from "./time";
+import { VoidedNotices } from "./voided";
 
 const UNITS = ["m3", "l", "kL", "ML", "ft3", "CCF", "gal", "kgal", "Mgal", "acre-ft", "acre-in"];
 
@@ -51,26 +52,30 @@ function TotalsTable({ route, variable, getPresentRange }: TotalsProperties) {
     interval: route.interval,
     time_zone: useContext(Zone),
   };
-  const resource = useResource([parameters, route.range, route.from, route.to], (signal) =>
-    fetchTotals({ ...parameters, ...formatRange(getPresentRange()) }, signal),
-  );
+  const resource = useResource([parameters, route.range, route.from, route.to], async (signal) => {
+    const query = { ...parameters, ...formatRange(getPresentRange()) };
+    return { totals: await fetchTotals(query, signal), voided: await fetchJson<Voided>("voided", query, signal) };
+  });
   return (
     <Loaded resource={resource}>
-      {(totals) => (
-        <Table
-          label="Totals"
-          columns={["Site", "Total", "Coverage", "Exceptions", "Peak flow", "Period"]}
-          rows={totals.map((row) => [
-            <span class="wrap">{row.site}</span>,
-            <span class="wrap">{formatTotal(row)}</span>,
-            <span class="wrap">{formatCoverage(row)}</span>,
-            String(row.exception_count),
-            <span class="wrap">{row.peak_flow === null ? "none" : `${row.peak_flow} ${row.unit}/h`}</span>,
-            <span class="wrap">
-              <Time time={row.from} /> to <Time time={row.to} />
-            </span>,
-          ])}
-        />
+      {({ totals, voided }) => (
+        <>
+          <Table
+            label="Totals"
+            columns={["Site", "Total", "Coverage", "Exceptions", "Peak flow", "Period"]}
+            rows={totals.map((row) => [
+              <span class="wrap">{row.site}</span>,
+              <span class="wrap">{formatTotal(row)}</span>,
+              <span class="wrap">{formatCoverage(row)}</span>,
+              String(row.exception_count),
+              <span class="wrap">{row.peak_flow === null ? "none" : `${row.peak_flow} ${row.unit}/h`}</span>,
+              <span class="wrap">
+                <Time time={row.from} /> to <Time time={row.to} />
+              </span>,
+            ])}
+          />
+          <VoidedNotices {...voided} />
+        </>
       )}
     </Loaded>
   );

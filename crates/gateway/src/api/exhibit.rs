@@ -225,8 +225,10 @@ pub async fn get_exhibit(
             "gateway".to_owned(),
             get_wall_time_ms(),
         );
-        if let Err(error) = gateway.exhibits.add_entry(&entry) {
-            tracing::warn!("`pastnet declare` will not name this exhibit: {error:#}");
+        if let Err(error) = gateway.exhibits.add_entry(&entry, &directory) {
+            tracing::warn!(
+                "`pastnet declare` may not name this exhibit, and `pastnet replace-station` may void its signatures: {error:#}"
+            );
         }
         write_zip(&directory, body)?;
         Ok(Default::default())

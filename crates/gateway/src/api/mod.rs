@@ -16,6 +16,7 @@ mod series_records;
 mod sites;
 mod summaries;
 mod totals;
+mod voided;
 
 use std::sync::Arc;
 
@@ -42,6 +43,7 @@ pub fn build_router() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(exhibit::get_exhibit))
         .routes(routes!(exhibit::get_records))
         .routes(routes!(totals::get_totals))
+        .routes(routes!(voided::get_voided))
         .routes(routes!(plot::get_plot))
         .routes(routes!(evidence::get_evidence))
         .routes(routes!(changes::get_changes))

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
+use jiff::tz::TimeZone;
 use pastnet_client::Series;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_exhibit::MAX_TOTAL_ATTEMPTS;
@@ -39,6 +40,31 @@ struct ExceptionsParameter {
     exceptions: Option<Parsed<bool>>,
 }
 
+/// Takes the parameters that select sites, periods and a variable.
+pub(super) async fn take_request(
+    gateway: &Arc<Gateway>,
+    parameters: &mut Parameters,
+) -> ApiResult<(RowSelection, Vec<String>, TotalsRequest, TimeZone)> {
+    let mut sites = parameters.clone().take_all("site");
+    if sites.is_empty() || !parameters.take_all("sensor").is_empty() {
+        return Err(ApiError::invalid(
+            "totals are of sites: expected site, and no sensor",
+        ));
+    }
+    sites.sort();
+    sites.dedup();
+    let selection = RowSelection::resolve(gateway, parameters).await?;
+    let sites = selection.select_whole_sites(sites)?;
+    let variable = (selection.series.variables.first().cloned())
+        .ok_or_else(|| ApiError::invalid("variable is required"))?;
+    let options = take_totals_options(parameters, variable)?;
+    let registry = &selection.catalog.registry;
+    let zone = take_time_zone(parameters, registry)?;
+    let request = (options.resolve(registry, &sites, selection.range_ms.clone(), &zone))
+        .map_err(reject_request)?;
+    Ok((selection, sites, request, zone))
+}
+
 /// The volume that passed each site
 ///
 /// Needs `site` and `variable`. The format is `csv` or `jsonl`.
@@ -63,21 +89,7 @@ pub async fn get_totals(
     State(gateway): State<Arc<Gateway>>,
     mut parameters: Parameters,
 ) -> ApiResult {
-    let mut sites = parameters.clone().take_all("site");
-    if sites.is_empty() || !parameters.take_all("sensor").is_empty() {
-        return Err(ApiError::invalid(
-            "totals are of sites: expected site, and no sensor",
-        ));
-    }
-    sites.sort();
-    sites.dedup();
-    let selection = RowSelection::resolve(&gateway, &mut parameters).await?;
-    let sites = selection.select_whole_sites(sites)?;
-    let variable = (selection.series.variables.first().cloned())
-        .ok_or_else(|| ApiError::invalid("variable is required"))?;
-    let options = take_totals_options(&mut parameters, variable)?;
-    let registry = &selection.catalog.registry;
-    let zone = take_time_zone(&mut parameters, registry)?;
+    let (selection, sites, request, zone) = take_request(&gateway, &mut parameters).await?;
     let TextFormatParameter { format } = parameters.take_fields()?;
     let ExceptionsParameter { exceptions } = parameters.take_fields()?;
     let format_totals = match (format, exceptions.is_some_and(|Parsed(value)| value)) {
@@ -87,8 +99,6 @@ pub async fn get_totals(
         (TextFormat::Jsonl, true) => format_exceptions_json_lines,
     };
     parameters.reject_unknown()?;
-    let request = (options.resolve(registry, &sites, selection.range_ms.clone(), &zone))
-        .map_err(reject_request)?;
     let _permit = selection.acquire_permit(&gateway).await?;
     let (mut totals, mut attestation) = (Vec::new(), selection.attestation);
     for site in &sites {

@@ -192,9 +192,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let destination = std::path::absolute(output)?.display().to_string();
     let entry = ExhibitEntry::new(&request.header, &findings, destination, get_wall_time_ms());
     if arguments.source.root.is_none()
-        && let Err(error) = open_list().and_then(|list| list.add_entry(&entry))
+        && let Err(error) = open_list().and_then(|list| list.add_entry(&entry, output))
     {
-        tracing::warn!("`pastnet declare` will not name this exhibit: {error:#}");
+        tracing::warn!(
+            "`pastnet declare` may not name this exhibit, and `pastnet replace-station` may void its signatures: {error:#}"
+        );
     }
     writeln!(
         io::stdout(),
@@ -202,6 +204,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         findings.count_rows(),
         output.display()
     )?;
+    eprintln!("`pastnet verify --details FILE` generates the exhibit's charts and calculations.");
     let objections = findings.list_missing_proofs();
     if !objections.is_empty() {
         let remedy = match arguments.source.archive {

@@ -9,8 +9,8 @@ use clap::{ArgGroup, ValueEnum};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Registry;
 use pastnet_exhibit::{
-    TotalsOptions, compute_archived_totals, compute_totals, find_archive_extent, refresh_sites,
-    resolve_time_zone,
+    EvidenceSource, TotalsOptions, Voided, compute_archived_totals, compute_totals,
+    find_archive_extent, refresh_sites, resolve_time_zone,
 };
 use pastnet_verify::UtcOffsets;
 use pastnet_verify::totals::{
@@ -140,6 +140,11 @@ impl Arguments {
             .map(|time| time.resolve_ms(zone_name))
             .transpose())
         .map_err(anyhow::Error::msg)?;
+        print_voided(
+            &EvidenceSource::Archive(&archive, &registry)
+                .list_voided(&sites, &request)
+                .await?,
+        );
         let totals = compute_archived_totals(&archive, registry, &sites, &request).await?;
         // The pages of the totals are complete until the end of the range, and name the records until then.
         let proven_ms = extent.as_of_ms.max(request.get_range_ms().end);
@@ -171,10 +176,11 @@ impl Arguments {
         let sites = (self.sites).list_sites(&connection.try_refresh_all_cells())?;
         let registry = runtime.block_on(refresh_sites(client, &sites))?;
         let (request, offsets) = self.resolve(&registry, &sites, u64::MAX)?;
-        Ok((
-            runtime.block_on(compute_totals(client, &sites, &request))?,
-            offsets,
-        ))
+        let totals = runtime.block_on(compute_totals(client, &sites, &request))?;
+        print_voided(
+            &runtime.block_on(EvidenceSource::Stations(client).list_voided(&sites, &request))?,
+        );
+        Ok((totals, offsets))
     }
 }
 
@@ -199,6 +205,15 @@ fn describe_exception(kind: ExceptionKind) -> &'static str {
         ExceptionKind::FlowBeforeReset => {
             "the flow between the last reading and the scheduled reset is unknown"
         }
+    }
+}
+
+fn print_voided(Voided { devices, records }: &Voided) {
+    for device in devices {
+        eprintln!("Voided by a revocation, and not in the total: {device}.");
+    }
+    for record in records {
+        eprintln!("Voided by a revocation, and without effect: {record}.");
     }
 }
 

@@ -15,6 +15,7 @@ mod selection;
 mod sensor_things;
 mod series_records;
 mod totals;
+mod voided;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};

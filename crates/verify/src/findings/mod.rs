@@ -28,7 +28,7 @@ use crate::record_status::{ListedIds, RecordStatus, list_record_statuses};
 use crate::records_file::collect_listed_ids;
 use crate::renewal::find_voided_range;
 use crate::totals::SiteTotals;
-use crate::{Header, LabelChange, OtherRatingTotals, TotalChange};
+use crate::{Header, LabelChange, OtherRatingTotals, TotalChange, VoidedDevice};
 
 /// Why an omission cannot be excluded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -91,6 +91,8 @@ pub struct Findings {
     pub corrections: BTreeSet<String>,
     /// The evidence that a range, a total or a site depends on and that the exhibit lacks.
     pub missing_evidence: Vec<String>,
+    /// The devices of the exhibit's sites whose definitions are void.
+    pub voided_devices: Vec<VoidedDevice>,
     /// The rows that ratings derive. The other row counts do not include them.
     pub derived_row_count: u64,
     pub sensors: Vec<SensorFindings>,
@@ -284,6 +286,7 @@ impl<'a> FindingsBuilder<'a> {
             corrections: BTreeSet::new(),
             missing_evidence: Vec::new(),
             listed_record_ids: collect_listed_ids(registry, &header.record_pages),
+            voided_devices: Vec::new(),
             derived_row_count: 0,
             totals: Vec::new(),
             legacy_explanations: BTreeMap::new(),

@@ -21,7 +21,7 @@ use crate::findings::Incompleteness;
 use crate::legacy::totals::CounterExplanation;
 use crate::totals::ranges::collect_ranges;
 use crate::totals::{Explanation, SiteTotals, format_sum, format_unannotated_sum};
-use crate::{Findings, Header, RecordStatus, SensorFindings, Stretch};
+use crate::{Findings, Header, RecordStatus, SensorFindings, Stretch, VoidedDevice};
 
 /// The coordinates of a figure's marks run from 0 to this.
 const FIGURE_SIZE: u64 = 1000;
@@ -70,6 +70,7 @@ pub(super) struct Facts<'a> {
     unlisted_other_records: &'a BTreeSet<String>,
     /// The last start of a range that begins after both the period and its sensor's installation.
     late_start_ms: Option<u64>,
+    voided_devices: &'a [VoidedDevice],
 }
 
 #[derive(Serialize)]
@@ -446,6 +447,7 @@ pub(super) fn collect_facts<'a>(
         record_statuses: &findings.record_statuses,
         stations: stations.collect(),
         unlisted_other_records: &findings.unlisted_records,
+        voided_devices: &findings.voided_devices,
         late_start_ms: findings.find_late_sensor().map(|sensor| sensor.from_ms),
     }
 }

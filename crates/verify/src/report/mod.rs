@@ -1,15 +1,17 @@
-//! Presents findings to people: as text for a terminal and as the exhibit's printable report.
+//! Presents findings to people: as text for a terminal, as the exhibit's report, and as its details.
 //!
-//! An exhibit encloses the template of its report, and a verifier renders that template again if
-//! its hash is a released one. So the wording and layout can change in any release, and a changed
-//! report is still detected. The facts and the filters that templates use are part of the exhibit
-//! format: they can gain members, and no existing one may change.
+//! The report is short and specified to the byte, so that every verifier can check it. The details, with
+//! their charts, are no part of an exhibit: the recipient's verifier generates them.
+//!
+//! Exhibits of versions 2 to 5 enclose a template of the details as their report, which is rendered again
+//! if its hash is a released one. So the facts and the filters can gain members, and no existing one may change.
 
 mod buckets;
 mod facts;
 mod misstatements;
 mod period_facts;
 mod series_facts;
+mod summary;
 mod text;
 
 use anyhow::Result;
@@ -19,12 +21,12 @@ use pastnet_evidence::Registry;
 use sha2::{Digest, Sha256};
 
 pub(crate) use buckets::{Extent, MAX_PLOTTED_SENSORS, Plot, Plots};
+pub(crate) use summary::TEMPLATE;
 pub(crate) use text::shorten_list;
 
 use crate::{Findings, Header};
 
-/// The template of new exhibits.
-pub(crate) const TEMPLATE: &str = include_str!("report.template");
+pub(crate) const DETAILS_TEMPLATE: &str = include_str!("details.template");
 /// A line for every template that has been released: its SHA-256 hash and its exhibit version.
 const RELEASED_TEMPLATES: &str = include_str!("released-templates.txt");
 
@@ -69,6 +71,9 @@ pub(crate) fn render_report(
     findings: &Findings,
     plots: &Plots,
 ) -> Result<String> {
+    if template == TEMPLATE {
+        return summary::render_summary(registry, header, findings);
+    }
     let mut environment = Environment::new();
     environment.set_auto_escape_callback(|_| AutoEscape::Html);
     environment.set_undefined_behavior(UndefinedBehavior::Strict);
@@ -114,6 +119,13 @@ mod tests {
             "add {} to released-templates.txt",
             hex::encode(Sha256::digest(TEMPLATE))
         );
+    }
+
+    #[test]
+    fn specification_and_second_verifier_have_the_hash_of_the_template() {
+        let hash = hex::encode(Sha256::digest(TEMPLATE));
+        assert!(include_str!("../../../../docs/report-format.md").contains(&hash));
+        assert!(include_str!("../../../../verifier/exhibit_report.py").contains(&hash));
     }
 
     #[test]

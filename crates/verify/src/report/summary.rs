@@ -1,0 +1,278 @@
+//! Renders `report.html` of exhibit version 6, which `docs/report-format.md` specifies to the byte.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result};
+use pastnet_evidence::{Record, Registry, SeriesEffect, get_period_start_ms};
+use pastnet_totals::{SiteTotals, TotalKind};
+
+use crate::series_records::{get_applied_range_ms, get_effect_name};
+use crate::{Findings, Header, InactiveCause, SensorFindings};
+
+pub(crate) const TEMPLATE: &str = include_str!("summary.template");
+
+type Row = BTreeMap<&'static str, String>;
+
+/// Builds a [`Row`] from `name = value` pairs.
+macro_rules! create_row {
+    ($($name:ident = $value:expr),* $(,)?) => {
+        Row::from([$((stringify!($name), $value.to_string())),*])
+    };
+}
+
+/// The values and the lists that the template names.
+struct Facts {
+    values: Row,
+    lists: BTreeMap<&'static str, Vec<Row>>,
+}
+
+fn escape_html(text: &str) -> String {
+    let entities = [
+        ('&', "&amp;"),
+        ('<', "&lt;"),
+        ('>', "&gt;"),
+        ('"', "&quot;"),
+    ];
+    (entities.iter()).fold(text.to_owned(), |text, (from, to)| text.replace(*from, to))
+}
+
+impl Facts {
+    fn is_present(&self, name: &str) -> bool {
+        self.lists.get(name).is_some_and(|rows| !rows.is_empty())
+            || self.values.get(name).is_some_and(|value| !value.is_empty())
+    }
+
+    fn render_template(&self, template: &str) -> Option<String> {
+        let (mut output, one_row) = (String::new(), [Row::new()]);
+        for line in template.split_inclusive('\n') {
+            let (selector, text) = line.split_once('|')?;
+            let rows = match selector.split_at_checked(1) {
+                None => &one_row[..],
+                Some(("?", name)) => &one_row[..usize::from(self.is_present(name))],
+                Some(("!", name)) => &one_row[..usize::from(!self.is_present(name))],
+                Some(_) => self.lists.get(selector)?,
+            };
+            for row in rows {
+                let mut parts = text.split("{{");
+                output += parts.next()?;
+                for part in parts {
+                    let (name, rest) = part.split_once("}}")?;
+                    output += &escape_html(row.get(name).or(self.values.get(name))?);
+                    output += rest;
+                }
+            }
+        }
+        Some(output)
+    }
+}
+
+/// Returns the number of the period's rows of `sensors` by reason, which is empty for a verified row.
+fn count_period_rows(sensors: &[SensorFindings]) -> BTreeMap<&'static str, u64> {
+    let mut counts = BTreeMap::from([("", 0)]);
+    let site_counts = sensors
+        .iter()
+        .flat_map(|it| it.period_rows.counts_by_site.values());
+    for (reason, count) in site_counts
+        .flat_map(|it| &it.by_reason)
+        .filter(|(_, count)| **count > 0)
+    {
+        *counts.entry(*reason).or_default() += count;
+    }
+    counts
+}
+
+fn describe_totals(totals: &SiteTotals) -> Row {
+    let whole = &totals.whole;
+    let format_number = |number: &Option<String>| number.clone().unwrap_or("none".to_owned());
+    create_row! {
+        site = totals.site,
+        variable = totals.variable,
+        unit = totals.unit,
+        total = format_number(&whole.total),
+        total_max = format_number(&whole.total_max),
+        exception_count = whole.exception_count,
+        estimated = format_number(&whole.estimated),
+        total_without_annotations = format_number(&whole.total_without_annotations),
+        peak_flow = format_number(&whole.peak_flow),
+        coverage = whole.coverage,
+    }
+}
+
+/// Lists, by id, the series records that concern a range of the exhibit, without effective withdrawals.
+fn list_series_records(registry: &Registry, findings: &Findings) -> Vec<Row> {
+    let statuses = findings.record_statuses.iter();
+    let causes =
+        BTreeMap::from_iter(statuses.filter_map(|it| Some((&it.id, it.inactive_cause.as_ref()?))));
+    let describe_record = |sensor, record: &Record| {
+        let entry = record.get_series_entry()?;
+        let subject = match entry.effect {
+            SeriesEffect::Withdrawal(_) if registry.is_record_effective(record) => return None,
+            SeriesEffect::Withdrawal(id) => {
+                registry.get_series_target(registry.get_record(&id)?)?.entry
+            }
+            _ => entry,
+        };
+        get_applied_range_ms(subject, sensor)?;
+        let id = hex::encode(record.id());
+        let row = create_row! {
+            id = id[..12],
+            kind = get_effect_name(&entry.effect),
+            site = subject.site,
+            variable = subject.variable,
+            reason = entry.reason,
+            state = match causes.get(&id) {
+                None => "in force",
+                Some(InactiveCause::Revoked { .. }) => "void",
+                Some(_) => "withdrawn or without effect",
+            },
+        };
+        Some((id, row))
+    };
+    let mut rows = BTreeMap::new();
+    for sensor in &findings.sensors {
+        let records = registry.list_series_history(sensor.id).into_iter();
+        rows.extend(records.filter_map(|record| describe_record(sensor, record)));
+    }
+    rows.into_values().collect()
+}
+
+fn collect_lists(
+    registry: &Registry,
+    header: &Header,
+    findings: &Findings,
+) -> BTreeMap<&'static str, Vec<Row>> {
+    let format_time = |time_ms| format_time(header, time_ms);
+    let list_sensors = |describe: &dyn Fn(&SensorFindings) -> Option<Row>| {
+        Vec::from_iter(findings.sensors.iter().filter_map(|sensor| {
+            let mut row = describe(sensor)?;
+            row.insert("sensor", sensor.sensor.clone());
+            Some(row)
+        }))
+    };
+    let describe_device = |sensor: &SensorFindings| {
+        let counts = count_period_rows(std::slice::from_ref(sensor));
+        Some(create_row! {
+            sites = sensor.range_sites.join(", "),
+            from = format_time(sensor.from_ms),
+            until = format_time(sensor.complete_until_ms),
+            verified = counts[""],
+            unverified = counts.values().sum::<u64>() - counts[""],
+        })
+    };
+    let describe_amendments = |sensor: &SensorFindings| {
+        let is_applied = |record: &&Record| {
+            registry.is_record_effective(record)
+                && registry
+                    .get_stored_time_ms(record, sensor.id.cell())
+                    .is_some()
+        };
+        let count = registry
+            .list_amendments(sensor.id)
+            .iter()
+            .filter(is_applied)
+            .count();
+        (count > 0).then(|| create_row!(count = count))
+    };
+    let members = (findings.sensors.iter().map(|sensor| sensor.id.cell())).flat_map(|cell| {
+        registry
+            .list_tenures(cell)
+            .iter()
+            .map(move |it| (cell, it.station))
+    });
+    let stations = BTreeSet::from_iter(members)
+        .into_iter()
+        .filter_map(|(cell, station)| {
+            let from = format_time(get_period_start_ms(registry.get_capture_period(station)?));
+            Some(create_row!(cell = cell.0, station = station.0, from = from))
+        });
+    let voided_devices = findings.voided_devices.iter().map(|device| {
+        let mut row = create_row!(site = device.site, id = device.id.0, volume = device.volume);
+        if let Some((name, record_id)) = device.name.as_ref().zip(device.record_id.as_ref()) {
+            row.extend(create_row!(name = name, record_id = record_id[..12]));
+        }
+        row
+    });
+    let (voided_devices, unknown_devices) =
+        voided_devices.partition(|row| row.contains_key("name"));
+    let reasons = count_period_rows(&findings.sensors).into_iter().skip(1);
+    let records = list_series_records(registry, findings);
+    BTreeMap::from([
+        (
+            "sites",
+            Vec::from_iter(header.sites.iter().map(|site| create_row!(site = site))),
+        ),
+        (
+            "totals",
+            findings.totals.iter().map(describe_totals).collect(),
+        ),
+        ("devices", list_sensors(&describe_device)),
+        (
+            "compromises",
+            list_sensors(&|it| Some(create_row!(from = format_time(it.compromise_time_ms?)))),
+        ),
+        (
+            "off_schedule",
+            list_sensors(&|it| Some(create_row!(count = it.off_schedule.as_ref()?.row_count))),
+        ),
+        ("amended", list_sensors(&describe_amendments)),
+        ("stations", stations.collect()),
+        (
+            "reasons",
+            Vec::from_iter(
+                reasons.map(|(reason, count)| create_row!(reason = reason, count = count)),
+            ),
+        ),
+        ("voided_devices", voided_devices),
+        ("unknown_devices", unknown_devices),
+        (
+            "voided_records",
+            Vec::from_iter(records.iter().filter(|row| row["state"] == "void").cloned()),
+        ),
+        ("records", records),
+    ])
+}
+
+fn format_time(header: &Header, time_ms: u64) -> String {
+    match time_ms {
+        0 => "the beginning".to_owned(),
+        _ => header.time_zone.format_time(time_ms),
+    }
+}
+
+/// Returns the report of the exhibit with `findings`.
+pub(crate) fn render_summary(
+    registry: &Registry,
+    header: &Header,
+    findings: &Findings,
+) -> Result<String> {
+    let (counts, parameters) = (count_period_rows(&findings.sensors), registry.parameters());
+    let period_ms = (header.totals.as_ref()).map_or(0..0, |totals| totals.get_range_ms());
+    let kind = header.totals.as_ref().map(|totals| totals.kind);
+    let format_flag = |is_set: bool| if is_set { "yes" } else { "" };
+    let values = create_row! {
+        exhibit_id = findings.exhibit_id,
+        fingerprint = findings.root_fingerprint,
+        case_reference = header.case_reference,
+        preparer = header.preparer,
+        fingerprint_source = header.fingerprint_source,
+        verifier_source = header.verifier_source,
+        n = parameters.quorum.slot_count(),
+        q = parameters.quorum.size(),
+        k = parameters.quorum.k,
+        retention_h = parameters.witness_retention_ms.div_ceil(3_600_000),
+        as_of = format_time(header, findings.as_of_ms),
+        declarations_as_of = format_time(header, findings.declarations_as_of_ms),
+        period_from = format_time(header, period_ms.start),
+        period_to = format_time(header, period_ms.end),
+        verified = counts[""],
+        row_count = counts.values().sum::<u64>(),
+        all_verified = findings.anchors.verified_row_count,
+        timestamped = findings.anchors.claimed_row_count,
+        is_rate = format_flag(kind == Some(TotalKind::Rate)),
+        is_counter = format_flag(kind == Some(TotalKind::Counter)),
+        voided = format_flag(!findings.voided_devices.is_empty()),
+    };
+    let lists = collect_lists(registry, header, findings);
+    (Facts { values, lists }.render_template(TEMPLATE))
+        .context("the report's template names an unknown fact")
+}
