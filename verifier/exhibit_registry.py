@@ -650,6 +650,17 @@ class Registry:
         spans = self.list_spans(sensor, True, is_version_4)
         return spans[bisect_right(spans, timestamp_ms, key=lambda span: span.from_ms) - 1]
 
+    def find_site_extent(self, sensor: int, site: str) -> range:
+        """Returns the timestamps from the first to the last at which sensor has site."""
+        versions = self.list_versions(sensor)
+        ends_ms = [from_ms for from_ms, _ in versions[1:]] + [NEVER]
+        stays = [
+            (item[0], end)
+            for item, end in zip(versions, ends_ms, strict=False)
+            if item[1].site == site
+        ]
+        return range(stays[0][0], stays[-1][1]) if stays else range(0)
+
     def is_cancelled(self, sensor: int) -> bool:
         """Returns whether the latest root-signed entry of sensor is a disclosed null."""
         entries = [

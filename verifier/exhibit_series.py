@@ -223,7 +223,7 @@ class SeriesEntry:
     def __init__(self, record_id: str, value: JsonValue) -> None:
         keys = "site", "variable", "reason", "from_ms", "to_ms", "effect"
         *texts, from_ms, to_ms, effect = get_members(value, *keys)
-        self.record_id = record_id
+        self.record_id, self.value = record_id, value
         self.site, self.variable, self.reason = map(get_text, texts)
         self.unit: str | None = None  # Of a shift or an offset, if its record states one.
         self.from_ms = get_integer(from_ms)

@@ -36,7 +36,7 @@ from exhibit_encoding import (
 from exhibit_frozen_counter import Counter, CounterReading, MeterChange, compute_margin_ms
 from exhibit_registry import Registry
 from exhibit_series import Channel, SeriesEntry
-from exhibit_sites import Sensor
+from exhibit_sites import Sensor, list_withdrawn_ids
 from exhibit_units import VOLUMES, find_spellings, parse_rate
 
 TOTAL_COLUMNS = "site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps"
@@ -342,6 +342,36 @@ class SiteTotals:
         if is_annotated and any(map(registry.list_series, sensors)):
             self.unannotated = SiteTotals(registry, site, request, version, is_annotated=False)
 
+    def has_only_missed_withdrawals(self, retired: int, sensor: int) -> bool:
+        """Returns whether retired has the records of sensor, and some withdrawn since for that."""
+        registry, stored = self.registry, self.registry.list_stored_series(sensor)
+        times_ms = {
+            record.id: stored_ms
+            for kind in ("series", "site_series")
+            for cell in {retired >> 20, sensor >> 20}
+            for stored_ms, record in registry.list_stored(kind, cell)
+        }
+        withdrawn_ids = list_withdrawn_ids(stored)
+        withdrawals = [
+            (
+                registry.series_targets[item.entry.effect].entry.value,
+                times_ms.get(item.entry.record_id, 0),
+            )
+            for item in stored
+            if item.entry.kind == "withdrawal" and item.entry.effect in withdrawn_ids
+        ]
+        own = registry.list_series(retired)
+        remaining = [
+            item.value
+            for item in own
+            if not any(
+                value == item.value and stored_ms > times_ms.get(item.record_id, NEVER)
+                for value, stored_ms in withdrawals
+            )
+        ]
+        expected = [item.value for item in registry.list_series(sensor)]
+        return len(remaining) < len(own) and remaining == expected
+
     def describe_unequal_adjustments(self) -> str | None:
         """Describes a device in service whose series records differ from another device's."""
         for device, other in permutations(self.devices, 2):
@@ -356,7 +386,12 @@ class SiteTotals:
                     span.channel.rating.variable if span.channel.rating else None
                     for span in (first, second)
                 }
-                if len(stages) == 1 and not first.channel.has_same_effect(second.channel):
+                if len(stages) > 1 or first.channel.has_same_effect(second.channel):
+                    continue
+                is_retired = not measure_intervals(other.service, time_ms, time_ms + 1)
+                if not (
+                    is_retired and self.has_only_missed_withdrawals(other.sensor, device.sensor)
+                ):
                     return (
                         f"the sensors {device.name!r} and {other.name!r} of site {self.site!r} "
                         f"have different ratings, shifts or annotations at {format_time(time_ms)}"

@@ -66,7 +66,7 @@ from exhibit_verdicts import Evaluation, Page, Quorum, Verdict, compute_clock_er
 from exhibit_voided import VoidedDevice, VoidedDevices, create_whole_totals
 
 MAX_BYTES = 256 << 20  # Of a line of evidence, and of any other file but readings.csv.
-MAX_HOME_LAG_MS = 2 * HOUR_MS
+MAX_PAGE_LAG_MS = 2 * HOUR_MS
 FILES = ["evidence.jsonl", "exhibit.json", "readings.csv", "registry.txt", "report.html"]
 VERSION_2_FILES = ["report.template", "verify_exhibit.py", "exhibit-format.md"]
 VERSION_2_FILES += ["evidence-format.md", "verdicts.md"]
@@ -217,6 +217,11 @@ class ExhibitFiles:
         return hasher.digest()
 
 
+def intersect_ranges(left: range, right: range) -> range:
+    start = max(left.start, right.start)
+    return range(start, max(start, min(left.stop, right.stop)))
+
+
 class Exhibit:
     """An exhibit's claim and records. Raises ValueError if they are invalid."""
 
@@ -266,8 +271,18 @@ class Exhibit:
             request = request | {"kind": kind if self.version > 3 else "rate"}
         require(len(set(sites)) == len(sites), "a site is named twice")
         require(sites or request is None, "totals need a site")
+        start_ms = min(item.start for item in self.ranges.values())
+        self.period = range(start_ms, max(item.stop for item in self.ranges.values()))
+        # The devices of sites whose evidence may lack the time that they were at other sites.
+        self.moved_devices = [
+            (site, sensor)
+            for site in (sites if self.version > 5 else [])
+            for sensor in self.registry.list_devices(site)
+            if self.registry.find_site_extent(sensor, site) != range(NEVER)
+            and self.registry.find_sensor(sensor).installed_at_ms < self.period.stop
+        ]
         for site in sites:
-            self.check_site(self.registry, site, max(item.stop for item in self.ranges.values()))
+            self.check_site(self.registry, site, self.period.stop)
         self.totals = [
             SiteTotals(self.registry, site, request, self.version) for site in sites if request
         ]
@@ -284,11 +299,17 @@ class Exhibit:
                 self.warnings.add(f"{difference}; use a new exhibit")
             for device in totals.devices:
                 sensor, needed = device.sensor, device.needed
-                covered = self.ranges.get(sensor, range(0))
+                extent = self.registry.find_site_extent(sensor, totals.site)
+                extent = extent if self.version > 5 else range(NEVER)
+                margin_end_ms = min(needed.stop + device.hold_ms + DAY_MS, extent.stop)
+                needed, covered = (
+                    intersect_ranges(needed, extent),
+                    self.ranges.get(sensor, range(0)),
+                )
                 from_ms = max(needed.start, self.registry.find_sensor(sensor).installed_at_ms)
                 is_covered = covered.start <= from_ms and needed.stop <= covered.stop
                 require(is_covered or from_ms >= needed.stop, "the totals lack their evidence")
-                is_cut = covered.stop < needed.stop + device.hold_ms + DAY_MS
+                is_cut = covered.stop < margin_end_ms
                 if totals.is_counter and from_ms < needed.stop and is_cut:
                     self.warnings.add(f"the evidence of counter {device.name!r} lacks its margin")
         if 1 < self.version < 5:
@@ -308,7 +329,14 @@ class Exhibit:
     def check_site(self, registry: Registry, site: str, until_ms: int) -> None:
         for sensor in registry.list_devices(site):
             is_later = registry.find_sensor(sensor).installed_at_ms >= until_ms
-            require(is_later or sensor in self.ranges, f"a device of site {site!r} is left out")
+            stay = intersect_ranges(
+                registry.find_site_extent(sensor, site), range(self.period.start, until_ms)
+            )
+            is_elsewhere = not stay and any(sensor == item for _, item in self.moved_devices)
+            require(
+                is_later or is_elsewhere or sensor in self.ranges,
+                f"a device of site {site!r} is left out",
+            )
 
     def read_pages(self) -> Iterator[Page]:
         """Yields the verified pages, which must tile the ranges."""
@@ -581,7 +609,7 @@ def list_unconfirmed_ids(
     revocation_ids = {item.value["key"]: {item.id} for item in revocations}
     for entry, subject in list_concerned_records(registry, sensor, times_ms):
         home = sensor if subject.home is None else subject.home
-        attesting_ids = attestation_ids[home >> 20, entry.record_id]
+        attesting_ids = attestation_ids[registry.get_series_cell(entry.record_id), entry.record_id]
         signer = registry.records[entry.record_id].signer
         groups = {entry.record_id}, attesting_ids, revocation_ids.get(signer)
         if attesting_ids and any(
@@ -591,20 +619,41 @@ def list_unconfirmed_ids(
             yield entry.record_id
 
 
-def list_home_times(exhibit: Exhibit, as_of_times: dict[int, list[int]]) -> Iterator[int]:
-    """Yields the as-of time of each remote home, and warns of missing or old pages."""
+def list_dependency_times(exhibit: Exhibit, as_of_times: dict[int, list[int]]) -> Iterator[int]:
+    """Yields the as-of time of each remote home and moved device. Warns of missing or old pages."""
     trusted = [item for item in exhibit.record_pages if item.is_trusted(exhibit.registry)]
-    for sensor, until_ms in exhibit.complete_times.items():
-        for home in exhibit.registry.list_remote_homes(sensor):
-            times_ms = [item.as_of_ms for item in trusted if item.sensor == home]
-            as_of_ms = max(times_ms + as_of_times.get(home, []), default=None)
-            if as_of_ms is not None and as_of_ms + MAX_HOME_LAG_MS >= until_ms:
-                yield as_of_ms
-            else:
-                exhibit.warnings.add(
-                    f"the summaries of device {home} are missing or old, so ratings or annotations "
-                    "that are stored under it may be left out; use a new exhibit"
-                )
+    dependencies = [
+        (home, until_ms)
+        for sensor, until_ms in exhibit.complete_times.items()
+        for home in exhibit.registry.list_remote_homes(sensor)
+    ]
+    end_ms = max(exhibit.complete_times.values())
+    for sensor, until_ms in dependencies + [(item, end_ms) for _, item in exhibit.moved_devices]:
+        times_ms = [item.as_of_ms for item in trusted if item.sensor == sensor]
+        as_of_ms = max(times_ms + as_of_times.get(sensor, []), default=None)
+        if as_of_ms is not None and as_of_ms + MAX_PAGE_LAG_MS >= until_ms:
+            yield as_of_ms
+        else:
+            exhibit.warnings.add(
+                f"a site depends on the records of device {sensor}, whose summaries are missing or "
+                "old; use a new exhibit"
+            )
+
+
+def check_moved_devices(
+    exhibit: Exhibit, newer: Registry, listed_ids: dict[int, set[str]]
+) -> Iterator[str]:
+    """Describes each moved device whose time at its site is unconfirmed, or longer under newer."""
+    for site, sensor in exhibit.moved_devices:
+        if sensor in exhibit.ranges:
+            extents = (item.find_site_extent(sensor, site) for item in (exhibit.registry, newer))
+            old, new = (intersect_ranges(item, exhibit.period) for item in extents)
+            if new and intersect_ranges(old, new) != new:
+                yield f"under the newer records, device {sensor} was at site {site!r} for longer"
+            continue
+        for _, record in exhibit.registry.list_stored("amendment", sensor >> 20):
+            if sensor in record.value["sensors"] and record.id not in listed_ids[sensor]:
+                yield f"no summaries confirm that device {sensor} was not at site {site!r}"
 
 
 def find_effect_start(registry: Registry, record: Record, sensor: int) -> int:
@@ -684,10 +733,10 @@ def list_record_states(registry: Registry, sensor: int, times_ms: range) -> Iter
             cause = REVOKED
         elif record_id not in stored_ids:
             cause = "the cell has not attested its stored time"
-        elif record_id in withdrawn_ids:
+        elif entry.kind != "withdrawal" and record_id in withdrawn_ids:
             cause = "it was withdrawn"
         elif entry.kind != "withdrawal" and record_id not in in_force_ids:
-            cause = "an earlier record applies instead"
+            cause = "the earlier record applies instead"
         else:
             cause = ""
         kind = {"exclude": "exclusion", "meter_change": "meter change"}.get(entry.kind, entry.kind)
@@ -759,6 +808,7 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
                 recalculation.add_page(page.sensor, page.range, page.as_of_ms, readings)
     exhibit.verify_totals()
     warnings.update(filter(None, (item.describe_lacking_readings() for item in exhibit.totals)))
+    warnings.update(check_moved_devices(exhibit, newer, listed_ids))
     quorums = [Quorum(page, newer) for _, pages, _ in files for page in pages]
     quorums = [quorum for quorum in quorums if quorum.is_trusted(newer)]
     if is_superseded:
@@ -803,9 +853,9 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
         require(exhibit.ranges.keys() & newer.list_devices(site), f"site {site!r} is not included")
         if exhibit.version == 1:
             warnings.add("a version 1 exhibit cannot prove that it has every device of a site")
-    home_times_ms = list(list_home_times(exhibit, as_of_times))
-    proven_ms = min([*map(min, as_of_times.values()), *home_times_ms])
-    declarations_ms = min([*map(max, as_of_times.values()), *home_times_ms])
+    dependency_times_ms = list(list_dependency_times(exhibit, as_of_times))
+    proven_ms = min([*map(min, as_of_times.values()), *dependency_times_ms])
+    declarations_ms = min([*map(max, as_of_times.values()), *dependency_times_ms])
     voided = VoidedDevices(exhibit.registry, exhibit.records, exhibit.claim, proven_ms).devices
     for device in voided:
         print(f"Voided, and in no row or total: {device}")

@@ -90,10 +90,10 @@ pub async fn export_exhibit(
         plan.cover_totals(&compute_totals(client, &plan.header.sites, counter).await?);
     }
     let mut exporter = Exporter::create(tokens, &plan, output_directory)?;
-    for sensors in &plan.sensor_groups {
+    for (sensors, range_ms) in plan.list_reads() {
         let query = Query {
             keep_evidence: true,
-            ..Query::new(sensors.clone(), plan.range_ms.start, plan.range_ms.end)
+            ..Query::new(sensors.to_vec(), range_ms.start, range_ms.end)
         };
         let mut pages = client.read(query);
         while let Some(page) = read_quorum_page(client, &mut pages).await? {
@@ -141,13 +141,15 @@ pub async fn export_archived_exhibit(
         &plan,
         output_directory,
     )?;
-    let cell_groups = (plan.sensor_groups.iter())
-        .flat_map(|sensors| sensors.chunk_by(|first, second| first.cell() == second.cell()));
-    for sensors in Vec::from_iter(
-        cell_groups.flat_map(|sensors| sensors.chunks(SensorReader::MAX_SENSOR_COUNT)),
-    ) {
+    let mut reads = Vec::new();
+    for (sensors, range_ms) in plan.list_reads() {
+        let cells = sensors.chunk_by(|first, second| first.cell() == second.cell());
+        let chunks = cells.flat_map(|sensors| sensors.chunks(SensorReader::MAX_SENSOR_COUNT));
+        reads.extend(chunks.map(|sensors| (sensors, range_ms.clone())));
+    }
+    for (sensors, range_ms) in reads {
         let mut reader =
-            SensorReader::open(archive, sensors[0].cell(), sensors, plan.range_ms.clone()).await?;
+            SensorReader::open(archive, sensors[0].cell(), sensors, range_ms.clone()).await?;
         reader.prefer_checkpoints_before_recoveries(registry.clone());
         let mut uncovered_sensors: BTreeSet<&SensorId> = sensors.iter().collect();
         while let Some(evidence) = reader.read_next().await? {
@@ -163,7 +165,7 @@ pub async fn export_archived_exhibit(
             .filter_map(|id| registry.get_sensor(*id))
         {
             ensure!(
-                sensor.installed_at_ms >= plan.range_ms.end,
+                sensor.installed_at_ms >= range_ms.end,
                 "the archive has no checkpoint of sensor {:?} in the requested range",
                 sensor.name
             );

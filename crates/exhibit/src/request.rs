@@ -120,9 +120,24 @@ pub(crate) struct Plan {
     pub may_disclose: bool,
     /// In the order of the pages. Each group ascends.
     pub sensor_groups: Vec<Vec<SensorId>>,
+    /// For each device that has also been at other sites, the time from its first to its last at those of `header`.
+    site_extents_ms: BTreeMap<SensorId, Range<u64>>,
 }
 
 impl Plan {
+    /// Splits the groups by the range that is read of their sensors, and leaves out those without one.
+    pub fn list_reads(&self) -> Vec<(&[SensorId], Range<u64>)> {
+        let get_range_ms = |sensor: &SensorId| {
+            let extent_ms = self.site_extents_ms.get(sensor).unwrap_or(&self.range_ms);
+            self.range_ms.start.max(extent_ms.start)..self.range_ms.end.min(extent_ms.end)
+        };
+        let runs = (self.sensor_groups.iter()).flat_map(|sensors| {
+            sensors.chunk_by(|left, right| get_range_ms(left) == get_range_ms(right))
+        });
+        let reads = runs.map(|sensors| (sensors, get_range_ms(&sensors[0])));
+        reads.filter(|(_, range_ms)| !range_ms.is_empty()).collect()
+    }
+
     /// Returns the request of a counter's totals, which decide how far around them the evidence must reach.
     pub fn get_counter_request(&self) -> Option<&TotalsRequest> {
         (self.header.totals.as_ref()).filter(|totals| totals.kind == TotalKind::Counter)
@@ -210,6 +225,9 @@ impl ExhibitRequest {
         header.validate()?;
         let sensors = Vec::from_iter(group_indices.keys().copied());
         select_records(registry, BTreeSet::new(), &sensors, self.may_disclose)?;
+        let devices = sensors.iter().filter(|id| !self.sensors.contains(id));
+        let extents_ms = devices.map(|id| (*id, registry.get_site_extent_ms(*id, &header.sites)));
+        let site_extents_ms = extents_ms.filter(|(_, it)| *it != (0..u64::MAX)).collect();
         let mut groups: BTreeMap<usize, Vec<SensorId>> = BTreeMap::new();
         for (sensor, group_index) in group_indices {
             groups.entry(group_index).or_default().push(sensor);
@@ -218,6 +236,7 @@ impl ExhibitRequest {
             header,
             range_ms,
             may_disclose: self.may_disclose,
+            site_extents_ms,
             sensor_groups: groups.into_values().collect(),
         })
     }
@@ -281,5 +300,59 @@ mod tests {
             let groups = request.plan(&cell.registry).unwrap().sensor_groups;
             assert_eq!(groups, [[ids[2]], [ids[1]], [ids[0]]]);
         }
+    }
+
+    /// Returns the ranges that the exhibit of `weir` reads of a device that has `sites`, each for 1,000 ms.
+    fn list_read_ranges_ms(sites: &[&str]) -> Vec<Range<u64>> {
+        let mut cell = TestCell::new(1);
+        for (site, index) in sites.iter().zip(0..) {
+            let changes = vec![FieldValue::Site((*site).to_owned())];
+            let amendment = cell.add_root_record(RecordBody::Amendment(Amendment {
+                sensors: vec![SensorAmendment {
+                    sensor: SENSOR,
+                    changes,
+                }],
+                corrected_from_ms: Some(START_MS + 1000 * index),
+                reason: "moved".to_owned(),
+            }));
+            cell.activate_record(&amendment, START_MS);
+        }
+        let request = ExhibitRequest {
+            sensors: Vec::new(),
+            range_ms: START_MS..START_MS + 3000,
+            time_zone: TimeZone::UTC,
+            totals: None,
+            header: Header {
+                sites: vec!["weir".to_owned()],
+                ..Header::default()
+            },
+            may_disclose: false,
+        };
+        let plan = request.plan(&cell.registry).unwrap();
+        Vec::from_iter(
+            plan.list_reads()
+                .into_iter()
+                .map(|(_, it)| it.start - START_MS..it.end - START_MS),
+        )
+    }
+
+    #[test]
+    fn exhibit_of_a_site_reads_only_the_stay_of_a_device() {
+        assert_eq!(
+            list_read_ranges_ms(&["ditch", "weir", "dam"]),
+            [Range {
+                start: 1000,
+                end: 2000
+            }]
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "assertion")]
+    fn exhibit_of_a_site_omits_the_absence_of_a_device() {
+        assert_eq!(
+            list_read_ranges_ms(&["weir", "ditch", "weir"]),
+            [0..1000, 2000..3000]
+        );
     }
 }

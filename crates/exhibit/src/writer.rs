@@ -137,7 +137,7 @@ impl ExhibitWriter {
     }
 
     /// Returns, ascending, the sensors of the pages and the devices of `sites` that have a record in
-    /// `registry` which a summary of their last page lacks, and the remote homes of their sites' records.
+    /// `registry` which a summary of their last page lacks, the remote homes of their sites' records, and the moved devices.
     /// They need [`Header::record_pages`].
     pub fn list_unconfirmed_sensors(&self, registry: &Registry, sites: &[String]) -> Vec<SensorId> {
         let devices = sites
@@ -154,7 +154,11 @@ impl ExhibitWriter {
             .iter()
             .flat_map(|sensor| registry.list_remote_homes(*sensor));
         let unconfirmed = sensors.iter().copied().filter(is_unconfirmed);
-        Vec::from_iter(BTreeSet::from_iter(unconfirmed.chain(homes)))
+        let moved = sites.iter().flat_map(|site| {
+            let devices = registry.list_site_devices(site).into_iter();
+            devices.filter(move |id| registry.get_site_extent_ms(*id, &[site]) != (0..u64::MAX))
+        });
+        Vec::from_iter(BTreeSet::from_iter(unconfirmed.chain(homes).chain(moved)))
     }
 
     /// Appends the pages that were written since the last call to the evidence, by sensor.

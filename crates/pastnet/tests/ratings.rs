@@ -373,6 +373,30 @@ fn record_of_a_site_in_two_cells_counts_once_and_reaches_an_old_registry() {
     );
 }
 
+#[test]
+fn exhibit_of_a_site_ends_where_its_device_left() {
+    let cluster = start_cluster();
+    fs::write(cluster.get_path("moved.csv"), "id,site\na,ditch\n").unwrap();
+    cluster.run_ok(&split_words("add --sensors-file moved.csv --update --yes"));
+    cluster.run_ok(&split_words(
+        "replay stage.csv --sensor a --column stage --yes",
+    ));
+    let root = cluster.get_status()["root_fingerprint"]
+        .as_str()
+        .unwrap()
+        .to_owned();
+    for site in ["weir", "ditch"] {
+        cluster.run_ok(&["exhibit", "--site", site, "--output", site]);
+        cluster.run_ok(&["verify", site, "--root", &root, "--site", site]);
+        let rows = fs::read_to_string(cluster.get_path(site).join("readings.csv")).unwrap();
+        let sites = rows
+            .lines()
+            .skip(1)
+            .map(|line| line.split(',').next().unwrap());
+        assert_eq!(Vec::from_iter(sites), [site; 3]);
+    }
+}
+
 /// Adds a rating that doubles the stage at site `weir`, and returns its id.
 fn add_doubling_rating(cluster: &Cluster) -> String {
     let formula = "--exponent 1 --max-stage 9 --unit cfs --coefficient 2";

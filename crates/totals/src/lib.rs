@@ -11,6 +11,7 @@ pub mod explanation;
 pub mod fixed;
 mod ledger;
 mod margins;
+mod missed_withdrawals;
 pub mod ranges;
 mod site;
 mod sums;
@@ -38,6 +39,7 @@ pub use exceptions::{
 };
 pub use explanation::Explanation;
 pub use margins::{ExtraMargins, cover_dependencies};
+pub use missed_withdrawals::has_only_missed_withdrawals;
 pub use pastnet_rows::ROLLOVER_ATTRIBUTE;
 pub use pastnet_rows::VolumeUnit;
 pub use site::SiteIntegrator;

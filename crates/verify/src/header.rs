@@ -83,6 +83,13 @@ impl Header {
         self.ranges.iter().map(|range| range.sensor).collect()
     }
 
+    /// Returns the time from the start of the first range to the end of the last.
+    pub(crate) fn get_extent_ms(&self) -> std::ops::Range<u64> {
+        let start_ms = self.ranges.iter().map(|range| range.from_ms).min();
+        let end_ms = self.ranges.iter().map(|range| range.to_ms).max();
+        start_ms.unwrap_or(0)..end_ms.unwrap_or(0)
+    }
+
     /// Checks the fields that need neither the ranges nor the registry.
     pub fn validate(&self) -> Result<()> {
         for (name, text) in [

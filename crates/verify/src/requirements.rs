@@ -1,5 +1,7 @@
 //! What an exhibit must cover: for its own claims, and for its recipient.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::Registry;
 use pastnet_evidence::read::SensorRange;
@@ -11,16 +13,33 @@ use crate::legacy::version1::describe_range;
 use crate::totals::list_devices;
 use crate::{Findings, SensorFindings};
 
-/// Checks that `ranges` has every device of `site` that was installed before `until_ms`.
+/// Returns the part of `range` from the first to the last time at which its sensor has `site`.
+pub(crate) fn cut_to_site(registry: &Registry, range: SensorRange, site: &str) -> SensorRange {
+    let extent_ms = registry.get_site_extent_ms(range.sensor, &[site]);
+    let Range { start, end } = intersect_ranges(&(range.from_ms..range.to_ms), &extent_ms);
+    SensorRange {
+        from_ms: start,
+        to_ms: end,
+        ..range
+    }
+}
+
+/// Checks that `ranges` has every device of `site` that was installed before the end of `period_ms`. One
+/// for which `may_be_elsewhere` returns true is needed only if it can have the site in that period.
 pub(crate) fn check_site(
     registry: &Registry,
     ranges: &[SensorRange],
     site: &str,
-    until_ms: u64,
+    period_ms: Range<u64>,
+    may_be_elsewhere: impl Fn(SensorId) -> bool,
 ) -> Result<()> {
     for (id, sensor) in list_devices(registry, site)? {
+        let is_elsewhere = may_be_elsewhere(id)
+            && intersect_ranges(&registry.get_site_extent_ms(id, &[site]), &period_ms).is_empty();
         ensure!(
-            sensor.installed_at_ms >= until_ms || ranges.iter().any(|range| range.sensor == id),
+            sensor.installed_at_ms >= period_ms.end
+                || is_elsewhere
+                || ranges.iter().any(|range| range.sensor == id),
             "it leaves out device {:?} of site {site:?}",
             sensor.name
         );
@@ -66,8 +85,10 @@ pub(crate) fn list_missing_margins(
     registry: &Registry,
     ranges: &[SensorRange],
     integrator: &Integrator<'_>,
+    cut_range: impl Fn(SensorRange) -> SensorRange,
 ) -> Vec<String> {
     let describe_margin = |(needed, used): (SensorRange, SensorRange)| {
+        let used = cut_range(used);
         let sensor = registry.get_sensor(used.sensor)?;
         let range = ranges.iter().find(|range| range.sensor == used.sensor)?;
         // An archive ends before the rest of a recent margin, and the report then says so.
@@ -173,6 +194,9 @@ impl Requirements {
         ranges: &[SensorRange],
         findings: &Findings,
     ) -> Result<()> {
+        // One end alone still requires the millisecond next to it.
+        let from_ms = (self.from_ms).or(self.to_ms.map(|to_ms| to_ms.saturating_sub(1)));
+        let to_ms = (self.to_ms).or(self.from_ms.map(|from_ms| from_ms.saturating_add(1)));
         for name in &self.sensors {
             ensure!(
                 findings.sensors.iter().any(|sensor| sensor.sensor == *name),
@@ -186,7 +210,15 @@ impl Requirements {
                 .iter()
                 .map(|sensor| sensor.complete_until_ms)
                 .max();
-            check_site(registry, ranges, site, self.to_ms.max(end_ms).unwrap_or(0))?;
+            let start_ms = ranges
+                .iter()
+                .map(|range| range.from_ms)
+                .chain(from_ms)
+                .min();
+            let period_ms = start_ms.unwrap_or(0)..to_ms.max(end_ms).unwrap_or(0);
+            check_site(registry, ranges, site, period_ms, |id| {
+                findings.moved_devices.contains_key(&id)
+            })?;
             let device_ids: Vec<_> = list_devices(registry, site)?
                 .iter()
                 .map(|(id, _)| *id)
@@ -199,13 +231,22 @@ impl Requirements {
             );
         }
         let is_required = |sensor: &&SensorFindings| self.is_required(registry, sensor);
-        // One end alone still requires the millisecond next to it.
-        let from_ms = (self.from_ms).or(self.to_ms.map(|to_ms| to_ms.saturating_sub(1)));
-        let to_ms = (self.to_ms).or(self.from_ms.map(|from_ms| from_ms.saturating_add(1)));
         for sensor in findings.sensors.iter().filter(is_required) {
+            let mut required_ms = from_ms.unwrap_or(0)..to_ms.unwrap_or(0);
+            if let Some(extent_ms) = findings.moved_devices.get(&sensor.id)
+                && !self.sensors.contains(&sensor.sensor)
+            {
+                let extent_ms = if self.sites.is_empty() {
+                    extent_ms.clone()
+                } else {
+                    registry.get_site_extent_ms(sensor.id, &self.sites)
+                };
+                required_ms = intersect_ranges(&required_ms, &extent_ms);
+            }
             ensure!(
-                from_ms.is_none_or(|from_ms| sensor.from_ms <= from_ms.max(sensor.installed_at_ms))
-                    && to_ms.is_none_or(|to_ms| to_ms <= sensor.complete_until_ms),
+                required_ms.is_empty()
+                    || sensor.from_ms <= required_ms.start.max(sensor.installed_at_ms)
+                        && required_ms.end <= sensor.complete_until_ms,
                 "the range of sensor {:?} is {}",
                 sensor.sensor,
                 describe_range(sensor)

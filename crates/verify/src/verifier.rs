@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_anchor::TrustedRoots;
+use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{
     Rating, Record, RecordBody, Registry, RootFingerprint, SeriesEffect, SeriesEntry,
     decode_records,
@@ -31,7 +32,8 @@ use crate::records_file::{RecordsFile, collect_listed_ids, find_as_of_ms, list_a
 use crate::renewal::Renewals;
 use crate::report::{self, Plots, Template};
 use crate::requirements::{
-    Requirements, check_site, check_total_range, list_missing_margins, list_omitted_devices,
+    Requirements, check_site, check_total_range, cut_to_site, list_missing_margins,
+    list_omitted_devices,
 };
 use crate::series_records::list_series_changes;
 use crate::total_changes::{TotalsRecalculation, list_label_changes};
@@ -135,14 +137,14 @@ impl Exhibit {
             "exhibit version {} predates the site records in {REGISTRY_FILE}",
             header.version
         );
-        let end_ms = header
-            .ranges
-            .iter()
-            .map(|range| range.to_ms)
-            .max()
-            .unwrap_or(0);
         for site in &header.sites {
-            check_site(&registry, &header.ranges, site, end_ms)?;
+            check_site(
+                &registry,
+                &header.ranges,
+                site,
+                header.get_extent_ms(),
+                |_| header.version > 5,
+            )?;
         }
         let record_times_ms = list_as_of_times(&registry, &header.record_pages)
             .with_context(|| format!("the record pages of {HEADER_FILE} are invalid"))?;
@@ -152,6 +154,14 @@ impl Exhibit {
             registry,
             record_times_ms,
         })
+    }
+
+    /// Returns the part of `range` that an exhibit of `site` needs.
+    fn cut_range(&self, range: SensorRange, site: &str) -> SensorRange {
+        match self.header.version {
+            ..6 => range,
+            _ => cut_to_site(&self.registry, range, site),
+        }
     }
 
     /// Returns for each site with totals their integrator, and their recalculation under a corrected
@@ -172,7 +182,7 @@ impl Exhibit {
             for site in &header.sites {
                 let integrator = Integrator::new(registry, site, request, header.version)?;
                 for needed in integrator.list_needed_ranges() {
-                    check_total_range(registry, &header.ranges, needed)?;
+                    check_total_range(registry, &header.ranges, self.cut_range(needed, site))?;
                 }
                 integrators.push((
                     integrator,
@@ -251,10 +261,15 @@ impl Exhibit {
             rayon::join(update_totals, update_findings).0
         })?;
         let mut findings = findings.finish(self.compute_id()?);
-        findings.check_remote_homes(registry, self.record_times_ms.clone());
+        findings.check_dependent_sensors(
+            [registry, newer_registry.unwrap_or(registry)],
+            header,
+            &self.record_times_ms,
+        );
         findings.voided_devices = check_voided_devices(registry, header, findings.as_of_ms)?;
         findings.derived_row_count = row_count.saturating_sub(findings.count_rows());
-        for (mut integrator, recalculation) in integrators {
+        for ((mut integrator, recalculation), site) in integrators.into_iter().zip(&header.sites) {
+            let cut_range = |range| self.cut_range(range, site);
             if let Err(error) = integrator.check_adjustments(registry) {
                 (findings.missing_evidence).push(format!("{error}, and use a new exhibit"));
             }
@@ -262,13 +277,15 @@ impl Exhibit {
                 registry,
                 &header.ranges,
                 &integrator,
+                cut_range,
             ));
             let (totals, counter_explanation) = integrator.finish()?;
             (findings.legacy_explanations)
                 .extend(counter_explanation.map(|it| (totals.site.clone(), it)));
             (findings.missing_evidence).extend(totals.counter.lacks_readings().then(|| format!(
 "the total of site {:?} depends on readings outside the evidence; use a new exhibit from the stations", totals.site)));
-            let has_evidence = |range| check_total_range(registry, &header.ranges, range).is_ok();
+            let has_evidence =
+                |range| check_total_range(registry, &header.ranges, cut_range(range)).is_ok();
             let (changes, has_unannotated_change) =
                 recalculation.list_changes(&totals, has_evidence);
             findings.total_changes.extend(changes);

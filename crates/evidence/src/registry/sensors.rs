@@ -4,6 +4,7 @@ mod void_devices;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use pastnet_protocol::{CellId, SensorId};
@@ -193,6 +194,20 @@ impl Registry {
             .collect();
         sensors.sort_by_key(|id| self.get_sensor(*id).map(|sensor| sensor.installed_at_ms));
         sensors
+    }
+
+    /// Returns the timestamps from the first to the last at which `sensor` has one of `sites`.
+    pub fn get_site_extent_ms(&self, sensor: SensorId, sites: &[impl AsRef<str>]) -> Range<u64> {
+        let (mut extent_ms, mut was_at_site) = (None::<Range<u64>>, false);
+        for (from_ms, description) in self.list_sensor_versions(sensor) {
+            let is_at_site = sites.iter().any(|site| site.as_ref() == description.site);
+            if is_at_site || was_at_site {
+                extent_ms.get_or_insert(from_ms..0).end =
+                    if is_at_site { u64::MAX } else { from_ms };
+            }
+            was_at_site = is_at_site;
+        }
+        extent_ms.unwrap_or(0..0)
     }
 
     /// Returns the device that replaced `sensor`.

@@ -263,7 +263,85 @@ impl SiteGauge {
     }
 }
 
+/// The gauge leaves its site after a day, and another device of the site has no reading.
+fn write_moved_gauge(directory: &Path, history: History, from_ms: u64, has_record_page: bool) {
+    let (mut site, moved_ms) = (SiteGauge::with_rating(history), START_MS + DAY_MS);
+    let (cell, other) = (&mut site.gauge.cell, SensorId::new(CELL, 100));
+    let sensor = Sensor {
+        name: "other".to_owned(),
+        installed_at_ms: moved_ms,
+        ..cell.registry.get_sensor(SENSOR).unwrap().clone()
+    };
+    cell.add_root_record(RecordBody::Sensors(SensorBatch::new(other, [sensor])));
+    let sites = vec![Site {
+        devices: vec![SENSOR, other],
+        name: "weir".to_owned(),
+    }];
+    cell.add_root_record(RecordBody::Sites(SiteList { cell: CELL, sites }));
+    amend_sensor(
+        cell,
+        SENSOR,
+        Some(moved_ms),
+        FieldValue::Site("ditch".to_owned()),
+    );
+    let range = SensorRange {
+        sensor: other,
+        from_ms,
+        to_ms: END_MS,
+    };
+    let mut pages = vec![create_sensor_page(cell, range, END_MS, &[], &[])];
+    // The summaries are from the time of the move, as an archive's are.
+    (site.gauge.to_ms, site.gauge.as_of_ms) = (moved_ms, moved_ms);
+    site.gauge.values.truncate(24);
+    pages.extend((from_ms < moved_ms).then(|| site.gauge.create_page()));
+    site.gauge
+        .totals
+        .boundaries_ms
+        .retain(|time_ms| *time_ms > from_ms);
+    let paged = [HOME].into_iter().chain(has_record_page.then_some(SENSOR));
+    let header = Header {
+        sites: vec!["weir".to_owned()],
+        totals: Some(site.gauge.totals.clone()).filter(|_| from_ms < moved_ms),
+        record_pages: paged
+            .map(|id| site.create_record_page(id, END_MS))
+            .collect(),
+        ..Header::default()
+    };
+    try_write_exhibit(directory, &site.gauge.cell, header, pages).unwrap();
+}
+
 pub(super) fn add_cases(writer: &mut CaseWriter<'_>) {
+    for (name, from_ms, has_record_page, expected) in [
+        (
+            "site-device-until-its-move",
+            0,
+            true,
+            (0, "345600.000000 m3"),
+        ),
+        (
+            "site-device-may-have-returned",
+            0,
+            false,
+            (3, "summaries end at"),
+        ),
+        (
+            "site-without-a-moved-device",
+            END_MS - DAY_MS,
+            true,
+            (0, "other"),
+        ),
+        (
+            "site-move-is-unconfirmed",
+            END_MS - DAY_MS,
+            false,
+            (3, "summaries are missing"),
+        ),
+    ] {
+        writer.add_case(name, expected, |directory, history| {
+            write_moved_gauge(directory, history, from_ms, has_record_page);
+            None
+        });
+    }
     writer.add_case(
         "site-rating-in-another-cell",
         (0, RATED_TOTAL),

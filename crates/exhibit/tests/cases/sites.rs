@@ -186,6 +186,29 @@ fn add_adjustment_cases(cases: &mut CaseWriter<'_>) {
             None
         });
     }
+    // The shift of `new` is withdrawn, before or after `old` has got its own.
+    for (name, stored_ms, expected) in [
+        ("site-missed-withdrawal", END_MS, EQUAL),
+        ("site-shift-added-again", END_MS + 2, UNEQUAL),
+    ] {
+        cases.add_case(name, expected, |directory, mut history| {
+            let mut store_record = |sensors, effect, at_ms| {
+                let entry = json!({"site": "weir", "variable": "stage", "from_ms": START_MS,
+                    "to_ms": null, "effect": effect, "reason": ""});
+                let record = history
+                    .cell
+                    .add_operator_record(create_series_body(sensors, entry));
+                history.cell.attest_record(&record, at_ms);
+                hex::encode(record.id())
+            };
+            store_record(OLD, json!({"shift": "1"}), stored_ms);
+            let copy_id = store_record(NEW, json!({"shift": "1"}), END_MS);
+            store_record(NEW, json!({"withdrawal": copy_id}), END_MS + 1);
+            let cell = write_rated_season(directory, history, std::slice::from_ref(&rating));
+            convert_to_version_4(directory, cell.registry.fingerprint());
+            Some(create_records_file(&cell, BOTH).encode())
+        });
+    }
     let name = "site-missing-shift-version-4";
     cases.add_case(name, UNEQUAL, |directory, history| {
         let records = [rating, (OLD, "stage", 20..72, Shift(one))];

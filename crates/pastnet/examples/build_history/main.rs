@@ -18,8 +18,8 @@ use pastnet_deployment::{
     ChangeBuilder, Deployment, DeploymentEditor, DeploymentSpec, SensorClass,
 };
 use pastnet_evidence::{
-    KEY_PERIOD_MS, LeafWriter, RecordBody, Registry, Sensor, SeriesEntry, SeriesRecord, Signer,
-    get_key_period, get_period_start_ms,
+    KEY_PERIOD_MS, LeafWriter, Registry, Sensor, SeriesEntry, Signer, get_key_period,
+    get_period_start_ms,
 };
 use pastnet_fleet::generate_value;
 use pastnet_protocol::{CellId, ClockError, Decimal, Payload, ReadingRef, SensorId};
@@ -196,14 +196,12 @@ fn commit_series_records(deployment: &Deployment) -> Result<()> {
     let (coverage, key) = (deployment.load_coverage()?, deployment.load_root_key()?);
     let registry = deployment.load_registry()?;
     let mut builder = ChangeBuilder::new(registry, coverage, key, get_wall_time_ms());
-    for line in std::io::stdin().lines() {
-        let entry: SeriesEntry = serde_json::from_str(&line?)?;
-        let sensors = (builder.get_registry().list_sensors())
-            .filter_map(|(id, sensor)| (sensor.site == entry.site).then_some(id))
-            .collect();
-        let entry = Some(entry);
-        builder.add_record(RecordBody::Series(SeriesRecord { sensors, entry }))?;
-    }
+    let parse_line = |line: std::io::Result<String>| Ok(serde_json::from_str(&line?)?);
+    let entries: Vec<SeriesEntry> = std::io::stdin()
+        .lines()
+        .map(parse_line)
+        .collect::<Result<_>>()?;
+    builder.add_series_entries(&entries)?;
     DeploymentEditor::open(deployment)?.commit(&builder.finish())
 }
 

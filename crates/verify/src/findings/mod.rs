@@ -69,6 +69,10 @@ pub struct Findings {
     pub declarations_as_of_ms: u64,
     /// The same for the newer records, if a quorum signed it.
     pub records_as_of_ms: Option<u64>,
+    /// The devices of `sites` whose evidence may lack the time that they were at other sites, each with
+    /// the time from its first to its last at those.
+    #[serde(skip)]
+    pub(crate) moved_devices: BTreeMap<SensorId, std::ops::Range<u64>>,
     /// The start of the first and the end of the last key period of the readings' signatures.
     pub key_periods_ms: Option<(u64, u64)>,
     pub anchors: Anchors,
@@ -272,6 +276,7 @@ impl<'a> FindingsBuilder<'a> {
             as_of_ms: u64::MAX,
             declarations_as_of_ms: u64::MAX,
             records_as_of_ms: None,
+            moved_devices: BTreeMap::new(),
             key_periods_ms: None,
             anchors: Anchors::default(),
             completeness_warnings: BTreeSet::new(),

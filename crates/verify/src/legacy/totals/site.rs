@@ -118,9 +118,14 @@ impl<'a> SiteIntegrator<'a> {
         for (device, stage, adjustments) in in_service {
             for (other, other_stage, other_adjustments) in &installed {
                 ensure!(
-                    stage != other_stage || adjustments.has_same_effect(other_adjustments),
+                    stage != other_stage
+                        || adjustments.has_same_effect(other_adjustments)
+                        || !other.service_ms.contains(&time_ms)
+                            && pastnet_totals::has_only_missed_withdrawals(
+                                registry, other.id, device.id
+                            ),
                     "the sensors {:?} and {:?} of site {:?} have different ratings, shifts or annotations \
-                     at {}, because a change is incomplete; wait for it, or run `pastnet publish`",
+                     at {}, because a change is incomplete; run `pastnet publish` and `pastnet migrate`",
                     device.name,
                     other.name,
                     self.site,
