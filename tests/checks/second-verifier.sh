@@ -67,7 +67,7 @@ golden=$REPOSITORY/crates/exhibit/tests/golden
 check_exit_codes 3 "$golden/v1" --root "$(cat "$golden/root.txt")" --timestamp-roots "$golden/authority-root.pem"
 [ "$(grep -c '2 verified rows existed by 2027-01-07T23:58:41.154Z' output.txt)" = 2 ]
 check_exit_codes 3 "$golden/v1" --root "$(cat "$golden/root.txt")" --timestamp-roots "$golden/other-root.pem"
-[ "$(grep -c 'only 0 of 4 verified rows' output.txt)" = 2 ]
+for output in rust.txt python.txt; do grep -q 'only 0 of 4 verified rows' "$output"; done
 
 # The command that a report prints must accept its exhibit.
 read -r -a arguments < <(grep ' counter-with-faults ' cases.txt)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use pastnet_evidence::{Hash, Record, Registry, SeriesEffect, StoredSeriesRecord};
+use pastnet_evidence::{Hash, Record, Registry, Scope, SeriesEffect, StoredSeriesRecord};
 use pastnet_protocol::SensorId;
 use pastnet_rows::format_timestamp;
 use serde::Serialize;
@@ -142,7 +142,11 @@ pub(crate) fn list_record_statuses(
                 .get_series_target(subject_record)
                 .and_then(|it| it.home)
                 .unwrap_or(sensor.id);
-            let cell = home.cell();
+            // A withdrawal of an earlier release can be stored in another cell than its subject.
+            let cell = match record.scope() {
+                Scope::Cell(cell) => cell,
+                Scope::Global => home.cell(),
+            };
             let is_listed = |record: &Record| {
                 [sensor.id, home]
                     .iter()
