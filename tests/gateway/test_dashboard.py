@@ -505,6 +505,24 @@ def test_derived_variable_and_qualifiers_are_marked(cluster: Cluster, url: str) 
         expect(page.get_by_role("alert")).to_contain_text("cfs")
 
 
+def test_totals_name_voided_devices_and_records(url: str) -> None:
+    def add_voided(body: Any, _url: str) -> None:  # noqa: ANN401
+        site = {"site": "reach-4"}
+        body["devices"].append(site | {"id": 7, "name": MARKUP_REASON, "volume": "30.000000 m3"})
+        body["records"].append(site | {"id": "ab" * 32, "kind": "offset", "variable": "flow"})
+
+    with open_dashboard(url, "site=reach-4&variable=flow") as page:
+        edit_responses(page, "voided", add_voided)
+        page.get_by_label("Unit of the totals").select_option("m3")
+        expect(page.locator("#totals .notice")).to_contain_text(
+            [
+                f"{MARKUP_REASON} of reach-4 is voided, and is not in the total. "
+                "Its volume alone: 30.000000 m3",
+                "The offset abababababab of flow at reach-4 is voided",
+            ]
+        )
+
+
 def test_rating_that_the_plot_has_before_the_sensor_gets_its_stage(url: str) -> None:
     def remove_ratings(sensor: Any, _url: str) -> None:  # noqa: ANN401
         for span in sensor["spans"]:
