@@ -33,6 +33,11 @@ The first four were rejected from reading the code, without a measurement.
 - **That a new certificate is always an added reading.** The replica in the simulator had a later `received_at` in 14 of the first 300 seeds. A certificate that is earlier
   than its seal creates its row again, at a sealed index, and the filter skipped it. It is now a revision.
 - **That a lowered time is always news.** A slot that catches up lowers most of its times as the sixth and seventh testimony arrive. It logs a revision only if an earlier batch had the certificate.
+- **That a rate limit on ranges bounds the bytes.** After an outage of 4 hours the slots named 1,530 revisions of single readings. Each optional range fetched whole sealed leaves, and
+  the sweeps read 100 B for each reading. Holding readings open for 60 s gave 134 B, and releasing ranges later changed nothing. One optional range now takes all of its slot's changes
+  in 1,000 sample periods, and waits while a quorum needs the links: 43 B. Release 0.5.0 read 38 B.
+- **That dropping pooled testimony ends custody8-4.** It failed 2 of 14 runs, each for one reading of a sensor at the edge of a void seal, once in each direction. The likely cause is a kept
+  certificate's leaf, which also covers its neighbors. With over `k` declared stations, a revision and a search for evidence now include those.
 - **That `notaries_compromised` could be shown until the other copies of a seal arrive.** The simulator showed `verified`, that verdict, and `verified` again. The follower now waits for them.
 - **That the sweeps could record what the replica reads again.** In one regression a power loss delayed a seal past a key period, and a declaration then voided it, as I6 allows.
   The checker expects a seal within one interval. The sweeps therefore keep their earlier proofs, as they did before, and the replica is compared with the quorum reader.

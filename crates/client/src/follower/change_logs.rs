@@ -348,6 +348,20 @@ impl ChangeLogs {
         bounds
     }
 
+    /// Returns where the unread changes of the slot `slot_index` end within `range`, or 0.
+    pub fn find_last_change_ms(&self, slot_index: usize, range: SensorRange) -> u64 {
+        let changes = self.logs[slot_index]
+            .unread
+            .get(&range.sensor)
+            .into_iter()
+            .flatten();
+        (changes.flat_map(|change| self.list_parts(range.sensor, change)))
+            .filter(|part_ms| part_ms.start < range.to_ms)
+            .fold(0, |last_ms, part_ms| {
+                last_ms.max(part_ms.end.min(range.to_ms))
+            })
+    }
+
     /// Returns the first result of `select_part` for the unread changes of the slot `slot_index`. It starts
     /// after the sensor of the previous result, so that no sensor delays the others.
     pub fn find_next_change(

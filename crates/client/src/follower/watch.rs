@@ -171,6 +171,10 @@ impl CellFollower {
         for range in needed {
             self.open_named_range(range, (&changed, proof), 0);
         }
+        // The links are busy with what a quorum needs, such as a backlog.
+        if (self.ranges.iter()).any(|open| !open.is_reported && open.held_until_ms == 0) {
+            return;
+        }
         let reachable_slots = self.find_reachable_slots(&proof);
         for index in (0..self.slots.len()).filter(|index| reachable_slots >> index & 1 == 1) {
             while let Some(range) = self.take_optional_range(index) {
@@ -198,6 +202,9 @@ impl CellFollower {
         let installed_at_ms = definition.map_or(0, |definition| definition.installed_at_ms);
         let length_ms = OPTIONAL_PERIODS.saturating_mul(self.get_sample_period_ms(range.sensor));
         let to_ms = (range.from_ms.max(installed_at_ms)).saturating_add(length_ms);
+        // The neighbors share their sealed leaves, which each range would fetch again.
+        let window = SensorRange { to_ms, ..range };
+        range.to_ms = (range.to_ms).max(self.change_logs.find_last_change_ms(slot_index, window));
         if to_ms < self.proof?.as_of_ms {
             range.to_ms = range.to_ms.min(to_ms);
         }
