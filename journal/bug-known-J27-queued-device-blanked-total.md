@@ -1,5 +1,7 @@
 # J27: a queued device took its site's past coverage
 
+[Unsigned rows](queued-rows.md) have replaced this fix and its tests.
+
 - **Found by** an independent tester (a model instance).
 - **Symptom.** `add --offline` with a slow clock, and then `publish`, turned a total at full coverage into one at coverage 0.
 - **Cause.** The device counted as installed, and silent, from the time at which it was queued. It has no keys before its cell attests it.

@@ -15,3 +15,14 @@ These designs were rejected on paper, and none was built:
 | Stations refuse, or do not attest, an old installation time | Catch-up, `restore` and the upgrade bring genuine old definitions. An unattested one must count, or a genuine meter drops out |
 
 Each trades a reported gap for a possible wrong total. A safe fix needs the root key to sign the start of service. It would also take nothing from a thief, who can exclude any past range with an annotation.
+
+## With attestations of two rounds
+
+An attestation proves that a definition existed before its time, never that it did not exist earlier. Only the root key can state that. The smallest design that I found has three parts, and was not built:
+
+1. `init` and `migrate` sign a marker: every definition in force is attested now. Releases before 0.5.0 attested none, so a date alone cannot tell an upgraded meter from a thief's.
+2. A device whose first attestation follows the marker is described as installed at that time. About 60 uses of `installed_at_ms` then follow from one rule in each verifier.
+3. After the marker, a device without an attestation does not count. It has no keys. Otherwise a thief adds a contradicted number to the record, which the cell then never attests.
+
+It fails in a recovered cell. A recovery can lose a genuine definition, which `restore` brings back later with a void attestation. It must keep its installation time, and a thief's looks the same.
+So either the rule is off in that cell, which the thief then chooses, or `restore` needs the root key to list the definitions that it brings back. The second is the complete fix.

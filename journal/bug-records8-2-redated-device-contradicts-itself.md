@@ -1,4 +1,6 @@
-# records8-2: `publish` contradicts its own earlier definition of a device (open)
+# records8-2: `publish` contradicts its own earlier definition of a device
+
+[Unsigned rows](queued-rows.md) have ended this: no definition is dated again.
 
 - **Found by** an independent tester (a model instance), in the fix of [J27](bug-known-J27-queued-device-blanked-total.md).
 - **Symptom.** A site's second device reaches one station, which then stops. Over a minute later `publish` dates the device anew. If that station returns before the

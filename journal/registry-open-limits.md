@@ -4,6 +4,8 @@ These are arguments from reading. The README's known issues name the tests that 
 
 ## A withheld attestation (J11, L13)
 
+[The second round](two-round-attestations.md) was built later, and leaves only the case of a partition.
+
 Two captured members and one that is down leave four honest endorsements, so the captured ones can complete the only attestation and reveal it late. A reader
 cannot tell that state from one in which no attestation exists. While it lasts, the reader must either answer as if there were none, which the revelation contradicts, or answer
 `pending` for every reading that the record could affect. A thief chooses the record's own dates, so the second takes `verified` from old readings, and lets an operator key
@@ -34,6 +36,8 @@ It affects only readings that were overdue and in flight at that raise, and it u
 
 ## Dates in the future
 
+This holds only for the records that a release before 0.6.0 attested: [a cell now dates the others](two-round-attestations.md#future-dates).
+
 A signed date cannot change, and ignoring it would need a clock in the offline verifier. A record that supersedes another is dated after it. `key revoke --void-from` voids a thief's future
 records with the others. A change that a future record would override [is refused](bug-future-record-overrode-later-change.md). A withdrawal counts [from its attestation at the latest](bug-verdicts-6c-future-withdrawal-hid-clone.md).
 
@@ -44,3 +48,13 @@ Preferring the earlier definition loses the other cell instead, and refusing bot
 Requiring one fixed cell's quorum before a new cell is published does not prevent it: the new stations' bundles hold the definition, and spread it once they start.
 Refusing the new cell's sensor keys while its definition is queued protects only the machine that has the queue, and lets one dead cell block every new one.
 `publish` reports a displaced relay, which has no evidence to lose.
+
+A cell's sensors are now [signed only after its definition is published](queued-rows.md), so a cell that loses the race has no readings. A second definition can still displace a cell that has some:
+the bundles of `add --offline --stations` spread it without `publish`. Two designs would end that, and neither was built:
+
+| Design | Cost |
+|---|---|
+| Reserve the ids before any bundle exists. Write a root-signed reservation to a quorum of the first cell, read that quorum again, and stop if another names one of the ids. Two quorums share an honest member, so at most one machine proceeds | `add --offline` must queue stations unsigned, so `publish` needs the root and authority keys. Bundles that release 0.5.0 has exported stay dangerous. No verifier changes |
+| Confirm the winner. After the same write and read, a root-signed record names the definition, and a confirmed one outranks all others. Sensors are added only to a confirmed cell | A record kind in both verifiers, the same rule for the stations' signing roots, and a `migrate` that confirms the existing cells |
+
+The first is smaller, and prevents a relay's id from being taken twice too.

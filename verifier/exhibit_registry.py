@@ -29,6 +29,7 @@ from exhibit_encoding import (
 from exhibit_schema import (
     ATTESTATION,
     CELL_DECLARATION,
+    SINGLE_ROUND_ATTESTATION,
     SKELETON,
     VERSION_1_CONTENT,
     check_sensor_lists,
@@ -153,18 +154,26 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
     return record_id, document, (kind, value, entries)
 
 
+def hash_attestation(domain: bytes, cell: int, claim: Json) -> bytes:
+    ids = map(bytes.fromhex, claim["records"])
+    return hash_parts(domain, cell.to_bytes(2), claim["at_ms"].to_bytes(8), *ids)
+
+
+def has_two_rounds(record: Record) -> bool:
+    return "proposal" in (record.proof or {})
+
+
 def parse_cell_record(content: bytes) -> Record:
     """Returns an attestation or a declaration with its proof, which is not yet verified."""
     document = parse_json(content)
-    document = convert_value(
-        document, ATTESTATION if document["version"] == 3 else CELL_DECLARATION
-    )
-    if document["version"] == 3:
-        value = document["header"]["attestation"]
-        proof = value | {"endorsements": document["body"]["attestation"]}
-        fields = value["cell"].to_bytes(2), value["at_ms"].to_bytes(8)
-        ids = map(bytes.fromhex, value["records"])
-        record_id = hash_parts(b"pastnet/attestation/v3", *fields, *ids).hex()
+    version = get_integer(document["version"])
+    schema = {3: SINGLE_ROUND_ATTESTATION, 7: ATTESTATION}.get(version, CELL_DECLARATION)
+    document = convert_value(document, schema)
+    if version != 2:
+        value, body = document["header"]["attestation"], document["body"]["attestation"]
+        proof = value | ({"endorsements": body} if version == 3 else body)
+        domain = b"pastnet/attestation/v%d" % version
+        record_id = hash_attestation(domain, value["cell"], value).hex()
         return Record(value["at_ms"], record_id, "", False, "attestation", value, [], None, proof)
     proof = document["header"]["cell_declaration"] | document["body"]["cell_declaration"]
     proof["cell"] = proof["sensor"] >> 20
@@ -303,6 +312,7 @@ class Registry:
         }
         self.known_ids = {*self.records, *(item.supersedes for item in self.records.values())}
         self.list_tenures = cache(self.compute_tenures)
+        self.list_cell_dated_ids = cache(self.compute_cell_dated_ids)
         self.list_versions = cache(self.compute_versions)
         self.list_deadlines = cache(self.compute_deadlines)
         self.list_history = cache(self.compute_history)
@@ -374,9 +384,17 @@ class Registry:
                 attested[record_id].append(item["at_ms"])
         return attested
 
+    def compute_cell_dated_ids(self, cell: int) -> set[str]:
+        """Returns the records without an activation whose earliest attestations have two rounds."""
+        attestations = [it for it in self.list_records("attestation") if it.value["cell"] == cell]
+        attestations.sort(key=lambda item: (item.value["at_ms"], has_two_rounds(item)))
+        earliest = {key: item for item in reversed(attestations) for key in item.value["records"]}
+        activated_ids = {item["record"] for item in self.list_values("activation")}
+        return {key for key, item in earliest.items() if has_two_rounds(item)} - activated_ids
+
     def list_stored(self, kind: str, cell: int) -> list[tuple[int, Record]]:
         """Returns the records of kind in force that have a stored time in cell, each with it."""
-        attested = self.list_attested_times(cell)
+        attested, dated_ids = self.list_attested_times(cell), self.list_cell_dated_ids(cell)
         activated: dict[str, int] = defaultdict(lambda: NEVER)
         for item in self.list_values("activation"):
             activated[item["record"]] = min(activated[item["record"]], item["at_ms"])
@@ -385,7 +403,7 @@ class Registry:
             for record_id, candidates in attested.items()
         } | activated
         return [
-            (max(times[record.id], record.issued_at_ms), record)
+            (max(times[record.id], 0 if record.id in dated_ids else record.issued_at_ms), record)
             for record in self.list_records(kind)
             if record.id in times and record.id not in self.withdrawn_ids
         ]
@@ -557,28 +575,43 @@ class Registry:
             encoded = {key: base64.b64encode(decode_hex(signature[key])).decode() for key in keys}
             self.verify_signature(signature | encoded, digest)
 
-        def has_enough_slots(signatures: list[Json]) -> bool:
+        proposal = proof.get("proposal")
+        required_count = self.q if is_attestation and not proposal else self.k + 1
+
+        def has_enough_slots(signatures: list[Json], count: int = required_count) -> bool:
             stations = tenures.keys() & {item["station"] for item in signatures}
-            slot_count = len({tenures[station].slot for station in stations})
-            return bool(slot_count >= (self.q if is_attestation else self.k + 1))
+            return len({tenures[station].slot for station in stations}) >= count
+
+        def verify_endorsements(claim: Json, claim_id: bytes) -> None:
+            for item in claim["endorsements"]:
+                age = claim["at_ms"] // HOUR_MS - item["period"]
+                is_in_period = age in (0, 1) or (age == -1 and not is_attestation)
+                require(is_in_period, "a key is out of period")
+                verify_hex(item, hash_parts(b"pastnet/record/v1", self.fingerprint, claim_id))
+
+        def list_unretired(signatures: list[Json]) -> list[Json]:
+            known = [item for item in signatures if item["station"] in tenures]
+            return [it for it in known if it["period"] < tenures[it["station"]].retirement_period]
 
         for item in proof.get("findings", []):
             require(item["dated_ms"] > proof["since_ms"], "a finding precedes its claim")
             fields = proof["subject"], item["index"].to_bytes(4), item["dated_ms"].to_bytes(8)
             digest = hash_parts(b"pastnet/finding/v2", self.fingerprint, *fields)
             verify_hex(item["signature"], digest)
-        for item in proof["endorsements"]:
-            age = at_ms // HOUR_MS - item["period"]
-            require(age in (0, 1) or (age == -1 and not is_attestation), "a key is out of period")
-            record_id = bytes.fromhex(record.id)
-            verify_hex(item, hash_parts(b"pastnet/record/v1", self.fingerprint, record_id))
+        verify_endorsements(proof, bytes.fromhex(record.id))
         groups = [proof["endorsements"]]
         groups += [] if is_attestation else [[item["signature"] for item in proof["findings"]]]
         require(all(map(has_enough_slots, groups)), "a cell's record has too few signers")
+        if proposal:
+            domain = b"pastnet/attestation-proposal/v7"
+            verify_endorsements(proposal, hash_attestation(domain, proof["cell"], proposal))
+            is_valid = has_enough_slots(proposal["endorsements"], self.q)
+            is_valid &= proposal["at_ms"] <= at_ms and {*proof["records"]} <= {*proposal["records"]}
+            require(is_valid, "an attestation lacks a proposal of its records")
+            if not has_enough_slots(list_unretired(proposal["endorsements"]), self.q):
+                return False
         known = [item for item in proof["endorsements"] if item["station"] in tenures]
-        unretired = [
-            item for item in known if item["period"] < tenures[item["station"]].retirement_period
-        ]
+        unretired = list_unretired(known)
         if self.is_migrated or is_attestation:
             return has_enough_slots(unretired)
         serving = [item for item in known if at_ms < tenures[item["station"]].until_ms + 60_000]
@@ -604,7 +637,9 @@ class Registry:
             return []
         original = create_sensor(candidates[0])
         fields: list[tuple[int, str, Any]] = []
-        for stored_ms, record in sorted(self.list_stored("amendment", sensor >> 20)):
+        dated_ids = self.list_cell_dated_ids(sensor >> 20)
+        amendments = sorted(self.list_stored("amendment", sensor >> 20))
+        for stored_ms, record in sorted(amendments, key=lambda item: item[1].id in dated_ids):
             if sensor in record.value["sensors"]:
                 changes = record.entries[1 + record.value["sensors"].index(sensor)]
                 from_ms = record.value["corrected_from_ms"]
@@ -697,8 +732,10 @@ class Registry:
             for stored_ms, record in self.list_stored("end_of_service", sensor >> 20)
             if record.value["device"] == {"sensor": sensor}
         ]
-        limits = self.list_stored("delivery_limit", sensor >> 20)[::-1]
-        return ends, [(stored_ms, record.value) for stored_ms, record in limits]
+        limits = self.list_stored("delivery_limit", sensor >> 20)
+        dated_ids = self.list_cell_dated_ids(sensor >> 20)
+        limits.sort(key=lambda item: item[0] if item[1].id in dated_ids else -1)
+        return ends, [(stored_ms, record.value) for stored_ms, record in reversed(limits)]
 
     def is_retired(self, sensor: int, time_ms: int, received_s: int) -> bool:
         ends, _ = self.list_deadlines(sensor)

@@ -185,10 +185,17 @@ VERSION_1_BODIES = {kind: HEADERS[kind] for kind in (*VERSION_1_KINDS, "reader",
 VERSION_1_CONTENT = ExactMembers(version=U8, issued_at_ms=U64, body=Variants(VERSION_1_BODIES))
 
 SIGNATURE = {"station": U16, "period": U32, "key_proof": str, "bytes": str}
-ATTESTATION = {
+ATTESTATION_HEADER = Variants({"attestation": {"cell": U16, "at_ms": U64, "records": [Digest]}})
+SINGLE_ROUND_ATTESTATION = {
     "version": range(3, 4),
-    "header": Variants({"attestation": {"cell": U16, "at_ms": U64, "records": [Digest]}}),
+    "header": ATTESTATION_HEADER,
     "body": Variants({"attestation": [SIGNATURE]}),
+}
+PROPOSAL = {"at_ms": U64, "records": [Digest], "endorsements": [SIGNATURE]}
+ATTESTATION = {
+    "version": range(7, 8),
+    "header": ATTESTATION_HEADER,
+    "body": Variants({"attestation": {"proposal": PROPOSAL, "endorsements": [SIGNATURE]}}),
 }
 COMPROMISE_CLAIM = {"sensor": U32, "cause": str, "since_ms": U64, "at_ms": U64}
 FINDING = {"index": U32, "dated_ms": U64, "signature": SIGNATURE}

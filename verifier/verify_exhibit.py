@@ -48,6 +48,7 @@ from exhibit_registry import (
     Record,
     Registry,
     Span,
+    has_two_rounds,
     list_changes,
     parse_records,
 )
@@ -254,6 +255,8 @@ class Exhibit:
         require(self.version > 5 or not has_counter, "the exhibit version predates an annotation")
         has_sites = any(record.kind in ("site_series", "site_link") for record in self.records)
         require(self.version > 5 or not has_sites, "the exhibit version predates a site record")
+        has_rounds = any(map(has_two_rounds, self.records))
+        require(self.version > 5 or not has_rounds, "the exhibit version predates an attestation")
         self.claim: Json = claim if self.version > 1 else {}
         sites, request = self.claim.get("sites", []), self.claim.get("totals")
         self.sites: list[str] = sites

@@ -64,7 +64,7 @@ expect_refusal key revoke --name field --reason test --yes
 expect_refusal annotate --site weir --variable stage --from 2026-01-01T00:00:00Z --to 2026-01-02T00:00:00Z \
     --flag ice --reason test --yes
 
-# An offline addition is dated again when it is published.
+# An offline addition is dated when it is published.
 printf 'id\nspring\n' > new.csv
 run_with_offset +1h add --sensors-file new.csv --offline
 expect_refusal publish

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use pastnet_deployment::{
-    ChangeBuilder, Inventory, PlanReport, RadioPlan, StationAddresses, create_placement_rng,
+    Change, ChangeBuilder, Inventory, PlanReport, QueuedRow, RadioPlan, StationAddresses,
+    create_placement_rng,
 };
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{AddressChange, Device, RecordBody, Registry};
@@ -24,6 +25,9 @@ pub struct Addition {
 impl Session {
     /// Commits `addition` unless `is_dry_run`, and returns the resulting plan. Stations need the
     /// root and authority keys; sensors need the operator key.
+    ///
+    /// Offline or beside new stations, the sensors only become queued rows. Their definitions could
+    /// otherwise wait for days, and count as silent devices of their sites.
     pub fn add_to_deployment(
         &self,
         mut addition: Addition,
@@ -40,31 +44,50 @@ impl Session {
         let stations = builder.add_stations(&addition.inventory.stations, &mut rng)?;
         let mut placement_rng = create_placement_rng(&addition.inventory.stations);
         builder.add_cells(&stations, addition.cell_count, &mut placement_rng)?;
-        if !addition.inventory.sensors.is_empty() {
-            // A root-signed definition would displace any sensor that has its number.
-            builder.set_key(self.deployment.load_operator_key()?);
-        }
-        let radio_settings = self.deployment.load_radio_settings()?;
-        if radio_settings.is_some() {
-            RadioPlan::assign_window_lengths(&mut addition.inventory.sensors);
-        }
-        builder.add_sensors(&addition.inventory.sensors)?;
         require_distinct_addresses(&builder)?;
-        let change = builder.finish();
-        if let Some(settings) = radio_settings {
-            let previous = (
-                &*self.get_registry(),
-                &self
-                    .deployment
-                    .load_current_coverage(&self.get_registry())?,
-            );
-            RadioPlan::check_change(settings, [previous, (&change.registry, &change.coverage)])?;
+        let mut change = builder.finish();
+        let mut sensors = addition.inventory.sensors;
+        if self.deployment.load_radio_settings()?.is_some() {
+            RadioPlan::assign_window_lengths(&mut sensors);
         }
-        let report = PlanReport::new(&change.registry, &change.coverage);
+        let mut rows = self.deployment.load_queued_rows()?;
+        let mut planned = None;
+        if !rows.is_empty() || !sensors.is_empty() {
+            let mut builder = self.start_row_change(change.registry.clone())?;
+            builder.add_rows(&rows)?;
+            builder.add_sensors(&sensors)?;
+            planned = Some(builder.finish());
+        }
+        let plan = planned.as_ref().unwrap_or(&change);
+        self.check_radio_plan(plan)?;
+        let report = PlanReport::new(&plan.registry, &plan.coverage);
+        match planned {
+            Some(planned) if !self.is_offline && stations.is_empty() && rows.is_empty() => {
+                change = planned
+            }
+            Some(_) => {
+                rows.extend(sensors.into_iter().map(QueuedRow::from));
+                change.queued_rows = Some(rows);
+            }
+            None => {}
+        }
         if !is_dry_run {
             self.commit_change(change)?;
         }
         Ok(report)
+    }
+
+    /// Fails if `change` overloads a radio channel.
+    pub(crate) fn check_radio_plan(&self, change: &Change) -> Result<()> {
+        let Some(settings) = self.deployment.load_radio_settings()? else {
+            return Ok(());
+        };
+        let registry = self.get_registry();
+        let previous = (
+            &*registry,
+            &self.deployment.load_current_coverage(&registry)?,
+        );
+        RadioPlan::check_change(settings, [previous, (&change.registry, &change.coverage)])
     }
 
     /// Continues the site of sensor `name` under a new device called `new_name`. A rerun, on any

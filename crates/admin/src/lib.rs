@@ -10,6 +10,7 @@ mod keys;
 mod listed_columns;
 mod outbox;
 mod publication;
+mod queued_rows;
 mod rekeys;
 mod replacement;
 mod restore;

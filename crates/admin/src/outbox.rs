@@ -1,17 +1,15 @@
 //! Checks the queued changes against the records that other machines have published since.
 //!
-//! Ids are consecutive, so a machine that was offline can give a sensor or station an id that is
-//! in use. A failed write may have reached some stations, so a queued record may also be published.
+//! Ids are consecutive, so another machine can use the id of a queued station, or of a sensor whose
+//! publication was interrupted. A failed write may have reached some stations, so a queued record may also be published.
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_client::Client;
-use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{
-    Change, ChangeBuilder, QueuedSensors, UnpublishedChange, has_outdated_key_epoch, joins_site,
-    list_defined_sensors, list_new_cells,
+    Change, SignedSensors, UnpublishedChange, list_defined_sensors, list_new_cells,
 };
 use pastnet_evidence::{Device, Record, RecordBody, Registry, Scope, Station, Subject};
 use pastnet_protocol::{CellId, SensorId, StationId};
@@ -126,8 +124,8 @@ struct Revision {
 }
 
 impl Session {
-    /// Discards the queued records that can no longer be published, and gives new ids to the queued
-    /// sensors whose ids are in use. Fails once if it has discarded something. Without a quorum, the
+    /// Discards the queued records that can no longer be published, and returns the sensors whose ids
+    /// are in use to the queued rows. Fails once if it has discarded something. Without a quorum, the
     /// provisional records stay unchecked.
     pub(crate) fn check_outbox(&mut self) -> Result<()> {
         let changes = self.deployment.list_unpublished_changes()?;
@@ -136,7 +134,7 @@ impl Session {
         }
         let (published, refresh_result) = self.fetch_published_records(&changes)?;
         let mut causes = self.discard_unusable_records(&published, &changes)?;
-        let result = refresh_result.and_then(|()| self.renumber_sensors(&published));
+        let result = refresh_result.and_then(|()| self.revise_additions(&published));
         self.client = Client::open(&self.deployment)?;
         self.client.merge_registry(&published);
         let mut provisional = self.deployment.list_provisional_records()?;
@@ -264,28 +262,18 @@ impl Session {
         }
     }
 
-    /// Replaces the queued additions of sensors by one new change, if another machine has used one of
-    /// their numbers or names, if one is dated in the future or predates a recovery, or if one joins a site,
-    /// whose devices and ratings may have changed.
+    /// Replaces the signed additions of sensors by one change with the same definitions, if one joins a
+    /// site, whose devices may have changed, or is displaced. A displaced sensor becomes a queued row.
     /// Returns a message for whatever it had to discard.
-    fn renumber_sensors(&self, published: &Registry) -> Result<Vec<String>> {
+    fn revise_additions(&self, published: &Registry) -> Result<Vec<String>> {
         let changes = self.deployment.list_unpublished_changes()?;
         let records = changes.iter().flat_map(|change| &change.records);
         let topology = Vec::from_iter(records.filter(|record| is_topology_record(record)).cloned());
-        let has_queued_stations = !topology.is_empty();
         let mut registry = published.clone();
         registry.insert_all(topology)?;
         let additions = list_addition_records(&changes);
-        // `add --offline` could not check the clock that dated them.
-        if !additions.is_empty() {
-            self.runtime.block_on(self.client.check_clock())?;
-        }
-        let sensors = QueuedSensors::new(&registry, &additions, get_wall_time_ms());
-        let has_joining_sensor =
-            (sensors.kept.iter()).any(|(id, sensor)| joins_site(&registry, *id, sensor));
-        let is_outdated =
-            (additions.iter()).any(|record| has_outdated_key_epoch(&registry, record));
-        if sensors.displaced.is_empty() && !is_outdated && !has_joining_sensor {
+        let sensors = SignedSensors::new(&registry, &additions);
+        if sensors.displaced.is_empty() && !sensors.has_joining_sensor(&registry) {
             return Ok(Vec::new());
         }
         let discarded_ids = DiscardedIds {
@@ -306,33 +294,33 @@ impl Session {
             revised_registry.insert_all(records.clone())?;
             revision.remaining.push(records);
         }
-        let repeat_sensors = || -> Result<ChangeBuilder> {
-            let key = self.deployment.load_operator_key()?;
-            let mut builder = self.start_change_from(revised_registry.clone(), key)?;
-            let mut kept = Vec::from_iter(sensors.kept.iter().map(|&(id, it)| (id, it.clone())));
-            // The bundles of queued stations hold the queued definitions, and cannot be asked for them.
-            if !has_queued_stations {
-                builder.update_installation_times(&mut kept);
-            }
-            builder.repeat_sensors(kept)?;
-            Ok(builder)
-        };
-        let mut builder = repeat_sensors().context("cannot sign the queued sensors again")?;
-        if let Err(error) = builder.renumber_sensors(&self.get_registry(), &sensors.displaced) {
-            let names = Vec::from_iter(sensors.displaced.iter().map(|(_, sensor)| &sensor.name));
-            (revision.causes).push(format!(
-                "the queued sensors {names:?} are discarded: {error:#}"
-            ));
-            builder = repeat_sensors()?;
-        }
-        self.commit_revision(published, &changes, &revision, Some(&builder.finish()))?;
+        let mut builder =
+            self.start_change_from(revised_registry, self.deployment.load_operator_key()?)?;
+        (builder.repeat_sensors(&additions, &sensors.kept))
+            .context("cannot complete the queued sensors")?;
+        let mut change = builder.finish();
         if !sensors.displaced.is_empty() {
-            tracing::info!(
-                "another machine has used the numbers or names of {} queued sensors, or they were dated in \
-                 the future; each has a new number, or is skipped if its name exists",
-                sensors.displaced.len()
+            let mut rows = sensors.create_rows(&self.get_registry(), &change.coverage);
+            rows.retain(|row| {
+                let predecessor = row.predecessor.as_ref().and_then(|name| registry.find_sensor(name));
+                let is_obsolete = predecessor.is_some_and(|id| registry.get_successor(id).is_some())
+                    && registry.find_sensor(&row.sensor.name).is_none();
+                if is_obsolete {
+                    revision.causes.push(format!(
+                        "the queued sensor {:?} is discarded, because another has replaced its predecessor",
+                        row.sensor.name
+                    ));
+                }
+                !is_obsolete
+            });
+            tracing::warn!(
+                "another machine has used the numbers or names of {} signed sensors; they wait for `pastnet publish`",
+                rows.len()
             );
+            rows.extend(self.deployment.load_queued_rows()?);
+            change.queued_rows = Some(rows);
         }
+        self.commit_revision(published, &changes, &revision, Some(&change))?;
         Ok(revision.causes)
     }
 

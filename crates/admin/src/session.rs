@@ -29,7 +29,7 @@ pub struct Session {
     /// The ids of the records that this session has committed.
     pub(crate) committed_records: RefCell<HashSet<Hash>>,
     /// Whether no station may be contacted.
-    is_offline: bool,
+    pub(crate) is_offline: bool,
     /// See [`Client::check_clock_within`].
     max_minority_offset_ms: u64,
 }

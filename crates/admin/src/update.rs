@@ -341,7 +341,7 @@ impl Session {
         addition: &mut Addition,
         correction: Option<Correction>,
     ) -> Result<Update> {
-        let registry = self.get_registry();
+        let registry = self.get_planned_registry()?;
         let coverage = self.deployment.load_optional_coverage(&registry)?;
         let inventory = &mut addition.inventory;
         remove_listed_columns(&registry, inventory)?;

@@ -49,8 +49,12 @@ impl std::fmt::Display for DamagedRecord {
 
 /// The name of a cell's record includes its endorsers, since a later copy can replace a void one.
 fn format_record_name(record: &Record) -> String {
-    let endorsers =
-        (record.get_endorsements().iter()).map(|signature| format!("-{}", signature.station.0));
+    let first_round = record
+        .get_proposal()
+        .into_iter()
+        .flat_map(|it| &it.endorsements);
+    let endorsers = (first_round.chain(record.get_endorsements()))
+        .map(|signature| format!("-{}", signature.station.0));
     format!(
         "{}{}.record",
         hex::encode(record.id()),

@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{
     Cell, Device, EndOfService, MAX_BATCH_SENSORS, MAX_RECORD_BYTES, Record, RecordBody, RecordKey,
-    Registry, Sensor, SensorBatch, Signer, Station, get_key_period,
+    Registry, Scope, Sensor, SensorBatch, Signer, Station, get_key_period,
 };
 use pastnet_protocol::{CellId, SensorId, StationId, get_default_window_length};
 use pastnet_rows::{SAME_REGISTER_ATTRIBUTE, is_attribute};
@@ -17,6 +17,7 @@ use serde::Serialize;
 use crate::coverage::{Coverage, StationList};
 use crate::issuer::get_key_epoch;
 use crate::planner::{Candidate, Topology, assign_regions, choose_cell_count, form_cells};
+use crate::queued_rows::QueuedRow;
 use crate::sites::SiteDirectory;
 use crate::spec::{
     SensorClass, SensorSpec, StationAddresses, StationSpec, check_sensors, check_stations,
@@ -52,6 +53,8 @@ pub struct Change {
     /// In an order in which each record follows those that it depends on.
     pub records: Vec<Record>,
     pub stations: Vec<StationKeys>,
+    /// The rows that replace the queued ones, if those change.
+    pub queued_rows: Option<Vec<QueuedRow>>,
 }
 
 /// Accumulates a [`Change`]. After an error the builder must be discarded.
@@ -75,6 +78,7 @@ impl ChangeBuilder {
                 coverage,
                 records: Vec::new(),
                 stations: Vec::new(),
+                queued_rows: None,
             },
             now_ms,
             clock_error_ms: 0,
@@ -131,10 +135,12 @@ impl ChangeBuilder {
         self.insert_records(records)
     }
 
-    /// Returns whether the issue time of `record` is ahead of this change by more than two valid clocks can differ.
+    /// Returns whether the issue time of `record` is ahead of this change by more than two valid clocks can differ,
+    /// and its cell has not dated it instead.
     pub(crate) fn is_dated_in_future(&self, record: &Record) -> bool {
-        let tolerance_ms = self.change.registry.parameters().clock_tolerance_ms;
-        record.get_issued_at_ms() > self.now_ms + 2 * tolerance_ms
+        let registry = &self.change.registry;
+        record.get_issued_at_ms() > self.now_ms + 2 * registry.parameters().clock_tolerance_ms
+            && !matches!(record.scope(), Scope::Cell(cell) if registry.is_dated_by_cell(record, cell))
     }
 
     pub(crate) fn insert_records(&mut self, records: Vec<Record>) -> Result<()> {

@@ -12,6 +12,7 @@ use crate::deployment::{
     CONFIG_FILE, COVERAGE_FILE, Deployment, assign_local_addresses, write_stations,
 };
 use crate::outbox::{OUTBOX_DIRECTORY, UnpublishedChange, is_change_provisional};
+use crate::queued_rows::{QUEUED_ROWS_FILE, encode_rows};
 use crate::registry_file::{REGISTRY_FILE, append_records};
 use crate::spec::StationSpec;
 use crate::transaction::{DISCARDED_FILE, Transaction, rename_durably};
@@ -119,6 +120,9 @@ impl DeploymentEditor {
         let number = last_number.map_or(0, |number| number + 1);
         if !records.is_empty() {
             staging.replace_file(&format!("{OUTBOX_DIRECTORY}/{number:012}"), &records)?;
+        }
+        if let Some(rows) = &change.queued_rows {
+            staging.replace_file(QUEUED_ROWS_FILE, &encode_rows(rows)?)?;
         }
         // An empty file in place of a missing one would state that no sensor hears a station.
         if self.deployment.has_coverage() || !change.coverage.is_empty() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use pastnet_evidence::{Amendment, FieldValue, RecordBody, SensorAmendment, Site, SiteList};
 use pastnet_protocol::{CellId, SensorId};
 use rayon::prelude::*;
@@ -18,7 +18,6 @@ impl ChangeBuilder {
         corrected_from_ms: Option<u64>,
         reason: &str,
     ) -> Result<()> {
-        (amendments.iter()).try_for_each(|amended| self.require_no_future_amendment(amended))?;
         amendments.sort_by_key(|amended| amended.sensor);
         let mut bodies = Vec::new();
         for cell_amendments in
@@ -42,27 +41,6 @@ impl ChangeBuilder {
             }
         }
         self.add_site_lists(moved)
-    }
-
-    /// Fails if an amendment that is dated in the future sets a field of `amended`. It would apply last.
-    fn require_no_future_amendment(&self, amended: &SensorAmendment) -> Result<()> {
-        let registry = self.get_registry();
-        for change in registry.list_sensor_changes(amended.sensor) {
-            let field = change.new_value.format_field();
-            if self.is_dated_in_future(&change.record)
-                && (amended.changes.iter()).any(|value| value.format_field() == field)
-            {
-                bail!(
-                    "the amendment {} of sensor {:?} is dated in the future, and would override the new \
-                     {field}; void it with `pastnet key revoke`, or repeat this command after its date",
-                    hex::encode(&change.record.id()[..6]),
-                    registry
-                        .get_sensor(amended.sensor)
-                        .map_or("", |it| &it.name)
-                );
-            }
-        }
-        Ok(())
     }
 
     /// Gives each cell with a device of one of the sites of `devices` the site's device list,

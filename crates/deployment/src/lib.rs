@@ -16,11 +16,12 @@ mod migration;
 mod outbox;
 mod planner;
 mod provision;
+mod queued_rows;
 mod registry_file;
 mod rekeys;
-mod renumbering;
 mod revocation;
 mod safety;
+mod signed_additions;
 mod sites;
 mod spec;
 mod station_keys;
@@ -41,8 +42,9 @@ pub use pastnet_storage::config_files::{Seed, generate_seed, read_key_file, writ
 pub use pastnet_storage::{ListenAddresses, LoraSettings, StationDirectory};
 pub use planner::{CaptureRisk, MAX_CELLS_PER_RELAY, PlanReport, RadioPlan, RadioSettings};
 pub use provision::{Provisioned, create_placement_rng, provision};
-pub use rekeys::{has_outdated_key_epoch, list_sensors_without_rekeys};
-pub use renumbering::{QueuedSensors, joins_site, list_defined_sensors};
+pub use queued_rows::{QUEUED_ROWS_FILE, QueuedRow};
+pub use rekeys::list_sensors_without_rekeys;
+pub use signed_additions::{SignedSensors, list_defined_sensors};
 pub use sites::{
     SensorAmendments, SiteAmendment, SiteDirectory, SiteMigrationReport, describe_unused_records,
     list_site_conflicts, list_unmigrated_sites, require_no_conflicts,

@@ -10,7 +10,7 @@ use pastnet_protocol::{CellId, SensorId};
 
 use crate::deployment::Deployment;
 use crate::registry_file::{REGISTRY_FILE, append_records};
-use crate::renumbering::list_defined_sensors;
+use crate::signed_additions::list_defined_sensors;
 use pastnet_storage::config_files::{list_directory, read_file};
 
 pub(crate) const OUTBOX_DIRECTORY: &str = "outbox";
@@ -106,7 +106,12 @@ impl Deployment {
     pub fn require_unqueued_name(&self, name: &str) -> Result<()> {
         let provisional = self.list_provisional_records()?;
         let mut sensors = provisional.iter().flat_map(list_defined_sensors);
-        require_confirmation(sensors.all(|(_, sensor)| sensor.name != name), name)
+        let has_row = (self.load_queued_rows()?.iter()).any(|row| row.sensor.name == name)
+            && self.load_registry()?.find_sensor(name).is_none();
+        require_confirmation(
+            !has_row && sensors.all(|(_, sensor)| sensor.name != name),
+            name,
+        )
     }
 
     /// Fails if another definition can still take the id of one of `sensors`. Keys derive from the id,

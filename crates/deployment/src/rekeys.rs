@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use pastnet_evidence::{Record, RecordBody, Registry, RekeyMessage, Rekeys, Scope, Tenure};
+use pastnet_evidence::{RecordBody, Registry, RekeyMessage, Rekeys, Scope, Tenure};
 use pastnet_protocol::{CellId, SensorId, seal_rekey};
 use rayon::prelude::*;
 
@@ -42,17 +42,6 @@ pub fn list_sensors_without_rekeys(registry: &Registry, cell: CellId) -> BTreeSe
         }));
     }
     sensors
-}
-
-/// Returns whether `record` defines sensors of a recovered cell with an earlier key epoch than the cell's.
-/// Unless it is signed again before its publication, they can appear in [`list_sensors_without_rekeys`].
-pub fn has_outdated_key_epoch(registry: &Registry, record: &Record) -> bool {
-    let RecordBody::Sensors(batch) = record.get_body() else {
-        return false;
-    };
-    let cell = batch.first_sensor.cell();
-    registry.list_recoveries(cell).next().is_some()
-        && batch.key_epoch < get_key_epoch(registry, cell)
 }
 
 impl ChangeBuilder {

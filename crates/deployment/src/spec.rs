@@ -10,7 +10,7 @@ use pastnet_protocol::{MAX_CHANNELS, WindowLayout};
 use pastnet_sensor::MAX_RELAYS;
 use pastnet_table::fold_identifier;
 use rayon::prelude::*;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::import::TableColumns;
 
@@ -42,7 +42,7 @@ pub struct StationSpec {
 }
 
 /// A sensor to provision.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SensorSpec {
     pub name: String,
     pub site: String,
@@ -54,7 +54,7 @@ pub struct SensorSpec {
     /// Station names. If empty, the sensor hears the `audible_station_count` nearest stations.
     pub audible_stations: Vec<String>,
     pub audible_station_count: usize,
-    #[serde(skip_serializing_if = "Attributes::is_empty")]
+    #[serde(default, skip_serializing_if = "Attributes::is_empty")]
     pub attributes: Attributes,
 }
 

@@ -321,7 +321,40 @@ impl TestCell {
         )
     }
 
-    /// Returns the attestation by `stations` that they stored `record` before `at_ms`.
+    /// Returns the proposal by `stations` that they stored `record` before `at_ms`.
+    pub fn sign_proposal(&self, stations: Range<usize>, record: &Record, at_ms: u64) -> Proposal {
+        let claim = Attestation {
+            cell: CELL,
+            at_ms,
+            records: vec![record.id()],
+        };
+        Proposal {
+            endorsements: self.endorse_claim(stations, &RoundClaim::First(&claim)),
+            claim,
+        }
+    }
+
+    /// Returns the attestation in which `stations` give the records of `proposal` the time `at_ms`.
+    pub fn sign_second_round(
+        &self,
+        stations: Range<usize>,
+        proposal: Proposal,
+        at_ms: u64,
+    ) -> Record {
+        let claim = Attestation {
+            at_ms,
+            ..proposal.claim.clone()
+        };
+        let endorsements = self.endorse_claim(stations, &RoundClaim::Second(&claim));
+        (proposal.create_record(claim, endorsements)).expect("the attestation is well-formed")
+    }
+
+    /// Returns an attestation of two rounds by the fewest stations.
+    pub fn sign_both_rounds(&self, record: &Record, at_ms: u64) -> Record {
+        self.sign_second_round(0..3, self.sign_proposal(0..5, record, at_ms), at_ms)
+    }
+
+    /// Returns the attestation of version 3 by `stations` that they stored `record` before `at_ms`.
     pub fn sign_attestation(&self, stations: Range<usize>, record: &Record, at_ms: u64) -> Record {
         let attestation = Attestation {
             cell: CELL,

@@ -205,6 +205,85 @@ fn attestation_needs_a_quorum_of_keys_from_before_its_time() {
 }
 
 #[test]
+fn attestation_of_two_rounds_needs_a_quorum_in_the_first_and_more_than_k_in_the_second() {
+    let mut cell = TEST_CELL.clone();
+    let amendment = add_amendment(&mut cell);
+    let proposal = cell.sign_proposal(0..5, &amendment, AT_MS);
+    let is_valid = |stations, proposal: &Proposal, at_ms| {
+        let record = cell.sign_second_round(stations, proposal.clone(), at_ms);
+        is_accepted(&cell.registry, &record)
+    };
+    assert!(is_valid(4..7, &proposal, AT_MS) && is_valid(0..3, &proposal, AT_MS + 5000));
+    assert!(!is_valid(0..2, &proposal, AT_MS) && !is_valid(0..7, &proposal, AT_MS - 1));
+    assert!(!is_valid(
+        0..7,
+        &cell.sign_proposal(0..4, &amendment, AT_MS),
+        AT_MS
+    ));
+    let mut edited = proposal.clone();
+    edited.claim.at_ms -= 1;
+    assert!(!is_valid(0..7, &edited, AT_MS));
+
+    let other = Attestation {
+        records: vec![[1; 32]],
+        ..proposal.claim.clone()
+    };
+    let endorsements = cell.endorse_claim(0..7, &RoundClaim::Second(&other));
+    let first_round = proposal.endorsements.clone();
+    for record in [
+        proposal.clone().create_record(other, endorsements),
+        proposal
+            .clone()
+            .create_record(proposal.claim.clone(), first_round.clone()),
+        proposal.claim.create_record(first_round),
+    ] {
+        assert!(!is_accepted(&cell.registry, &record.unwrap()));
+    }
+}
+
+#[test]
+fn first_round_by_a_retired_key_counts_only_if_the_replacement_lists_it() {
+    let mut cell = TEST_CELL.clone();
+    let amendment = add_amendment(&mut cell);
+    let attestation =
+        cell.sign_second_round(4..7, cell.sign_proposal(0..5, &amendment, AT_MS), AT_MS);
+    cell.registry.insert_all(vec![attestation.clone()]).unwrap();
+    for (listed, expected) in [(&[&attestation][..], Some(AT_MS)), (&[], None)] {
+        let mut cell = cell.clone();
+        replace_station(&mut cell, 0, listed);
+        assert_eq!(get_amended_from_ms(&cell), expected);
+    }
+}
+
+#[test]
+fn amendment_replaces_an_earlier_one_with_a_future_date() {
+    let future_ms = AT_MS + 1_000_000;
+    for (is_of_version_3, expected_from_ms) in [(false, AT_MS), (true, future_ms)] {
+        let mut cell = TEST_CELL.clone();
+        let mut body = add_amendment(&mut cell.clone()).get_body().clone();
+        if let RecordBody::Amendment(amendment) = &mut body {
+            amendment.sensors[0].changes = vec![FieldValue::Unit(0, "in".to_owned())];
+        }
+        let fingerprint = cell.registry.fingerprint();
+        let first = (cell.operator_key.sign_record(&fingerprint, future_ms, body)).unwrap();
+        let attestation = match is_of_version_3 {
+            true => cell.sign_attestation(0..5, &first, AT_MS),
+            false => cell.sign_both_rounds(&first, AT_MS),
+        };
+        cell.registry.insert_all(vec![first, attestation]).unwrap();
+        assert_eq!(get_amended_from_ms(&cell), Some(expected_from_ms));
+
+        let second = add_amendment(&mut cell);
+        let attestation = cell.sign_both_rounds(&second, AT_MS + 5000);
+        cell.registry.insert_all(vec![attestation]).unwrap();
+        assert_eq!(
+            cell.registry.get_sensor(SENSOR).unwrap().variables[0].unit,
+            "ft"
+        );
+    }
+}
+
+#[test]
 fn activation_counts_only_if_the_migration_lists_it() {
     let mut cell = UNMIGRATED_CELL.clone();
     let amendment = add_amendment(&mut cell);

@@ -947,23 +947,30 @@ fn earlier_testimony_keeps_the_verdict_under_a_limit_without_keeps_overdue() {
 
 /// The cell stores a limit of 60 s that is dated `issued_at_ms`, and 10 s later one of 300 s.
 fn assert_last_stored_limit_applies(issued_at_ms: u64) {
-    let mut cell = TEST_CELL.clone();
-    let fingerprint = cell.registry.fingerprint();
-    for (max_delay_ms, issued_at_ms, stored_ms) in [
-        (60_000, issued_at_ms, START_MS + 1000),
-        (300_000, START_MS + 10_000, START_MS + 11_000),
-    ] {
-        let body = RecordBody::DeliveryLimit(DeliveryLimit::new(max_delay_ms));
-        let limit = (cell.root_key.sign_record(&fingerprint, issued_at_ms, body)).unwrap();
-        cell.registry.insert_all(vec![limit.clone()]).unwrap();
-        cell.attest_record(&limit, stored_ms);
+    // An earlier release can have attested the first limit.
+    for is_first_of_version_3 in [false, true] {
+        let mut cell = TEST_CELL.clone();
+        let fingerprint = cell.registry.fingerprint();
+        for (max_delay_ms, issued_at_ms, stored_ms) in [
+            (60_000, issued_at_ms, START_MS + 1000),
+            (300_000, START_MS + 10_000, START_MS + 11_000),
+        ] {
+            let body = RecordBody::DeliveryLimit(DeliveryLimit::new(max_delay_ms));
+            let limit = (cell.root_key.sign_record(&fingerprint, issued_at_ms, body)).unwrap();
+            cell.registry.insert_all(vec![limit.clone()]).unwrap();
+            let attestation = match is_first_of_version_3 && max_delay_ms == 60_000 {
+                true => cell.sign_attestation(0..5, &limit, stored_ms),
+                false => cell.sign_both_rounds(&limit, stored_ms),
+            };
+            cell.registry.insert_all(vec![attestation]).unwrap();
+        }
+        let reading = TestReading::at_time(0, START_MS + 2_000_000).with_received_s(START_S + 2100);
+        assert_eq!(
+            compute_sealed_verdicts(&cell, &[cell.sign_seal(0..5, &[reading])]),
+            [Verified],
+            "the limit of 60 s applies"
+        );
     }
-    let reading = TestReading::at_time(0, START_MS + 2_000_000).with_received_s(START_S + 2100);
-    assert_eq!(
-        compute_sealed_verdicts(&cell, &[cell.sign_seal(0..5, &[reading])]),
-        [Verified],
-        "the limit of 60 s applies"
-    );
 }
 
 #[test]
@@ -971,9 +978,7 @@ fn delivery_limit_replaces_an_earlier_one() {
     assert_last_stored_limit_applies(START_MS);
 }
 
-/// An expected failure: a record applies from its issue time at the earliest.
 #[test]
-#[should_panic(expected = "the limit of 60 s applies")]
 fn delivery_limit_replaces_an_earlier_one_with_a_future_date() {
     assert_last_stored_limit_applies(START_MS + 1_000_000);
 }

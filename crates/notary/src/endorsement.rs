@@ -5,21 +5,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use pastnet_evidence::{
-    Attestation, Claim, Hash, MAX_ATTESTED_RECORDS, Record, Signature, SlotId,
-    compute_endorsement_digest,
-};
+use pastnet_evidence::{Claim, Hash, Signature, SlotId, compute_endorsement_digest};
 
 use crate::context::{Context, SlotIo};
-use crate::message::CellMessage;
 
 /// The claims' times are multiples of this, so that slots with slightly different clocks agree.
 pub const ROUND_MS: u64 = 5_000;
-const MAX_LEAD_MS: u64 = 30_000;
+pub const MAX_LEAD_MS: u64 = 30_000;
 /// The endorsements that are kept of one slot: more than the rounds in the longest lead.
 const MAX_KEPT_ENDORSEMENTS: usize = 16;
-/// The lead of an attestation grows by one round after this many that failed.
-const ROUNDS_PER_LEAD_STEP: u64 = 4;
 
 /// Returns the time to endorse now. The lead leaves room for the endorsements to arrive, so that no
 /// verified reading changes.
@@ -80,65 +74,5 @@ impl Endorsements {
                 && !context.registry.is_station_revoked(signature.station)
         });
         signatures.map(|(_, signature)| signature.clone()).collect()
-    }
-}
-
-/// Attests the records that apply from when the cell stored them.
-#[derive(Default)]
-pub struct Attester {
-    pub endorsements: Endorsements,
-    /// The ids of the first records that await an attestation.
-    records: Vec<Hash>,
-    /// [`pastnet_evidence::Registry::len`] when `records` was derived.
-    registry_length: usize,
-    /// The claims that this slot has endorsed for `records` and whose times are still to come.
-    claims: Vec<Attestation>,
-    /// The number of times endorsed for `records`.
-    round_count: u64,
-}
-
-impl Attester {
-    /// Endorses the time of the present round. Returns the attestation to store, once `q` slots have
-    /// endorsed a time that has not passed.
-    pub fn run_maintenance(&mut self, io: &mut SlotIo<'_>) -> Option<Record> {
-        let context = io.context;
-        self.update_records(context);
-        let (cell, quorum_size) = (context.membership.cell, context.quorum().size());
-        if self.records.is_empty() || context.live_slots.len() < quorum_size {
-            return None;
-        }
-        self.claims
-            .retain(|claim| claim.at_ms > context.now.wall_ms);
-        for claim in &self.claims {
-            let signatures = self.endorsements.list_signatures(context, claim);
-            if signatures.len() >= quorum_size {
-                return claim.clone().create_record(signatures).ok();
-            }
-        }
-        let extra_lead_ms = (self.round_count / ROUNDS_PER_LEAD_STEP * ROUND_MS).min(MAX_LEAD_MS);
-        let at_ms = compute_claim_time_ms(context) + extra_lead_ms;
-        if self.claims.iter().all(|claim| claim.at_ms != at_ms) {
-            let claim = Attestation {
-                cell,
-                at_ms,
-                records: self.records.clone(),
-            };
-            let endorsement = self.endorsements.endorse_claim(context, &claim)?;
-            io.actions.broadcast(CellMessage::Endorsement(endorsement));
-            self.claims.push(claim);
-            self.round_count += 1;
-        }
-        None
-    }
-
-    fn update_records(&mut self, context: &Context<'_>) {
-        let registry = context.registry;
-        if std::mem::replace(&mut self.registry_length, registry.len()) != registry.len() {
-            let records = registry.list_unattested_records(context.membership.cell);
-            let ids = Vec::from_iter(records.map(Record::id).take(MAX_ATTESTED_RECORDS));
-            if ids != self.records {
-                (self.records, self.claims, self.round_count) = (ids, Vec::new(), 0);
-            }
-        }
     }
 }

@@ -5,6 +5,7 @@
 //! the simulator runs the same code as a station. `docs/protocol.md` describes the protocol.
 
 mod alarm;
+mod attester;
 mod backlog;
 mod clock;
 mod context;

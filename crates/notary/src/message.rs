@@ -4,7 +4,7 @@
 
 pub use pastnet_evidence::encoding::{decode_value, encode_value};
 use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
-use pastnet_evidence::{Excerpt, Signature, Statement};
+use pastnet_evidence::{Excerpt, Proposal, Signature, Statement};
 use pastnet_protocol::{CellId, Key, LinkTag, ReadingRef, SensorId, StationId, TrafficClass};
 use serde::{Deserialize, Serialize};
 
@@ -144,6 +144,8 @@ pub enum CellMessage<'a> {
     /// The sender's endorsement of an attestation.
     Endorsement(Endorsement),
     Suspicion(SensorId, Suspicion),
+    /// The first round of an attestation. The sender passes it on with each endorsement of the second.
+    Proposal(Box<Proposal>),
 }
 
 /// The frames that an origin collected in one window.
@@ -293,6 +295,7 @@ impl<'a> PeerMessage<'a> {
             CellMessage::Testimony { .. }
             | CellMessage::Alarms(_)
             | CellMessage::Endorsement(..)
+            | CellMessage::Proposal(_)
             | CellMessage::Suspicion(..) => TrafficClass::Testimony,
             CellMessage::Seal(message) => message.get_class(),
             CellMessage::Sync(message) => message.get_class(),

@@ -66,8 +66,11 @@ fn run_cases(cases: &[Case], step_stride: usize, prepare: impl Fn(&Cluster)) {
     let machines = Vec::from_iter(cases.iter().map(|_| office.create_second_machine()));
     // Every queued sensor gets the number that the office then uses.
     for (index, machine) in machines.iter().enumerate() {
-        fs::write(machine.get_path("new.csv"), format!("id\nqueued-{index}\n")).unwrap();
-        machine.run_ok(&["add", "--sensors-file", "new.csv", "--offline"]);
+        let (name, now_ms) = (
+            format!("queued-{index}"),
+            pastnet_deployment::time::get_wall_time_ms(),
+        );
+        machine.queue_signed_sensors(&[(&name, &name)], now_ms);
     }
     office.run_ok(&["add", "--sensors", "1"]);
     prepare(&office);

@@ -6,7 +6,9 @@ use std::fs;
 
 use common::Cluster;
 use pastnet_client::Client;
-use pastnet_deployment::{ChangeBuilder, DeploymentEditor, SensorSpec, time::get_wall_time_ms};
+use pastnet_deployment::{
+    ChangeBuilder, DeploymentEditor, list_defined_sensors, time::get_wall_time_ms,
+};
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{ReaderStore, Record, RecordBody, Registry, Sensor, SensorBatch};
 use pastnet_protocol::{CellId, SensorId};
@@ -18,6 +20,11 @@ fn add_sensors(machine: &Cluster, names: &[&str], options: &[&str]) {
     let table = format!("id,site,sample period\n{}", String::from_iter(rows));
     fs::write(machine.get_path("new.csv"), table).unwrap();
     machine.run_ok(&[&["add", "--sensors-file", "new.csv"], options].concat());
+}
+
+fn queue_signed_sensors(machine: &Cluster, names: &[&str]) {
+    let sensors = Vec::from_iter(names.iter().map(|name| (*name, *name)));
+    machine.queue_signed_sensors(&sensors, get_wall_time_ms());
 }
 
 fn list_queued_records(machine: &Cluster) -> Vec<Record> {
@@ -49,7 +56,7 @@ fn put_records(machine: &Cluster, cell: CellId, records: &[Record]) {
 fn minority_write_does_not_displace_an_attested_sensor() {
     let office = Cluster::start(7, 1, &FAST_PARAMETERS);
     let laptop = office.create_second_machine();
-    add_sensors(&laptop, &["spring", "well"], &["--offline"]);
+    queue_signed_sensors(&laptop, &["spring", "well"]);
     add_sensors(&office, &["weir"], &[]);
     let history = office.run_fleet("1s");
     put_records(&laptop, CellId(0), &list_queued_records(&laptop));
@@ -74,7 +81,7 @@ fn minority_write_does_not_displace_an_attested_sensor() {
 fn queued_sensor_is_skipped_if_another_cell_has_its_name() {
     let office = Cluster::start(14, 2, &FAST_PARAMETERS);
     let laptop = office.create_second_machine();
-    add_sensors(&laptop, &["device"], &["--offline"]);
+    queue_signed_sensors(&laptop, &["device"]);
     let registry = laptop.open_deployment().load_registry().unwrap();
     let queued = registry.find_sensor("device").unwrap();
     let mut sensors = registry.list_sensors();
@@ -190,7 +197,7 @@ fn change_stays_queued_until_a_quorum_holds_it() {
 fn change_of_a_revoked_key_is_discarded() {
     let office = Cluster::start(7, 1, &FAST_PARAMETERS);
     let laptop = office.create_second_machine();
-    add_sensors(&laptop, &["spring"], &["--offline"]);
+    queue_signed_sensors(&laptop, &["spring"]);
     office.run_ok(&[
         "key", "revoke", "--name", "operator", "--reason", "Left", "--yes",
     ]);
@@ -229,10 +236,10 @@ fn queued_cell_does_not_block_a_replacement() {
 }
 
 #[test]
-fn failed_renumbering_keeps_the_queued_sensors() {
+fn failed_revision_keeps_the_queued_sensors() {
     let office = Cluster::start(7, 1, &FAST_PARAMETERS);
     let laptop = office.create_second_machine();
-    add_sensors(&laptop, &["spring"], &["--offline"]);
+    queue_signed_sensors(&laptop, &["spring"]);
     add_sensors(&office, &["weir"], &[]);
     // No transaction can create its directory.
     let staging_path = laptop.get_path("deployment/.staging");
@@ -250,11 +257,7 @@ fn failed_renumbering_keeps_the_queued_sensors() {
 fn queued_sensor_gets_the_present_device_list_of_its_site() {
     let office = Cluster::start(14, 2, &FAST_PARAMETERS);
     let laptop = office.create_second_machine();
-    let add_meters = |machine: &Cluster, rows: &str, options: &[&str]| {
-        fs::write(machine.get_path("new.csv"), format!("id,site\n{rows}")).unwrap();
-        machine.run_ok(&[&["add", "--sensors-file", "new.csv"], options].concat());
-    };
-    add_meters(&laptop, "second,canal\n", &["--offline"]);
+    laptop.queue_signed_sensors(&[("second", "canal")], get_wall_time_ms());
     let registry = laptop.open_deployment().load_registry().unwrap();
     let second = registry.find_sensor("second").unwrap();
     // The other machine's meter is in the other cell, so that no number collides.
@@ -323,34 +326,11 @@ fn repetition_completes_an_addition_that_another_machine_began() {
     assert_complete(1);
 
     let laptop = office.create_second_machine();
-    for machine in [&laptop, &office] {
-        fs::write(machine.get_path("new.csv"), "id,site\nthird,site-0\n").unwrap();
-    }
-    laptop.run_ok(&split_words("add --sensors-file new.csv --offline"));
+    fs::write(office.get_path("new.csv"), "id,site\nthird,site-0\n").unwrap();
+    laptop.queue_signed_sensors(&[("third", "site-0")], get_wall_time_ms());
     put_definitions(list_queued_records(&laptop));
     office.run_ok(&split_words("add --sensors-file new.csv"));
     assert_complete(2);
-}
-
-/// Queues a second meter of `site-0`, dated `installed_at_ms`, and returns its id and its definition's record.
-fn queue_meter(machine: &Cluster, installed_at_ms: u64) -> (SensorId, Record) {
-    let (deployment, registry) = (machine.open_deployment(), fetch_registry(machine));
-    let spec = SensorSpec {
-        name: "second".to_owned(),
-        audible_station_count: 3,
-        ..SensorSpec::from(registry.get_sensor(SensorId(0)).unwrap())
-    };
-    let mut builder = ChangeBuilder::new(
-        registry,
-        deployment.load_coverage().unwrap(),
-        deployment.load_operator_key().unwrap(),
-        installed_at_ms,
-    );
-    let id = builder.add_sensors(&[spec]).unwrap()[0];
-    let change = builder.finish();
-    let editor = DeploymentEditor::open(&deployment).unwrap();
-    editor.commit(&change).unwrap();
-    (id, change.records[0].clone())
 }
 
 /// Publishes the outbox of `machine`, asserts that `sensor` is attested and in a device list, and
@@ -366,28 +346,51 @@ fn publish_meter(machine: &Cluster, sensor: SensorId) -> u64 {
 }
 
 #[test]
-fn queued_device_joins_its_site_at_its_publication() {
-    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+fn offline_device_is_signed_at_its_publication_after_the_queued_stations() {
+    let office = Cluster::initialize(7, 1, &FAST_PARAMETERS);
+    fs::write(office.get_path("new.csv"), "id,site\nsecond,site-0\n").unwrap();
+    let add = "add --sensors-file new.csv --stations 1 --relay-only --offline";
+    office.run_ok(&Vec::from_iter(add.split(' ')));
+    office.run_failing(&["publish"]);
+    let registry = office.open_deployment().load_registry().unwrap();
+    assert!(
+        registry.find_station("station-7").is_some() && registry.find_sensor("second").is_none()
+    );
+
+    office.start_stations();
     let start_ms = get_wall_time_ms();
-    let (sensor, _) = queue_meter(&office, start_ms - 3_600_000);
-    assert!(publish_meter(&office, sensor) >= start_ms);
+    assert!(publish_meter(&office, SensorId(1)) >= start_ms);
+    assert_eq!(office.open_deployment().load_queued_rows().unwrap(), []);
 }
 
 #[test]
-fn queued_device_gets_its_device_list_if_the_stations_hold_an_earlier_definition() {
-    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
-    let (laptop, now_ms) = (office.create_second_machine(), get_wall_time_ms());
-    let (sensor, earlier_record) = queue_meter(&laptop, now_ms - 7_200_000);
-    assert_eq!(queue_meter(&office, now_ms - 3_600_000).0, sensor);
-    put_records(&office, sensor.cell(), &[earlier_record]);
-    assert_eq!(publish_meter(&office, sensor), now_ms - 7_200_000);
+fn offline_sensors_stay_unsigned_without_a_quorum_and_continue_the_generated_names() {
+    let office = Cluster::initialize(7, 1, &FAST_PARAMETERS);
+    for _ in 0..2 {
+        office.run_ok(&["add", "--sensors", "1", "--offline"]);
+    }
+    office.run_failing(&["publish"]);
+    assert_eq!(list_queued_records(&office), []);
+
+    office.start_stations();
+    office.run_ok(&["add", "--sensors", "1"]);
+    let registry = fetch_registry(&office);
+    for number in 1..=3 {
+        let sensors = registry.list_named_sensors(&format!("sensor-{number}"));
+        assert_eq!(sensors, [SensorId(number)]);
+        assert!(registry.is_sensor_confirmed(sensors[0]));
+    }
 }
 
 #[test]
-fn device_that_is_queued_with_stations_keeps_its_definition() {
+fn signed_device_is_retried_byte_for_byte() {
     let office = Cluster::start(7, 1, &FAST_PARAMETERS);
     let installed_at_ms = get_wall_time_ms() - 3_600_000;
-    let (sensor, _) = queue_meter(&office, installed_at_ms);
-    office.run_ok(&["add", "--stations", "1", "--relay-only", "--offline"]);
-    assert_eq!(publish_meter(&office, sensor), installed_at_ms);
+    office.queue_signed_sensors(&[("second", "site-0")], installed_at_ms);
+    let definition = list_queued_records(&office).remove(0);
+    assert_eq!(publish_meter(&office, SensorId(1)), installed_at_ms);
+    let registry = fetch_registry(&office);
+    let definitions = (registry.list_records())
+        .filter(|record| list_defined_sensors(record).any(|(id, _)| id == SensorId(1)));
+    assert_eq!(Vec::from_iter(definitions), [&definition]);
 }

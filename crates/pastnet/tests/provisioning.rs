@@ -282,14 +282,14 @@ fn repeated_import_adds_only_new_rows() {
             .success()
     };
     let list_ids = || {
-        let registry = cluster.open_deployment().load_registry().unwrap();
-        ["a", "b", "c"].map(|name| registry.find_sensor(name).map(|sensor| sensor.number()))
+        let rows = cluster.open_deployment().load_queued_rows().unwrap();
+        Vec::from_iter(rows.into_iter().map(|row| row.sensor.name))
     };
     assert!(import_table("id,site\nb,weir\n"));
     assert!(import_table("id,site\na,well\nb,weir\n"));
-    assert_eq!(list_ids(), [Some(2), Some(1), None]);
+    assert_eq!(list_ids(), ["b", "a"]);
     assert!(!import_table("id,site\nb,bridge\nc,ford\n"));
-    assert_eq!(list_ids(), [Some(2), Some(1), None]);
+    assert_eq!(list_ids(), ["b", "a"]);
 }
 
 #[test]
@@ -472,11 +472,10 @@ fn addition_follows_the_radio_plan() {
     let error = cluster.run_failing(&["add", "--sensors=3000", "--sample-period=5m", "--offline"]);
     assert!(error.contains("times its limit"), "{error}");
     cluster.run_ok(&["add", "--sensors=1", "--sample-period=20s", "--offline"]);
-    let registry = cluster.open_deployment().load_registry().unwrap();
-    let (_, sensor) = registry.list_sensors().last().unwrap();
+    let rows = cluster.open_deployment().load_queued_rows().unwrap();
     assert_eq!(
-        sensor.window_length,
-        pastnet_protocol::get_long_window_length(20_000)
+        rows[0].sensor.window_length,
+        Some(pastnet_protocol::get_long_window_length(20_000))
     );
 }
 

@@ -137,6 +137,11 @@ impl Exhibit {
             "exhibit version {} predates the site records in {REGISTRY_FILE}",
             header.version
         );
+        ensure!(
+            header.version > 5 || (registry.list_records()).all(|it| it.get_proposal().is_none()),
+            "exhibit version {} predates the attestations of two rounds in {REGISTRY_FILE}",
+            header.version
+        );
         for site in &header.sites {
             check_site(
                 &registry,

@@ -25,7 +25,7 @@ def main():
     variables, attributes = [["discharge", "m3/s"]], {"parallel meter": "yes"}
     definition = ["south", "pump", variables, 1000, 1, installed_ms, None, None, attributes]
     line = sign_record(cluster, stolen_key, "sensor_range", {"first_sensor": 1}, [definition])[1]
-    # A station's initial records spread like published ones, and `publish` would date these again.
+    # A station's initial records spread like published ones.
     cluster.stop_stations("station-0")
     with open(cluster.get_station_path("station-0", "keys", "registry"), "a") as registry:
         registry.write(line)

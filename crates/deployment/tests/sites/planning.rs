@@ -408,7 +408,7 @@ fn overruled_future_rating_does_not_block_the_root_key() {
 }
 
 #[test]
-fn amendment_that_a_future_one_would_override_is_refused() {
+fn amendment_overrides_one_that_an_earlier_release_dated_in_the_future() {
     let mut fixture = Fixture::new();
     let key = fixture.issue_operator_key();
     let body = RecordBody::Amendment(pastnet_evidence::Amendment {
@@ -422,13 +422,19 @@ fn amendment_that_a_future_one_would_override_is_refused() {
     let fingerprint = fixture.cell.registry.fingerprint();
     let record = key.sign_record(&fingerprint, START_MS + 100 * HOUR_MS, body);
     fixture.publish_records(vec![record.unwrap()]);
-    for corrected_from_ms in [None, Some(0)] {
-        let result = fixture.amend_sensor(DEVICE, create_unit("cm"), corrected_from_ms, false);
-        assert_refused(result, "is dated in the future");
+    let registry = fixture.cell.registry.clone();
+    let amendments = [(None, [(DEVICE, vec![create_unit("cm")])].into())].into();
+    let plan =
+        pastnet_deployment::SiteAmendment::plan(&registry, &amendments, fixture.now_ms, false);
+    let records = fixture.sign_change(&registry, &key, |it| it.amend_sites(plan?, "typo"));
+    for record in records.unwrap() {
+        let attestation = fixture.cell.sign_both_rounds(&record, fixture.now_ms);
+        fixture
+            .cell
+            .registry
+            .insert_all(vec![record, attestation])
+            .unwrap();
     }
-    (fixture.amend_sensor(DEVICE, create_site("weir"), None, false)).unwrap();
-    fixture.void_key(&key);
-    (fixture.amend_sensor(DEVICE, create_unit("cm"), None, false)).unwrap();
     let sensor = fixture.cell.registry.get_sensor(DEVICE).unwrap();
     assert_eq!(sensor.variables[0].unit, "cm");
 }

@@ -177,5 +177,6 @@ pub(super) fn parse(envelope: Envelope) -> Result<ParsedRecord> {
         renamed_entries: Default::default(),
         endorsements,
         proof: Some(Box::new(CompromiseProof { claim, findings })),
+        proposal: None,
     })
 }

@@ -13,7 +13,7 @@ use crate::{Error, Hash, Result, RootFingerprint, Signature, get_key_period};
 /// The signer of a record that has endorsements instead of a signature.
 pub(crate) const CELL_SIGNER: [u8; 32] = [0; 32];
 /// Above the size with the statements of every slot.
-const MAX_CONTENT_BYTES: usize = 96 << 10;
+const MAX_CONTENT_BYTES: usize = 160 << 10;
 
 /// A statement about the time `at_ms`, which slots endorse only while that time is in the future.
 pub trait Claim {
@@ -77,7 +77,9 @@ pub(super) fn parse(envelope: Envelope) -> Result<ParsedRecord> {
     }
     match super::content::parse_version(&envelope.content)? {
         cell_declaration::VERSION => cell_declaration::parse(envelope),
-        attestation::VERSION => attestation::parse(envelope),
+        version @ (attestation::SINGLE_ROUND_VERSION | attestation::VERSION) => {
+            attestation::parse(envelope, version)
+        }
         version => Err(Error::UnsupportedVersion {
             format: FORMAT,
             version,

@@ -28,7 +28,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zeroize::Zeroizing;
 
 pub use amendments::{Amendment, FieldValue, SensorAmendment, Site, SiteList};
-pub use attestation::{Attestation, MAX_ATTESTED_RECORDS};
+pub use attestation::{Attestation, MAX_ATTESTED_RECORDS, Proposal, RoundClaim};
 pub use body::*;
 pub use cell_declaration::{CompromiseCause, CompromiseClaim, CompromiseProof, Finding};
 pub use counter::{CounterEffect, Quantity, ResetDays, ResetSchedule};
@@ -77,6 +77,7 @@ struct ParsedRecord {
     renamed_entries: renamed_entries::RenamedEntries,
     endorsements: Vec<Signature>,
     proof: Option<Box<CompromiseProof>>,
+    proposal: Option<Box<Proposal>>,
 }
 
 /// A well-formed record. [`crate::Registry`] checks its signature and its signer's authority.
@@ -120,6 +121,7 @@ impl Record {
             content,
             endorsements: Vec::new(),
             proof: None,
+            proposal: None,
         })))
     }
 
@@ -175,9 +177,14 @@ impl Record {
         }
     }
 
-    /// Returns the signatures that this copy has of [`Self::get_claim`].
+    /// Returns the signatures that this copy has of its id.
     pub fn get_endorsements(&self) -> &[Signature] {
         &self.0.endorsements
+    }
+
+    /// Returns the first round of an attestation that has two.
+    pub fn get_proposal(&self) -> Option<&Proposal> {
+        self.0.proposal.as_deref()
     }
 
     /// Returns the findings of a declaration that a cell made.

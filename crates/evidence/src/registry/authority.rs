@@ -195,8 +195,8 @@ impl Registry {
         })
     }
 
-    /// Returns the time from which `record` applies in `cell`, which is not before its issue. Without
-    /// one the record has no effect.
+    /// Returns the time from which `record` applies in `cell`. Without one the record has no effect.
+    /// It is not before the record's issue, unless the record [`Self::is_dated_by_cell`].
     ///
     /// Slots that miss an attestation make another, so the latest applies: one that surfaces late
     /// must not retire a verified reading. The limit of one key period after the earliest keeps
@@ -213,7 +213,26 @@ impl Registry {
             let earliest_ms = list_times(true).min()?;
             (list_times(true).filter(|at_ms| at_ms - earliest_ms < KEY_PERIOD_MS)).max()
         })?;
-        Some(at_ms.max(record.get_issued_at_ms()))
+        let issued_at_ms = record.get_issued_at_ms();
+        Some(
+            match issued_at_ms <= at_ms || self.is_dated_by_cell(record, cell) {
+                true => at_ms,
+                false => issued_at_ms,
+            },
+        )
+    }
+
+    /// Returns whether `record` has no activation, and its earliest attestations by `cell` have two rounds.
+    /// Its signer's clock then decides neither its time nor its order, and it follows all other records.
+    pub fn is_dated_by_cell(&self, record: &Record, cell: CellId) -> bool {
+        (self.list_stored_times(&record.id(), cell))
+            .filter(|(other, _)| self.is_record_effective(other))
+            .map(|(other, at_ms)| {
+                let is_attestation = other.get_claim().is_some();
+                (is_attestation, at_ms, other.get_proposal().is_some())
+            })
+            .min()
+            .is_some_and(|(_, _, has_two_rounds)| has_two_rounds)
     }
 
     /// Returns the earliest effective attestation by `cell` that names `record`, with its time.

@@ -8,8 +8,8 @@ use pastnet_protocol::{CellId, StationId};
 use super::index::Topic;
 use super::{Registry, Tenure};
 use crate::{
-    Claim, CompromiseProof, Finding, Record, Scope, Signature, SignatureVerifier, SlotSet,
-    compute_endorsement_digest,
+    Claim, CompromiseProof, Finding, Hash, Record, RecordBody, RoundClaim, Scope, Signature,
+    SignatureVerifier, SlotSet, compute_endorsement_digest,
 };
 
 /// How far a claim's time could lie after the end of an endorser's tenure in release 0.2.
@@ -68,28 +68,44 @@ impl<'a> EndorsedRecord<'a> {
         SlotSet::from_iter(tenures.map(|tenure| tenure.slot)).len()
     }
 
-    /// Returns `k + 1` for a declaration, and `q` for an attestation.
+    /// Returns `q` for an attestation of one round, and otherwise `k + 1`.
     fn get_required_slot_count(&self) -> usize {
         let quorum = self.registry.parameters.quorum;
-        match self.record.get_compromise_proof() {
-            Some(_) => usize::from(quorum.k) + 1,
-            None => quorum.size(),
+        match (
+            self.record.get_compromise_proof(),
+            self.record.get_proposal(),
+        ) {
+            (None, None) => quorum.size(),
+            _ => usize::from(quorum.k) + 1,
         }
     }
 
     fn has_enough_endorsers(&self, is_counted: impl Fn(&Signature, &Tenure) -> bool) -> bool {
-        self.count_slots(self.record.get_endorsements(), is_counted)
+        self.count_slots(self.record.get_endorsements(), &is_counted)
             >= self.get_required_slot_count()
+            && self.record.get_proposal().is_none_or(|proposal| {
+                self.count_slots(&proposal.endorsements, &is_counted)
+                    >= self.registry.parameters.quorum.size()
+            })
     }
 
     /// Returns whether enough past or present members signed, and no signature is invalid.
     pub fn is_valid(&self) -> bool {
         let mut verifier = SignatureVerifier::default();
-        let digest = compute_endorsement_digest(&self.registry.fingerprint, &self.record.id());
-        self.has_enough_endorsers(|_, _| true)
-            && self.record.get_endorsements().iter().all(|signature| {
-                self.claim.may_be_endorsed_by(signature)
+        let mut are_endorsements_valid = |claim: &dyn Claim, id: Hash, signatures: &[Signature]| {
+            let digest = compute_endorsement_digest(&self.registry.fingerprint, &id);
+            signatures.iter().all(|signature| {
+                claim.may_be_endorsed_by(signature)
                     && verifier.verify(self.registry, &digest, signature).is_ok()
+            })
+        };
+        self.has_enough_endorsers(|_, _| true)
+            && are_endorsements_valid(self.claim, self.record.id(), self.record.get_endorsements())
+            && self.record.get_proposal().is_none_or(|proposal| {
+                let claim = RoundClaim::First(&proposal.claim);
+                matches!(self.record.get_body(), RecordBody::Attestation(attestation)
+                    if proposal.covers_attestation(attestation))
+                    && are_endorsements_valid(&claim, claim.compute_id(), &proposal.endorsements)
             })
             && (self.record.get_compromise_proof())
                 .is_none_or(|proof| self.are_findings_valid(proof, &mut verifier))

@@ -47,7 +47,10 @@ impl SensorHistory {
                 amendments.push((stored_ms, record, amendment));
             }
         }
-        amendments.sort_by_key(|(stored_ms, record, _)| (*stored_ms, record.get_precedence()));
+        amendments.sort_by_cached_key(|(stored_ms, record, _)| {
+            let is_dated_by_cell = registry.is_dated_by_cell(record, sensor.cell());
+            (is_dated_by_cell, *stored_ms, record.get_precedence())
+        });
         let mut history = Self {
             versions: vec![(0, original.clone())],
             changes: Vec::new(),

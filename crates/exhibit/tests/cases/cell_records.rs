@@ -50,6 +50,7 @@ fn replace_station(cell: &mut TestCell, listed: &[&Record]) {
 
 pub fn add_cases(cases: &mut CaseWriter<'_>) {
     add_attestation_cases(cases);
+    add_two_round_cases(cases);
     add_declaration_cases(cases);
     add_raised_limit_cases(cases);
     add_revocation_cases(cases);
@@ -251,6 +252,84 @@ fn add_attestation_cases(cases: &mut CaseWriter<'_>) {
                 pastnet_verify::write_derived_files(directory, root).unwrap();
                 pastnet_verify::write_manifest(directory, &read_header(directory)).unwrap();
             }
+            None
+        });
+    }
+}
+
+fn add_two_round_cases(cases: &mut CaseWriter<'_>) {
+    let invalid = (1, "lacks valid signatures of enough");
+    for (name, expected, first_stations, second_stations, at_ms) in [
+        ("two-rounds", (0, "49 verified"), 0..5, 0..3, AT_MS + 5000),
+        ("short-first-round", invalid, 0..4, 0..7, AT_MS + 5000),
+        ("short-second-round", invalid, 0..7, 0..2, AT_MS + 5000),
+        ("second-round-before-first", invalid, 0..5, 0..3, AT_MS),
+        (
+            "first-round-by-retired-key",
+            (0, "72 verified"),
+            2..7,
+            0..3,
+            AT_MS + 5000,
+        ),
+    ] {
+        cases.add_case(name, expected, |directory, mut history| {
+            let (earlier, end) = (create_earlier_cell(), add_service_end(&mut history.cell));
+            let proposal = earlier.sign_proposal(first_stations.clone(), &end, AT_MS + 5000);
+            let attestation = earlier.sign_second_round(second_stations.clone(), proposal, at_ms);
+            if name == "two-rounds" {
+                history.cell.registry.insert_all(vec![attestation]).unwrap();
+                history.write(directory);
+                return None;
+            }
+            replace_station(&mut history.cell, &[]);
+            history.write(directory);
+            append_records(directory, &[&attestation]);
+            let root = history.cell.registry.fingerprint();
+            if pastnet_verify::write_derived_files(directory, root).is_ok() {
+                pastnet_verify::write_manifest(directory, &read_header(directory)).unwrap();
+            }
+            None
+        });
+    }
+    // The signer's clock is a day ahead. Its limit and its unit apply until the next records, 5 s later, or with version 3 never.
+    for (name, is_of_version_3, text) in [
+        ("future-dates", false, "1 unverifiable (late)"),
+        ("future-dates-of-version-3", true, "72 verified"),
+    ] {
+        cases.add_case(name, (0, text), |directory, mut history| {
+            let (earlier, fingerprint) = (TestCell::new(1), history.cell.registry.fingerprint());
+            for (issued_at_ms, stored_ms, max_delay_ms, unit) in [
+                (START_MS + DAY_MS, START_MS, 1, "in"),
+                (START_MS, START_MS + 5000, 7 * DAY_MS, "ft"),
+            ] {
+                let amendment = RecordBody::Amendment(Amendment {
+                    sensors: vec![SensorAmendment {
+                        sensor: SENSOR,
+                        changes: vec![FieldValue::Unit(0, unit.to_owned())],
+                    }],
+                    corrected_from_ms: None,
+                    reason: "relabelled".to_owned(),
+                });
+                for body in [
+                    amendment,
+                    RecordBody::DeliveryLimit(DeliveryLimit::new(max_delay_ms)),
+                ] {
+                    let record = (earlier
+                        .root_key
+                        .sign_record(&fingerprint, issued_at_ms, body))
+                    .unwrap();
+                    let attestation = match is_of_version_3 && unit == "in" {
+                        true => earlier.sign_attestation(0..5, &record, stored_ms),
+                        false => earlier.sign_both_rounds(&record, stored_ms),
+                    };
+                    history
+                        .cell
+                        .registry
+                        .insert_all(vec![record, attestation])
+                        .unwrap();
+                }
+            }
+            history.write(directory);
             None
         });
     }

@@ -8,11 +8,11 @@ use pastnet_protocol::{CellId, Frame, StationId};
 
 pub use self::read::refuse_request;
 use crate::alarm::Alarms;
+use crate::attester::Attester;
 use crate::backlog::{BlockState, expand_backlog, is_backlog};
 use crate::clock::{ClockAgreement, MAX_CLOCK_OFFSET_MS};
 use crate::context::{Actions, Context, Membership, SlotIo};
 use crate::diagnosis::Diagnosis;
-use crate::endorsement::Attester;
 use crate::frame_list::Receiver;
 use crate::message::{CellMessage, Heartbeat, PeerMessage, SealMessage};
 use crate::packed::iterate_items;
@@ -284,6 +284,7 @@ impl Notary {
             CellMessage::Endorsement(endorsement) => {
                 (self.attester.endorsements).handle_endorsement(io, endorsement)
             }
+            CellMessage::Proposal(proposal) => self.attester.handle_proposal(io, *proposal),
             CellMessage::Heartbeat(heartbeat) => {
                 if heartbeat.needs_reply {
                     // A peer without an `echo` has just started, and its clock may have changed.

@@ -1,18 +1,14 @@
 //! Expected failures for the README's known issues. Each asserts the correct behaviour, and follows a
 //! test that makes the same assertion without the trigger.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::rc::Rc;
 
 use pastnet_deployment::Change;
 use pastnet_evidence::read::{Listing, Request, Response, Selection, SensorRange, Summary};
 use pastnet_evidence::{
-    Attestation, Claim, Device, Evaluation, LeafWriter, Record, RecordBody, Registry, Scope,
-    SensorBatch, SlotListing, Subject, UNCERTIFIED, Verdict, evaluate_sensor, verify_excerpts,
+    Evaluation, LeafWriter, RecordBody, Registry, Scope, SensorBatch, SlotListing, Subject,
+    UNCERTIFIED, Verdict, evaluate_sensor, verify_excerpts,
 };
-use pastnet_notary::message::CellMessage;
 use pastnet_notary::{Input, StationLogic};
 use pastnet_protocol::{
     BlockRef, Decimal, FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, ReadingRef, SensorId,
@@ -176,71 +172,6 @@ fn thief_cannot_reuse_indices_after_two_missed_replacements() {
 #[should_panic(expected = "a forgery has a used index")]
 fn thief_cannot_reuse_indices_after_three_missed_replacements() {
     assert_used_indices_stay_unforged(3);
-}
-
-/// Retires [`SENSOR`], which goes on sampling, while station 4 is down.
-fn assert_verified_readings_are_not_retired(is_attestation_withheld: bool) {
-    let mut cell = start_cell();
-    cell.run_for(3000);
-    cell.stations[4].node = None;
-    let endorsements = Rc::new(RefCell::new(BTreeMap::new()));
-    let recorded = Rc::clone(&endorsements);
-    cell.filter = Box::new(move |sender, receiver, message| {
-        let CellMessage::Endorsement((id, signature)) = message else {
-            return true;
-        };
-        let mut recorded = recorded.borrow_mut();
-        recorded.insert((*id, sender), signature.clone());
-        !is_attestation_withheld || !(CAPTURED.contains(&sender) || CAPTURED.contains(&receiver))
-    });
-    let retired_ms = cell.now_ms;
-    let mut builder = start_change(&cell);
-    (builder.end_service(&[Device::Sensor(SENSOR)], "test")).unwrap();
-    let records = builder.finish().records;
-    put_records(&mut cell, 0..4, &records);
-    put_records(&mut cell, CAPTURED, &records);
-    cell.run_for(6 * INTERVAL_MS);
-    cell.is_sampling = false;
-    cell.run_for(INTERVAL_MS);
-    let count_verified = |cell: &mut TestCell| {
-        let readings = read_sensor(cell, [0, 1, 2, 3, 5]).readings;
-        (readings.iter().filter(|it| it.verdict == Verdict::Verified)).count()
-    };
-    let verified_count = count_verified(&mut cell);
-    assert!(verified_count >= 3);
-    // The captured stations reveal the attestation of the first round.
-    let create_attestation = |at_ms| {
-        let records = Vec::from_iter(records.iter().map(Record::id));
-        let claim = Attestation {
-            cell: CELL,
-            at_ms,
-            records,
-        };
-        let (id, endorsements) = (claim.compute_id(), endorsements.borrow());
-        let signatures = endorsements.range((id, 0)..(id, STATION_COUNT));
-        let signatures = Vec::from_iter(signatures.map(|(_, signature)| signature.clone()));
-        (signatures.len() >= 5).then(|| claim.create_record(signatures).unwrap())
-    };
-    let mut times_ms = (retired_ms..cell.now_ms).step_by(1000);
-    let attestation = times_ms.find_map(create_attestation).unwrap();
-    put_records(&mut cell, 0..4, &[attestation]);
-    assert_eq!(
-        count_verified(&mut cell),
-        verified_count,
-        "the attestation retired verified readings"
-    );
-}
-
-#[test]
-fn prompt_attestation_retires_no_verified_reading() {
-    assert_verified_readings_are_not_retired(false);
-}
-
-/// J11.
-#[test]
-#[should_panic(expected = "the attestation retired verified readings")]
-fn withheld_attestation_retires_no_verified_reading() {
-    assert_verified_readings_are_not_retired(true);
 }
 
 /// A read finds a certificate at stations 0 to 2 and the [`CAPTURED`] ones, which omit it from the next.

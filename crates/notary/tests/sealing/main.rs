@@ -1,6 +1,7 @@
 //! The seal protocol among production nodes: pruning, crashes, hostile slots, expiry and replacement.
 
 mod alarms;
+mod attestations;
 mod captured;
 mod catch_up;
 mod cell;

@@ -43,7 +43,7 @@ pub struct Arguments {
     /// Form no cell from the new stations
     #[arg(long, conflicts_with = "cells")]
     relay_only: bool,
-    /// Contact no station; run `pastnet publish` later. The sensors get their keys only after that
+    /// Contact no station; run `pastnet publish` later, which signs the sensors. They get their keys only after that
     #[arg(long)]
     offline: bool,
     /// Amend the existing sensors and stations whose rows have changed, for readings from now on
@@ -82,8 +82,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         session
             .refresh_all_scopes()
             .context("start the stations, or pass --offline")?;
+        if !deployment.load_queued_rows()?.is_empty() {
+            session.publish_additions()?;
+        }
     }
-    let registry = session.get_registry();
+    let registry = session.get_planned_registry()?;
     let mut addition = Addition {
         inventory: arguments.inventory.load(Some(&registry))?,
         cell_count: arguments
@@ -153,7 +156,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         session.add_to_deployment(addition, arguments.dry_run)?
     );
     if is_online {
-        session.publish_changes()?;
+        session.publish_additions()?;
         session.complete_sensors(&existing_sensors, None)?;
     }
     let verb = if arguments.dry_run {

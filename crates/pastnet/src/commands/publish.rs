@@ -24,7 +24,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
-    println!("Published {} changes.", session.publish_changes()?);
+    println!("Published {} changes.", session.publish_additions()?);
     session.update_isolated_stations();
     // `check_all_sites` fetches the records, and its failure must not withhold the messages.
     let series_result = session.check_all_sites();

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
-use pastnet_deployment::Deployment;
+use pastnet_deployment::{ChangeBuilder, Deployment, DeploymentEditor, SensorSpec};
 use pastnet_station::report::StationReport;
 pub use pastnet_supervisor::Signal;
 use pastnet_supervisor::{Service, kill_service, stop_services};
@@ -79,6 +79,25 @@ impl Cluster {
             std::fs::copy(source, target).unwrap();
         }
         laptop
+    }
+
+    /// Leaves `sensors` signed in the outbox, dated `now_ms`, as an `add` does that is interrupted.
+    /// Each is a name and a site, and otherwise equals the first sensor.
+    pub fn queue_signed_sensors(&self, sensors: &[(&str, &str)], now_ms: u64) {
+        let deployment = self.open_deployment();
+        let registry = deployment.load_registry().unwrap();
+        let template = SensorSpec::from(registry.list_sensors().next().unwrap().1);
+        let specs = Vec::from_iter(sensors.iter().map(|(name, site)| SensorSpec {
+            name: name.to_string(),
+            site: site.to_string(),
+            audible_station_count: 3,
+            ..template.clone()
+        }));
+        let (coverage, key) = (deployment.load_coverage(), deployment.load_operator_key());
+        let mut builder = ChangeBuilder::new(registry, coverage.unwrap(), key.unwrap(), now_ms);
+        builder.add_sensors(&specs).unwrap();
+        let editor = DeploymentEditor::open(&deployment).unwrap();
+        editor.commit(&builder.finish()).unwrap();
     }
 
     /// Starts every station that is not running, and waits until all serve.

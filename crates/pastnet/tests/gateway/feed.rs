@@ -464,12 +464,10 @@ fn a_removal_spares_the_rows_of_another_sensor_with_the_same_name() {
     );
     cluster.run_ok(&["up", "--timeout", "120s"]);
     let laptop = cluster.create_second_machine();
-    std::fs::write(
-        laptop.get_path("added.csv"),
-        "id,site,variables,units\nz,weir,value,m\n",
-    )
-    .unwrap();
-    laptop.run_ok(&["add", "--sensors-file", "added.csv", "--offline"]);
+    laptop.queue_signed_sensors(
+        &[("z", "weir")],
+        pastnet_deployment::time::get_wall_time_ms(),
+    );
     let registry = laptop.open_deployment().load_registry().unwrap();
     let cell = registry.find_sensor("z").unwrap().cell();
     let (_, old) = (registry.list_sensors().find(|(id, _)| id.cell() != cell)).unwrap();
