@@ -40,6 +40,7 @@ the result is compared for each device at each boundary of a record. A site that
   The record now states its unit, and such rows are a gap.
 - An id was first free again once no device had it. Seed 105 of the model test renamed a site, moved its last device away, and gave the old name to a new site, which inherited the
   offsets. A site without devices now keeps its last name and its id.
+- Seed 815 then failed because the model lacked that rule: it expected a new site where a device rightly joined the vacant one of that name.
 
 ## Checks
 

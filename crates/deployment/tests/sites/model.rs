@@ -118,6 +118,8 @@ struct Run {
     next_number: usize,
     /// The names that a rename has released, with their sites.
     released_names: Vec<(String, usize)>,
+    /// The name that each site has got last. It keeps that without a device.
+    last_names: BTreeMap<usize, String>,
 }
 
 impl Run {
@@ -223,8 +225,13 @@ impl Run {
                 && devices.iter().all(|it| it.site_name != *name)
         }) {
             self.next_number += 1;
+            let is_vacant = |site: &usize| devices.iter().all(|it| it.site != *site);
+            let vacant =
+                (self.last_names.iter()).find(|(site, last)| **last == name && is_vacant(site));
+            let site = vacant.map_or(self.next_number, |(site, _)| *site);
+            self.last_names.insert(site, name.clone());
             (device.site, device.site_name, device.variable_name) =
-                (self.next_number, name, "stage".to_owned());
+                (site, name, "stage".to_owned());
         }
         let spec = SensorSpec {
             name: self.create_name(),
@@ -256,6 +263,8 @@ impl Run {
             FieldValue::Site(target.site_name.clone()),
             FieldValue::Variable(0, target.variable_name.clone()),
         ];
+        self.last_names
+            .insert(target.site, target.site_name.clone());
         let sensors = BTreeMap::from_iter(ids.iter().map(|id| (*id, values.clone())));
         let amendments = SensorAmendments::from([(Some(0), sensors)]);
         let plan =
@@ -342,6 +351,7 @@ fn run_commands(seed: u64) {
         random: ChaCha8Rng::seed_from_u64(seed),
         next_number: ids.len(),
         released_names: Vec::new(),
+        last_names: BTreeMap::new(),
     };
     let keys = [(); 2].map(|()| run.fixture.issue_operator_key());
     let mut machines = keys.map(|key| run.create_machine(key));
@@ -384,5 +394,6 @@ fn run_commands(seed: u64) {
 fn commands_with_stale_registries_agree_with_the_model() {
     let seed_count =
         std::env::var("PASTNET_SEED_COUNT").map_or(SEED_COUNT, |text| text.parse().unwrap());
-    (0..seed_count).for_each(run_commands);
+    // These two give a released name to a device while a site has none.
+    (0..seed_count).chain([105, 815]).for_each(run_commands);
 }
