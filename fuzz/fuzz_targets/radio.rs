@@ -13,7 +13,10 @@ const STATE: &[u8] = include_bytes!("../../crates/sensor/tests/state_machine/sta
 
 /// Checks that the blocks of an accepted frame are valid, and survive being encoded again.
 fn check_frame(frame: &Frame<'_>, layout: &WindowLayout) {
-    if let Some(Ok(run)) = frame.run_bytes().map(|bytes| pastnet_protocol::Run::parse(bytes, layout)) {
+    if let Some(Ok(run)) = frame
+        .run_bytes()
+        .map(|bytes| pastnet_protocol::Run::parse(bytes, layout))
+    {
         let mut keys = Vec::new();
         run.for_each_reading(|reading| {
             assert!(Payload::decode(reading.payload).is_ok());
