@@ -95,12 +95,12 @@ impl<'a, W: Workload> Recorder<'a, W> {
 }
 
 fn record_buffered_readings(history: &mut History, device: &Device) {
-    device.sensor.for_each_buffered_block(|block| {
-        let payload = Payload::decode(block.reading.payload);
+    device.sensor.for_each_stored_reading(|stored| {
+        let payload = Payload::decode(stored.payload);
         let values: Vec<_> = payload.iter().flat_map(Payload::values).collect();
         let reading = TakenReading {
-            index: block.reading.index,
-            timestamp_ms: block.reading.timestamp_ms,
+            index: stored.index,
+            timestamp_ms: stored.timestamp_ms,
         };
         if !values.is_empty() {
             history.record_taken(

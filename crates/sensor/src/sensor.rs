@@ -2,8 +2,8 @@
 
 use pastnet_protocol::lora::DutyCycle;
 use pastnet_protocol::{
-    BlockRef, KEY_PERIOD_MS, MAX_PAYLOAD_BYTES, Quorum, RekeyChain, RekeySecret, SensorId,
-    SlotKeys, SlotSecret, get_time_period,
+    BlockRef, KEY_PERIOD_MS, MAX_PAYLOAD_BYTES, Quorum, ReadingRef, RekeyChain, RekeySecret,
+    SensorId, SlotKeys, SlotSecret, get_time_period,
 };
 
 use crate::buffer::{Buffer, BufferEntry, Context};
@@ -292,6 +292,18 @@ impl Sensor {
         let mut scratch = [0; MAX_PAYLOAD_BYTES];
         self.iter_buffer()
             .for_each(|entry| use_block(entry.to_block(&mut scratch)));
+    }
+
+    /// Calls `use_reading` once for each reading of a run or a buffered block, oldest first. A later ack can report any of them.
+    pub fn for_each_stored_reading(&self, mut use_reading: impl FnMut(ReadingRef<'_>)) {
+        for stored in self.iter_runs() {
+            stored.run.for_each_reading(|reading| {
+                if reading.index < self.buffer.front.next_index {
+                    use_reading(reading);
+                }
+            });
+        }
+        self.for_each_buffered_block(|block| use_reading(block.reading));
     }
 
     /// The bytes of the runs and the block queue.

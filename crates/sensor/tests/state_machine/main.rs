@@ -28,6 +28,7 @@ mod cumulative_acks {
     mod releases;
     mod retention;
     mod routing;
+    mod stored_readings;
     mod streaming;
     mod tamper;
 }
