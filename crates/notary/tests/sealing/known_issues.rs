@@ -330,7 +330,8 @@ fn assert_spare_sensor_is_certified(key_epoch: u16) {
     let indices = list_sealed_indices(&cell, STATION_COUNT, id);
     // The sensor skips the samples during its key proof, whose closing block is sealed too.
     let next_index = cell.sensors[SENSOR_COUNT].next_index();
-    assert!(next_index > 10 && indices.last() == Some(&(next_index - 1)));
+    assert_eq!(next_index, 15);
+    assert_eq!(indices.last(), Some(&(next_index - 1)));
     assert_eq!(
         indices.len(),
         next_index as usize,

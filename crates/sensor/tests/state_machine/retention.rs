@@ -199,6 +199,37 @@ fn a_sensor_thins_evenly_once_the_spools_are_full() {
     assert!(full_rate_ms >= 6 * HOUR_MS - 60_000 && max_gap_ms <= 1_800_000);
 }
 
+/// Stations spool the frames for 6 hours, which starts the thinning, and are then off for `silence_ms`.
+fn assert_spooled_readings_are_proved(silence_ms: u64) {
+    let mut harness = create_harness(create_config(), read_gauge, 0);
+    harness.cell.is_spooling = true;
+    harness.run_for(6 * HOUR_MS);
+    let spooled_count = harness.cell.readings.len();
+    (harness.cell.is_spooling, harness.loss) = (false, 1.0);
+    harness.run_for(silence_ms);
+    harness.loss = 0.0;
+    harness.run_for(120_000);
+    harness.shut_down();
+    let proved_timestamps_ms = list_proved_timestamps(&harness);
+    assert!(
+        (harness.taken.values().take(spooled_count))
+            .all(|reading| proved_timestamps_ms.contains(&reading.timestamp_ms)),
+        "a spooled reading has no proof"
+    );
+    assert_eq!(proved_timestamps_ms.len(), harness.taken.len());
+}
+
+#[test]
+fn spooled_readings_are_proved_after_the_relays_are_off_for_an_hour() {
+    assert_spooled_readings_are_proved(HOUR_MS);
+}
+
+#[test]
+#[should_panic(expected = "a spooled reading has no proof")]
+fn spooled_readings_are_proved_after_the_relays_are_off_for_a_day() {
+    assert_spooled_readings_are_proved(24 * HOUR_MS);
+}
+
 #[test]
 fn restarts_during_a_jam_lose_no_retained_reading() {
     let mut harness = create_harness(create_config(), read_gauge, 0);

@@ -600,6 +600,7 @@ fn reading_after_a_recovery_needs_a_verdict_with_an_inherited_secret_or_the_new_
         (true, false, &[][..]),
         (true, true, &[Rule::Liveness]),
         (false, false, &[Rule::Liveness]),
+        (false, true, &[Rule::Liveness]),
     ] {
         let create_ack = |index, at_ms| Event::Acked {
             requested_at_ms: None,
