@@ -221,6 +221,7 @@ class History:
         """Kills the gateway, which then misses a record and may lose its replica."""
         print(format_time(time.time()), "crash")
         os.kill(self.cluster.get_status()["gateway_pid"], signal.SIGKILL)
+        wait_until("the gateway has ended", lambda: not self.cluster.get_status()["gateway_pid"])
         self.random.choice([self.declare_sensor, self.withdraw_declaration, self.correct_sensors])()
         if self.random.random() < 0.3:
             shutil.rmtree(self.cluster.gateway_directory / "replica")
