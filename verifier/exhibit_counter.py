@@ -194,6 +194,29 @@ def is_jitter(glitches: list[Sample], a: Sample, b: Sample) -> bool:
     )
 
 
+def is_contradicted(context: list[Sample], a: Sample, b: Sample) -> bool:
+    """Returns whether the rise from a to b is steep, and a reading of context contradicts it."""
+    if a.value <= b.value <= 2 * a.value:
+        return False
+    link = find_link(a, b)
+    if not (rise := link.change) or link.resets or link.has_meter_change:
+        return False
+    samples = [item for item in context if not item.is_blank()]
+    later = [item for item in samples if 0 <= item.time_ms - b.time_ms <= HORIZON_MS]
+    earlier = [item for item in samples if 0 <= a.time_ms - item.time_ms <= HORIZON_MS]
+    for pairs, margin in ((pairwise(later), a.value), ([*pairwise(earlier)][::-1], 2 * b.value)):
+        falls = [0]
+        for x, y in pairs:
+            if (change := find_link(x, y).change) is None:
+                break
+            falls.append(falls[-1] - change)
+        if min(falls) >= 0 and any(
+            rise < 2 * fall <= 2 * rise + min(margin, rise) for fall in falls
+        ):
+            return True
+    return False
+
+
 def compute_limit(a: Sample, b: Sample) -> int | None:
     rates = []
     for time_ms in (a.time_ms, b.time_ms - 1):
@@ -227,6 +250,7 @@ class Register:
         self.kept_times: list[int] = []
         self.daily_fall_times: set[int] = set()
         self.glitches_by_day: dict[int, list[Sample]] = {}
+        self.samples_by_day: dict[int, list[Sample]] = {}
         self.contexts_by_day: dict[int, tuple[int, int]] = {}
         times = [item.time_ms for item in self.samples]
         for day, indices in groupby(range(len(times)), key=lambda index: times[index] // DAY_MS):
@@ -235,6 +259,7 @@ class Register:
             context = self.samples[max(first, 0) : last + 1]
             end_ms = times[last] + 1 if last < len(times) else NEVER
             self.contexts_by_day[day] = times[first] if first >= 0 else 0, end_ms
+            self.samples_by_day[day] = context
             glitch_times = list_glitch_times(context)
             self.glitches_by_day[day] = [item for item in context if item.time_ms in glitch_times]
             for index in indices:
@@ -269,6 +294,8 @@ class Register:
         maximum = None if limit is None else max(limit, minimum)
         if limit is not None and minimum >= limit + b.resolution:
             kind, minimum, maximum, accepted = "excess_flow", 0, minimum, minimum
+        elif minimum > 0 and is_contradicted(self.samples_by_day[b.time_ms // DAY_MS], a, b):
+            kind, minimum, maximum = "unstable", 0, maximum if kind else minimum
         if not kind:
             return Step(a, b, minimum, minimum)
         if overlaps(b.facts.resolutions["estimate"], a.time_ms, b.time_ms):

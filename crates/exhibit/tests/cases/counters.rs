@@ -159,6 +159,20 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
     }
     gauge.totals.boundaries_ms = vec![START_MS + 47 * HOUR_MS, END_MS - HOUR_MS];
     add_gauge(cases, "other-unit-in-margin", (0, " 240.000000 m3"), &gauge);
+    // An idle logger shows garbage for 14 hours of each night from hour 24 to hour 120.
+    for garbage in [3, 65_535] {
+        let mut gauge = create_hourly_gauge(cases.history.clone(), "", 200, |hour| {
+            let is_night = (24..120).contains(&hour) && hour % 24 < 14;
+            Some(if is_night { garbage } else { 5000 })
+        });
+        gauge.totals.boundaries_ms = vec![START_MS, START_MS + 150 * HOUR_MS];
+        add_gauge(
+            cases,
+            &format!("unstable-{garbage}"),
+            (0, " 0.000000 m3 (coverage"),
+            &gauge,
+        );
+    }
     add_margin_cases(cases);
     add_logger_cases(cases);
     for seed in 0..RANDOM_CASE_COUNT {

@@ -205,6 +205,9 @@ fn describe_exception(kind: ExceptionKind) -> &'static str {
         ExceptionKind::FlowBeforeReset => {
             "the flow between the last reading and the scheduled reset is unknown"
         }
+        ExceptionKind::Unstable => {
+            "it rises steeply, and other readings contradict that; `pastnet annotate --drop` leaves out the false ones"
+        }
     }
 }
 

@@ -175,3 +175,34 @@ pub(super) fn is_jitter(entries: &[Entry], glitches: &[usize], from: &Sample, to
         2 * low - high..=low,
     )
 }
+
+/// Returns whether a reading within the horizon contradicts the `rise` from `from` to `to`: a later one
+/// is back near the level of `from`, or an earlier one was already near that of `to`.
+pub(super) fn is_contradicted(entries: &[Entry], from: &Sample, to: &Sample, rise: i128) -> bool {
+    if entries.iter().all(|entry| entry.change.unwrap_or(0) >= 0) {
+        return false;
+    }
+    let list_changes = |from_ms: u64, to_ms: u64| {
+        let [first, end] = [from_ms, to_ms + 1]
+            .map(|time_ms| entries.partition_point(|it| it.sample.timestamp_ms < time_ms));
+        let values = entries[first..end].iter().filter(|it| !it.is_blank);
+        Vec::from_iter(values.skip(1).map(|it| it.change))
+    };
+    let later = list_changes(to.timestamp_ms, to.timestamp_ms + HORIZON_MS);
+    let mut earlier = list_changes(
+        from.timestamp_ms.saturating_sub(HORIZON_MS),
+        from.timestamp_ms,
+    );
+    earlier.reverse();
+    [(later, from.get_value() / 2), (earlier, to.get_value())]
+        .into_iter()
+        .any(|(changes, margin)| {
+            let falls =
+                (changes.into_iter().map_while(|it| it)).scan(0, |fall: &mut i128, change| {
+                    *fall = fall.saturating_sub(change);
+                    Some(*fall)
+                });
+            let near = rise / 2 + 1..=rise + margin.min(rise / 2);
+            falls.clone().all(|fall| fall >= 0) && { falls }.any(|fall| near.contains(&fall))
+        })
+}

@@ -16,7 +16,7 @@ use serde::Serialize;
 
 use self::facts::Link;
 pub(crate) use self::facts::{CounterFacts, MaxFlow, MeterChange};
-use self::glitches::{Entry, is_daily_fall, is_jitter, list_glitches};
+use self::glitches::{Entry, is_contradicted, is_daily_fall, is_jitter, list_glitches};
 use self::step::Course;
 pub use self::step::ExceptionKind;
 pub(crate) use self::step::{Certainty, Step};
@@ -138,21 +138,29 @@ impl Register {
         while self.next_index < self.entries.len() {
             self.judge_day(facts, sink);
         }
-        self.close_step(facts, sink, |_, _| false);
+        self.close_step(facts, sink, &[], &[]);
     }
 
-    /// Ends the open step at the last judged sample, unless it starts there.
+    /// Ends the open step at the last judged sample, unless it starts there. `glitches` are indices of `context`.
     fn close_step(
         &mut self,
         facts: &[CounterFacts],
         sink: &mut impl StepSink,
-        is_jitter: impl Fn(&Sample, &Sample) -> bool,
+        context: &[Entry],
+        glitches: &[usize],
     ) {
         if let Some((from, to)) = self.open_step.filter(|(from, to)| from != to) {
             let mut course = std::mem::take(&mut self.course);
             // The step's own end was counted when it was judged.
             course.omitted_count -= 1;
-            if let Some(step) = Step::new(facts, (from, to), &course, || is_jitter(&from, &to)) {
+            let step = Step::new(
+                facts,
+                (from, to),
+                &course,
+                || is_jitter(context, glitches, &from, &to),
+                |rise| is_contradicted(context, &from, &to, rise),
+            );
+            if let Some(step) = step {
                 sink.add_step(step);
             }
             self.open_step = Some((to, to));
@@ -198,7 +206,7 @@ impl Register {
             let follows_blanks =
                 (self.open_step).is_some_and(|(from, _)| facts[from.device_index].is_blank(&from));
             if is_separate || (is_kept && follows_blanks) {
-                self.close_step(facts, sink, |_, _| false);
+                self.close_step(facts, sink, &[], &[]);
             }
             match self.open_step.as_mut().filter(|_| !is_separate) {
                 None => (self.open_step, self.course) = (Some((sample, sample)), Course::default()),
@@ -219,9 +227,7 @@ impl Register {
                 }
             }
             if is_kept {
-                self.close_step(facts, sink, |from, to| {
-                    is_jitter(&entries, &glitches, from, to)
-                });
+                self.close_step(facts, sink, &entries, &glitches);
                 self.course.starts_idle = previous.is_some_and(|previous| {
                     previous.get_value() == sample.get_value()
                         && sample.timestamp_ms - previous.timestamp_ms <= own_facts.hold_ms

@@ -24,6 +24,8 @@ pub enum ExceptionKind {
     MeterChange,
     /// The flow between the last reading and a scheduled reset is unknown.
     FlowBeforeReset,
+    /// The register alternates between two levels, and either can be the false one.
+    Unstable,
 }
 
 impl ExceptionKind {
@@ -36,6 +38,7 @@ impl ExceptionKind {
             Self::HiddenRollover => "hidden_rollover",
             Self::MeterChange => "meter_change",
             Self::FlowBeforeReset => "flow_before_reset",
+            Self::Unstable => "unstable",
         }
     }
 }
@@ -83,12 +86,14 @@ pub(super) struct Course {
 }
 
 impl Step {
-    /// Returns `None` if the readings are of different channels. `is_jitter` judges a fall.
+    /// Returns `None` if the readings are of different channels. `is_jitter` judges a fall, and
+    /// `is_contradicted` a steep rise of the given size.
     pub(super) fn new(
         all_facts: &[CounterFacts],
         (from, to): (Sample, Sample),
         course: &Course,
         is_jitter: impl FnOnce() -> bool,
+        is_contradicted: impl FnOnce(i128) -> bool,
     ) -> Option<Self> {
         use ExceptionKind::*;
         let link = CounterFacts::find_link(all_facts, &from, &to);
@@ -172,9 +177,25 @@ impl Step {
                 (kind, volume, accepted)
             }
         };
-        let (kind, volume, maximum, accepted) = match is_excess(volume) {
-            true => (Some(ExcessFlow), 0, Some(volume), volume),
-            false => (kind, volume, limit.map(|limit| limit.max(volume)), accepted),
+        let is_steep = volume > 0
+            && !(start..=2 * start).contains(&end)
+            && matches!(
+                link,
+                Link::Difference {
+                    has_meter_change: false,
+                    ..
+                }
+            );
+        let maximum = limit.map(|limit| limit.max(volume));
+        let (kind, volume, maximum, accepted) = match () {
+            _ if is_excess(volume) => (Some(ExcessFlow), 0, Some(volume), volume),
+            _ if is_steep && is_contradicted(volume) => (
+                Some(Unstable),
+                0,
+                kind.map_or(Some(volume), |_| maximum),
+                volume,
+            ),
+            _ => (kind, volume, maximum, accepted),
         };
         let (volume, certainty) = match kind {
             None => (volume, Certainty::Exact),

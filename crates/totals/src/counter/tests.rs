@@ -3,7 +3,9 @@
 use pastnet_rows::parse_rate;
 
 use super::*;
-use ExceptionKind::{Blank, ExcessFlow, Fall, FlowBeforeReset, HiddenRollover, PossibleReset};
+use ExceptionKind::{
+    Blank, ExcessFlow, Fall, FlowBeforeReset, HiddenRollover, PossibleReset, Unstable,
+};
 
 pub(super) const HOUR_MS: u64 = 3_600_000;
 /// A midnight in UTC.
@@ -203,6 +205,61 @@ fn unexplained_changes_are_exceptions() {
         evaluate_values(&facts, &[500, 0, 100, 200, 400, 600]),
         (100, None, vec![PossibleReset])
     );
+}
+
+#[test]
+fn garbage_that_outlasts_the_true_readings_adds_no_volume() {
+    // A logger shows garbage for 14 hours of each of four nights, while 100 l pass each day.
+    for (garbage, modulus) in [(65_535, 0), (3, 0), (999_999, 1_000_000)] {
+        let mut runs = vec![(5000, 30)];
+        runs.extend((1..=4).flat_map(|day| [(garbage, 14), (5000 + 100 * day, 10)]));
+        runs.push((5400, 30));
+        let facts = create_facts(HOUR_MS).with_modulus(modulus);
+        let (minimum, maximum, kinds) = evaluate_runs(&facts, &runs);
+        assert!(
+            minimum <= 400 && maximum.is_none() && kinds.contains(&Unstable),
+            "{garbage}: {minimum} to {maximum:?}, {kinds:?}"
+        );
+    }
+}
+
+#[test]
+fn garbage_next_to_a_lasting_fall_adds_no_volume() {
+    // An idle logger restarts, shows garbage once, and restores a value that it had saved earlier.
+    for (garbage, kinds) in [(99_999_999, [Unstable, Fall]), (3, [Fall, Unstable])] {
+        let runs = [(50_004, 48), (garbage, 1), (50_000, 48)];
+        assert_eq!(
+            evaluate_runs(&create_facts(HOUR_MS), &runs),
+            (0, None, kinds.to_vec())
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "is exact")]
+fn day_between_two_nights_of_garbage_is_an_exception() {
+    let mut runs = vec![(5000, 30)];
+    runs.extend((1..=4).flat_map(|day| [(65_535, 14), (5000 + 100 * day, 10)]));
+    let values = (runs.into_iter()).flat_map(|(value, count)| std::iter::repeat_n(value, count));
+    let readings = (START_MS..).step_by(HOUR_MS as usize).zip(values);
+    let steps = list_steps(&create_facts(HOUR_MS).with_max_flow(100), readings);
+    for step in steps.iter().filter(|step| step.omitted_count == 10) {
+        assert!(
+            step.volume > 0 || step.certainty != Certainty::Exact,
+            "{step:?} is exact"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "exceeds the true volume")]
+fn garbage_of_two_values_adds_no_volume() {
+    let mut runs = vec![(5000, 30)];
+    runs.extend([(999_999, 12), (3, 6), (5000, 6)].repeat(3));
+    runs.push((5000, 30));
+    let facts = create_facts(HOUR_MS).with_modulus(1_000_000);
+    let (minimum, ..) = evaluate_runs(&facts, &runs);
+    assert!(minimum <= 0, "{minimum} exceeds the true volume");
 }
 
 #[test]
