@@ -9,12 +9,15 @@ mod corrected_rules;
 pub mod counters;
 mod dispute;
 mod forged_series;
+mod frozen_counters;
 pub mod gauge;
 mod genuine;
 mod malformed_series;
 mod mutated;
 mod mutated_json;
 mod random;
+mod random_outages;
+mod random_register;
 pub mod random_series;
 mod random_totals;
 mod recovery;
@@ -170,6 +173,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     malformed_series::add_cases(&mut writer);
     random_series::add_cases(&mut writer);
     counters::add_cases(&mut writer);
+    frozen_counters::add_cases(&mut writer);
     writer.add_released_cases();
     writer.cases
 }
