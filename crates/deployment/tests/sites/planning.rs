@@ -91,6 +91,17 @@ fn amendment_that_an_entry_cannot_follow_is_refused() {
 }
 
 #[test]
+fn exchange_of_two_sites_is_no_rename() {
+    let mut fixture = Fixture::new();
+    fixture.add_entries(&[create_rating("2", "m")]);
+    let other = SensorId::new(CELL, 1);
+    let sensors = [(DEVICE, "site of sensor-1"), (other, SITE)]
+        .map(|(id, site)| (id, vec![create_site(site)]));
+    let exchange = [(Some(0), sensors.into())].into();
+    assert_refused(fixture.amend_sensors(&exchange, false), "--keep-records");
+}
+
+#[test]
 fn site_keeps_its_records_without_a_device() {
     let mut fixture = Fixture::new();
     let entries = ["1", "2", "1"].map(|coefficient| create_rating(coefficient, "m"));
