@@ -37,4 +37,4 @@ finish_steps() {
 require_nextest() { cargo nextest --version > /dev/null 2>&1 || require_conda_package cargo-nextest; }
 
 # Its own target directory lets it run beside the build of the tests.
-run_clippy() { cargo clippy --locked --workspace --all-targets --target-dir target/clippy -- -D warnings; }
+run_clippy() { nice cargo clippy --locked --workspace --all-targets --target-dir target/clippy -- -D warnings; }

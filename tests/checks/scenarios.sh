@@ -6,5 +6,5 @@ source "$(dirname "$0")/../environment.sh"
 cd "$REPOSITORY"
 shopt -s extglob
 
-python3 tests/promises/scenarios.py --binary "$PASTNET" --jobs $((($(nproc) + 3) / 4)) \
+python3 tests/promises/scenarios.py --binary "$PASTNET" --jobs $((($(nproc) + 1) / 2)) \
     scenarios/!(basin-*).toml crates/sim/tests/regressions/*.toml
