@@ -314,14 +314,14 @@ fn create_hourly_csv(header: &str, list_rows: impl Fn(u32) -> &'static [&'static
 #[test]
 fn interleaved_series_are_refused_whatever_tells_them_apart() {
     let depths = create_hourly_csv("depth,value", |_| &["10,12.5", "50,38.5"]);
-    require_error(&(depths + "2026-06-01 11:00,50,38.5\n"), "'depth=VALUE'");
+    require_error(&(depths + "2026-06-01 11:00,50,38.5\n"), "'depth=10'");
     let rows = &["A,10,1", "A,50,2", "B,10,3", "B,50,4"];
     require_error(&create_hourly_csv("plot,depth,value", |_| rows), "'plot=A'");
     let late_depth = create_hourly_csv("depth,value", |hour| match hour {
         ..10 => &["10,12.5"],
         _ => &["10,12.5", "50,38.5"],
     });
-    require_error(&late_depth, "'depth=VALUE'");
+    require_error(&late_depth, "'depth=10'");
 }
 
 #[test]
@@ -433,7 +433,7 @@ fn series_that_follow_each_other_are_refused() {
 fn short_series_after_a_long_one_is_refused() {
     let first = create_hourly_csv("depth,value", |_| &["10,1"]);
     let second = "2026-06-01 00:00,50,2\n2026-06-01 01:00,50,3\n";
-    require_error(&(first + second), "'depth=VALUE'");
+    require_error(&(first + second), "'depth=10'");
 }
 
 #[test]

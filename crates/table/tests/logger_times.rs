@@ -91,6 +91,10 @@ fn series_that_never_share_a_time_are_refused() {
         ("Well", ["1", "2"]),
         ("devEUI", ["70B3", "70B4"]),
         ("Messstelle", ["Nord", "Süd"]),
+        ("depth", ["10", "50"]),
+        ("Tiefe", ["10cm", "50cm"]),
+        ("Kanal", ["1", "2"]),
+        ("direction", ["in", "out"]),
     ] {
         let text = format!(
             "{name},time,value\n{first},08:00,1\n{second},08:01,400\n{first},09:00,2\n{second},09:01,401\n"
@@ -104,6 +108,82 @@ fn series_that_never_share_a_time_are_refused() {
         options.row_filters.push((name.into(), second.into()));
         assert_eq!(read_values(&text, &options).unwrap(), "400 401");
     }
+}
+
+#[test]
+fn consecutive_series_that_never_share_a_time_are_refused() {
+    for (name, cells) in [
+        ("Depth (cm)", ["10", "10", "50", "50"]),
+        ("Brunnen", ["Nord", "", "Süd", ""]),
+        ("Einheit", ["°C", "°C", "°F", "°F"]),
+    ] {
+        let rows = (1..).zip(cells);
+        let rows = rows.map(|(day, cell)| format!("2027-01-0{day},{cell},{day}\n"));
+        let text = format!("date,{name},value\n{}", String::from_iter(rows));
+        require_error(&text, &format!("--where '{name}={}'", cells[0]));
+    }
+}
+
+#[test]
+fn measurements_and_hours_beside_a_timestamp_are_no_series() {
+    let rows = (0..96_u32).map(|row| {
+        let (day, hour) = (1 + row / 24, row % 24);
+        let battery = 125 + row.pow(3) / 7 % 3;
+        let rain = if row % 2 == 0 { "0" } else { "" };
+        format!("2027-01-0{day} {hour}:00,{hour},1.{row},{battery},{rain},1\n")
+    });
+    let header = "timestamp,hour,Depth (m),battery,rain,value\n".to_owned();
+    require_values(&(header + &String::from_iter(rows)), &["1"; 96].join(" "));
+}
+
+#[test]
+fn counter_or_time_of_day_does_not_override_dates_with_an_unknown_name() {
+    for (names, cells) in [
+        (["Tijdstip", "Index"], ["1", "2", "3"]),
+        (["Fecha y hora", "#"], ["1", "2", "3"]),
+        (["Data", "Hora"], ["08:05", "08:10", "08:30"]),
+        (
+            ["observed", "created_at"],
+            ["2027-02-01", "2027-02-02", "2027-02-03"],
+        ),
+    ] {
+        let rows = [3, 2, 1].into_iter().zip(cells);
+        let rows = rows.map(|(day, cell)| format!("{cell};1{day}/01/2027;{day}\n"));
+        let text = format!(
+            "{};{};value\n{}",
+            names[1],
+            names[0],
+            String::from_iter(rows)
+        );
+        require_error(&text, &format!("{names:?} could each hold the time"));
+        let options = ColumnOptions {
+            time_columns: vec![names[0].into()],
+            ..Default::default()
+        };
+        assert_eq!(read_values(&text, &options).unwrap(), "1 2 3");
+    }
+}
+
+#[test]
+fn total_with_a_date_or_a_year_is_no_reading() {
+    require_error(
+        "Year,Month,value\n2026,,3\n2026,1,1\n2026,2,2\n",
+        "line 2 is not a data row",
+    );
+    require_error(
+        "Date,Note,value\n2027-01-01,,1\n2027-01-02,,2\n2027-01-31,Total,3\n",
+        "--where 'Note='",
+    );
+}
+
+/// An expected failure for `thousands-point`.
+#[test]
+#[should_panic(expected = "987 1.012 1.040")]
+fn point_as_a_thousands_separator_is_refused() {
+    require_error(
+        "Datum;Temperatur;value\n01.01.2027;3,5;987\n02.01.2027;4,5;1.012\n03.01.2027;4,1;1.040\n",
+        "line 3",
+    );
 }
 
 #[test]

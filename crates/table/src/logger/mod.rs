@@ -86,7 +86,9 @@ pub enum LoggerFileError {
          or pass --file-order if the rows are one series, oldest first"
     )]
     NoTimeColumn { columns: String },
-    #[error("the columns {names:?} could each hold the time; choose one with --time-column")]
+    #[error(
+        "the columns {names:?} could each hold the time; choose one with --time-column, or repeat it for a date and a time of day"
+    )]
     AmbiguousTimeColumn { names: [String; 2] },
     #[error(
         "line {line} is not a data row: the time column {name:?} holds {cell:?}, which is no time in the column's \
@@ -293,7 +295,8 @@ fn select_rows<'a>(
         Some(_) if options.keeps_file_order => {
             order::check_times(table, &rows, &time_columns).map(|()| false)
         }
-        Some(_) => order::is_newest_first(table, &rows, &time_columns, &other_indices),
+        Some(_) => (time_columns.check_other_dates(table, &rows, &other_indices))
+            .and_then(|()| order::is_newest_first(table, &rows, &time_columns, &other_indices)),
     };
     // A column that names the series explains unordered times best. A TOA5 table is one series.
     if !table.is_toa5() && !matches!(is_reversed, Err(LoggerFileError::InvalidTime { .. })) {

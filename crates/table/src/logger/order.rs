@@ -6,7 +6,7 @@ use crate::{Row, Table, abbreviate};
 
 use super::LoggerFileError;
 use super::time::{Field, NOTATION_GROUPS, Notation, get_daylight_saving_seconds};
-use super::time_columns::TimeColumns;
+use super::time_columns::{TimeColumns, is_date_part_name};
 
 /// Bounds the combinations of the notations of all time columns.
 const MAX_READING_COUNT: usize = 16;
@@ -85,10 +85,12 @@ fn list_readings(
         let zone_index = columns
             .zone_index
             .filter(|_| position + 1 == columns.indices.len());
+        // A row without a month or a day is an annual or monthly summary.
+        let is_optional = position > 0 && !is_date_part_name(table.header.get_cell(index));
         let parse_time = |notation: Notation, row: &Row| {
             let time = match row.get_cell(index) {
                 // A midnight without a time of day.
-                "" if position > 0 => 0.0,
+                "" if is_optional => 0.0,
                 cell => notation.parse_time(cell)?,
             };
             let zone_index = zone_index.filter(|_| notation != Notation::Number);

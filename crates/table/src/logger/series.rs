@@ -1,23 +1,27 @@
 //! Selects one series from a file in long format, whose value column holds several.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
-use crate::{Row, Table, abbreviate};
+use crate::{Row, TOTAL_LABELS, Table, abbreviate};
 
 use super::LoggerFileError;
 use super::time::is_time;
-use super::time_columns::list_name_words;
+use super::time_columns::{is_time_name, list_name_words};
 use super::value::is_known_missing_code;
 
 /// The names of columns that say what a row measures, or where, without [`IDENTIFIER_WORDS`] and [`LABEL_WORDS`].
 #[rustfmt::skip]
-const SUBJECT_NAMES: [&str; 25] = [
+const SUBJECT_NAMES: [&str; 26] = [
     "channel", "characteristic", "dev", "device", "entity", "location", "logger", "meter", "monitoringlocation", "node",
     "parameter", "parm", "plot", "probe", "sensor", "serial", "site", "station", "statistic", "timeseries", "unit",
-    "unitofmeasure", "units", "variable", "well",
+    "unitofmeasure", "units", "uom", "variable", "well",
 ];
 const IDENTIFIER_WORDS: [&str; 3] = ["id", "identifier", "eui"];
 const LABEL_WORDS: [&str; 5] = ["name", "no", "number", "code", "cd"];
+/// A column with one of these words can be a measurement, or the position of each of several probes.
+const POSITION_WORDS: [&str; 4] = ["depth", "layer", "port", "address"];
+/// A column of numbers with more distinct values is a measurement.
+const MAX_SERIES_COUNT: usize = 32;
 /// A column with one of these words qualifies a row of one series.
 #[rustfmt::skip]
 const QUALIFIER_WORDS: [&str; 21] = [
@@ -53,42 +57,71 @@ pub fn check_single_series(
 ) -> Result<(), LoggerFileError> {
     for &index in other_indices {
         let name = table.header.get_cell(index);
-        let cells = || rows.iter().map(|row| row.get_cell(index));
-        let first = rows[0].get_cell(index);
-        let Some(second) = cells().find(|cell| *cell != first) else {
-            continue;
-        };
-        let mut words = list_name_words(name);
-        let is_identifier = words
-            .iter()
-            .any(|word| IDENTIFIER_WORDS.contains(&word.as_str()));
-        let is_qualifier = (words.iter()).any(|word| QUALIFIER_WORDS.contains(&word.as_str()));
-        words.retain(|word| {
-            !IDENTIFIER_WORDS
-                .iter()
-                .chain(&LABEL_WORDS)
-                .any(|other| other == word)
-        });
-        // `Sensor 1` and `Well (ft)` are the value columns of a wide table.
-        let is_subject = SUBJECT_NAMES.contains(&words.concat().as_str())
-            && !name.contains(|character: char| character.is_numeric() || "([".contains(character));
-        let is_label = |cell: &str| cell.starts_with(char::is_alphabetic) && !is_time(cell);
-        let is_text = || {
-            let is_code =
-                |cell: &str| !cell.contains(char::is_numeric) && is_known_missing_code(cell);
-            cells().all(is_label) && !cells().all(is_code)
-        };
-        // A column without a repeated value identifies rows.
-        let has_repeat = || {
-            let mut seen_cells = HashSet::new();
-            !cells().all(|cell| seen_cells.insert(cell))
-        };
-        if is_subject || !is_qualifier && (is_identifier || is_text()) && has_repeat() {
+        let cells = Vec::from_iter(rows.iter().map(|row| row.get_cell(index)));
+        if let Some(second) = cells.iter().find(|cell| **cell != cells[0])
+            && may_name_series(name, &cells)
+        {
             return Err(LoggerFileError::SeveralSeries {
                 name: abbreviate(name),
-                values: [first, second].map(abbreviate),
+                values: [cells[0], second].map(abbreviate),
             });
         }
     }
     Ok(())
+}
+
+/// Returns whether the column `name`, whose `cells` differ, could tell series apart.
+fn may_name_series(name: &str, cells: &[&str]) -> bool {
+    let mut words = list_name_words(name);
+    let has_word = |list: &[&str]| words.iter().any(|word| list.contains(&word.as_str()));
+    let is_identifier = has_word(&IDENTIFIER_WORDS);
+    let is_qualifier = has_word(&QUALIFIER_WORDS);
+    let is_position = has_word(&POSITION_WORDS);
+    let is_time_part = has_word(&["weekday"]) || is_time_name(name);
+    words.retain(|word| {
+        !IDENTIFIER_WORDS.contains(&word.as_str()) && !LABEL_WORDS.contains(&word.as_str())
+    });
+    // `Sensor 1` and `Well (ft)` are the value columns of a wide table.
+    let is_subject = SUBJECT_NAMES.contains(&words.concat().as_str())
+        && !name.contains(|character: char| character.is_numeric() || "([".contains(character));
+    let distinct_cells: HashSet<&str> = cells.iter().copied().collect();
+    let is_label = |cell: &&str| {
+        cell.trim_start_matches('°')
+            .starts_with(char::is_alphabetic)
+            && !is_time(cell)
+    };
+    let is_code = |cell: &&str| !cell.contains(char::is_numeric) && is_known_missing_code(cell);
+    // Merged cells of a spreadsheet name each series only in its first row.
+    let labels = || distinct_cells.iter().filter(|cell| !cell.is_empty());
+    let is_text = !cells[0].is_empty()
+        && labels().count() > 1
+        && labels().all(is_label)
+        && !labels().all(is_code);
+    // A column without a repeated value identifies rows.
+    let has_repeat = distinct_cells.len() < cells.len();
+    let has_few_values = distinct_cells.len() <= MAX_SERIES_COUNT.min(cells.len() / 2);
+    let is_total = |cell: &&str| {
+        TOTAL_LABELS
+            .iter()
+            .any(|label| cell.eq_ignore_ascii_case(label))
+    };
+    is_subject
+        || distinct_cells.iter().any(is_total)
+        || !is_qualifier && (is_identifier || is_text) && has_repeat
+        || has_few_values && (is_position || !is_time_part && is_cyclic(cells))
+}
+
+/// Returns whether `cells` repeat a cycle, such as 10, 50, 10, 50, in at least 4 of 5 steps.
+fn is_cyclic(cells: &[&str]) -> bool {
+    let mut step_counts: HashMap<(&str, &str), usize> = HashMap::new();
+    // A blank cell in every other row belongs to a measurement with a longer period.
+    for pair in (cells.windows(2)).filter(|pair| pair[0] != pair[1] && !pair.contains(&"")) {
+        *step_counts.entry((pair[0], pair[1])).or_default() += 1;
+    }
+    let mut max_counts: HashMap<&str, usize> = HashMap::new();
+    for ((cell, _), count) in step_counts {
+        let max_count = max_counts.entry(cell).or_default();
+        *max_count = count.max(*max_count);
+    }
+    5 * max_counts.values().sum::<usize>() >= 4 * (cells.len() - 1)
 }

@@ -100,6 +100,12 @@ pub fn is_time(cell: &str) -> bool {
     (NOTATION_GROUPS.iter().copied().flatten()).any(|notation| notation.parse_time(cell).is_some())
 }
 
+/// Returns whether `cell` has a year, a month and a day, with separators.
+pub fn is_date(cell: &str) -> bool {
+    parse_number(cell).is_none()
+        && (NOTATION_GROUPS[0].iter()).any(|notation| notation.parse_time(cell).is_some())
+}
+
 /// Returns the seconds by which the zone with `abbreviation` is ahead of its standard time.
 pub fn get_daylight_saving_seconds(abbreviation: &str) -> f64 {
     let abbreviation = abbreviation.to_lowercase();

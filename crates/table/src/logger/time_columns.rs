@@ -1,7 +1,8 @@
 //! Selects the columns that hold a row's time, by their names alone.
 
-use crate::{Table, abbreviate};
+use crate::{Row, Table, abbreviate};
 
+use super::time::is_date;
 use super::{ColumnOptions, LoggerFileError};
 
 /// What a column contributes to a row's time, most significant first.
@@ -57,6 +58,8 @@ pub struct TimeColumns {
     pub zone_index: Option<usize>,
     /// Whether falling numbers mean newest-first rows. Hours restart, and `Time remaining` falls.
     pub can_numbers_fall: bool,
+    /// The role of the first column, unless `--time-column` selected it.
+    first_role: Option<Role>,
 }
 
 impl TimeColumns {
@@ -73,6 +76,7 @@ impl TimeColumns {
                 indices: indices.collect::<Result<_, _>>()?,
                 zone_index,
                 can_numbers_fall: true,
+                first_role: None,
             });
         }
         let list_columns = |find_role: fn(&str) -> Option<Role>| {
@@ -99,8 +103,47 @@ impl TimeColumns {
             },
             indices: Vec::from_iter(columns.iter().map(|(_, index)| *index)),
             zone_index,
+            first_role: columns.first().map(|(role, _)| *role),
         })
     }
+
+    /// Fails if a row counter, a time of day or the time of a row's entry was recognized, and a column of
+    /// `other_indices` has dates. An export numbers its rows upwards even if the newest is first.
+    pub fn check_other_dates(
+        &self,
+        table: &Table,
+        rows: &[&Row],
+        other_indices: &[usize],
+    ) -> Result<(), LoggerFileError> {
+        let (Some(role), Some(&index)) = (self.first_role, self.indices.first()) else {
+            return Ok(());
+        };
+        let lacks_date = role >= Role::Time && !is_date(rows[0].get_cell(index));
+        let is_entry_time = list_name_words(table.header.get_cell(index)).concat() == "createdat";
+        let has_dates = |other_index: &&usize| {
+            let cells = || rows.iter().map(|row| row.get_cell(**other_index));
+            let first = rows[0].get_cell(**other_index);
+            is_date(first) && cells().any(|cell| cell != first && is_date(cell))
+        };
+        match other_indices.iter().find(has_dates) {
+            Some(&other_index) if lacks_date || is_entry_time => {
+                Err(LoggerFileError::AmbiguousTimeColumn {
+                    names: [other_index, index].map(|own| abbreviate(table.header.get_cell(own))),
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Returns whether the column `name` is a recognized part of a time.
+pub fn is_time_name(name: &str) -> bool {
+    find_role(name).is_some()
+}
+
+/// Returns whether the column `name` holds a month or a day.
+pub fn is_date_part_name(name: &str) -> bool {
+    matches!(find_role(name), Some(Role::Month | Role::Day))
 }
 
 /// Sorts `columns`, and removes those that another includes, such as `Year` beside `Date`.
