@@ -247,6 +247,7 @@ impl PageReader {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
     use std::sync::Mutex;
 
     use pastnet_client::{Client, ReaderOptions};
@@ -260,43 +261,48 @@ mod tests {
 
     const HEADER_MS: u64 = START_MS + 10_000;
 
-    /// Returns the as-of time of the first page of [`SENSOR`] that the replica serves, or `None` if it
-    /// starts a read from the stations. The cell's proof is as of [`HEADER_MS`].
-    async fn read_as_of_ms(is_sent: bool, lagging_ms: u64) -> Option<u64> {
-        let directory = tempfile::tempdir().unwrap();
+    fn create_proof(as_of_ms: u64) -> Proof {
+        Proof {
+            requested_at: Instant::now(),
+            expires_at: Instant::now() + Duration::from_secs(86_400),
+            as_of_ms,
+        }
+    }
+
+    /// Returns a cell whose reads from the stations fail before they send a request.
+    fn create_cell(directory: &Path) -> Arc<Cell> {
         let transport = RequestClient::new(TransportKey::from_seed(&[1; 32]));
-        // A read from the stations fails before it sends a request.
         let client =
             Client::new(TestCell::new(1).registry, transport).with_options(ReaderOptions {
                 page_timeout_ms: 0,
                 ..ReaderOptions::default()
             });
-        let database = Database::open(directory.path().join("cell.sqlite"), b"key").unwrap();
-        let cell = Arc::new(Cell::new(CELL, client.clone(), database));
-        let create_proof = |as_of_ms| Proof {
-            requested_at: Instant::now(),
-            expires_at: Instant::now() + Duration::from_secs(86_400),
-            as_of_ms,
-        };
-        (cell.status).send_modify(|status| status.proof = Some(create_proof(HEADER_MS)));
+        let database = Database::open(directory.join("cell.sqlite"), b"key").unwrap();
+        Arc::new(Cell::new(CELL, client, database))
+    }
+
+    /// Lets the follower deliver `range_ms` of [`SENSOR`], open and without readings.
+    fn deliver_empty_range(cell: &Cell, range_ms: &Range<u64>) {
         let context = VerdictContext::new(&cell.apply_records(), SENSOR, HEADER_MS);
+        let mut state = cell.lock_state();
+        let series = state.edit_series(SENSOR).unwrap();
+        series.acknowledge_basis(HEADER_MS, false);
+        let open_ranges_ms = std::slice::from_ref(range_ms);
+        series.apply_update((HEADER_MS, &context), (range_ms, None), &[], open_ranges_ms);
+    }
+
+    /// Returns the as-of time of the first page of [`SENSOR`] that the replica serves, or `None` if it
+    /// starts a read from the stations. The cell's proof is as of [`HEADER_MS`].
+    async fn read_as_of_ms(is_sent: bool, lagging_ms: u64) -> Option<u64> {
+        let directory = tempfile::tempdir().unwrap();
+        let cell = create_cell(directory.path());
+        (cell.status).send_modify(|status| status.proof = Some(create_proof(HEADER_MS)));
         let range_ms = 0..u64::MAX;
-        {
-            let mut state = cell.lock_state();
-            let series = state.edit_series(SENSOR).unwrap();
-            series.acknowledge_basis(HEADER_MS, false);
-            let open_ranges_ms = std::slice::from_ref(&range_ms);
-            series.apply_update(
-                (HEADER_MS, &context),
-                (&range_ms, None),
-                &[],
-                open_ranges_ms,
-            );
-            let lagging = vec![(range_ms.clone(), Some(create_proof(lagging_ms)))];
-            state.lagging.insert(SENSOR, lagging);
-        }
+        deliver_empty_range(&cell, &range_ms);
+        let lagging = vec![(range_ms.clone(), Some(create_proof(lagging_ms)))];
+        cell.lock_state().lagging.insert(SENSOR, lagging);
         let replica = Arc::new(Replica {
-            client,
+            client: cell.client.clone(),
             directory: directory.path().into(),
             key: Default::default(),
             served_cells: Vec::new(),
@@ -324,5 +330,21 @@ mod tests {
         assert_eq!(read_as_of_ms(false, earlier_ms).await, Some(earlier_ms));
         assert_eq!(read_as_of_ms(true, earlier_ms).await, None);
         assert_eq!(read_as_of_ms(true, HEADER_MS).await, Some(HEADER_MS));
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_found_latest_reading_is_not_reused_while_a_later_range_is_unread() {
+        let directory = tempfile::tempdir().unwrap();
+        let cell = create_cell(directory.path());
+        for (range_ms, expected) in [(START_MS..u64::MAX, None), (0..START_MS, Some(None))] {
+            deliver_empty_range(&cell, &range_ms);
+            let snapshot = Snapshot {
+                logged_until_ms: HEADER_MS,
+                ..cell.create_snapshot(Some(create_proof(HEADER_MS)))
+            };
+            snapshot.set_latest(SENSOR, None);
+            let latest = snapshot.get_latest(SENSOR, &mut Attestation::default());
+            assert_eq!(latest, expected, "{range_ms:?}");
+        }
     }
 }

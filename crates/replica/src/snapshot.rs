@@ -229,6 +229,10 @@ impl Snapshot<'_> {
             latest => latest,
         };
         let from_ms = latest.as_ref().map_or(0, |reading| reading.timestamp_ms);
+        // No change is logged for a range that the follower has yet to deliver.
+        if (series.list_awaited_ranges()).any(|range_ms| range_ms.end > from_ms) {
+            return None;
+        }
         for (_, proof) in (state.lagging.get(&sensor).into_iter().flatten())
             .filter(|(range_ms, _)| range_ms.end > from_ms)
         {
