@@ -164,7 +164,7 @@ impl Series {
         }
     }
 
-    /// Logs a reading that leaves memory or is only in an uncertified seal, unless a batch had its refutation.
+    /// Logs a reading that leaves memory or that an uncertified seal makes visible, unless a batch had its refutation.
     pub(super) fn log_stored_reading(&self, state: &mut CellState, index: u32, timestamp_ms: u64) {
         let status = (
             index,
@@ -173,6 +173,15 @@ impl Series {
             self.is_closed(index),
         );
         if !status.3 || self.changes.statuses.binary_search(&status).is_err() {
+            self.log_status(state, status);
+        }
+    }
+
+    /// Logs a reading of an uncertified seal that is not in memory. No batch compares its status, and a refill
+    /// can copy the seal that refutes it later, so it counts as refuted.
+    pub(super) fn log_copied_reading(&self, state: &mut CellState, index: u32, timestamp_ms: u64) {
+        let status = (index, timestamp_ms, self.get_marker(), true);
+        if self.changes.statuses.binary_search(&status).is_err() {
             self.log_status(state, status);
         }
     }

@@ -4,7 +4,7 @@ mod holes;
 mod inheritance;
 mod runs;
 
-use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::read::{ChangeKind, SensorRange};
 use pastnet_evidence::{LeafRef, LeafWriter, Registry, RootFingerprint, WITNESS_MISMATCH};
 use pastnet_protocol::{CellId, ClockError, Decimal, Payload, ReadingRef, SlotSecret};
 
@@ -661,6 +661,21 @@ fn conflicts_in_an_uncertified_seal_still_complete_their_window() {
     assert!(ledger.state.alarms.suspects.is_empty());
     deliver(&mut ledger, &fork[..1], START_MS + 400_000);
     assert!(!ledger.state.alarms.suspects.is_empty());
+}
+
+#[test]
+fn refill_logs_a_refuted_reading_whose_seal_precedes_the_certified_one() {
+    let mut ledger = create_started_ledger();
+    let time_ms = get_sample(5).1;
+    let forged = create_window(&[(5, time_ms, 2)], SlotId(2));
+    ledger.mark_in_uncertified_seal(&LeafRef::parse(&encode_leaf(&forged, UNCERTIFIED)).unwrap());
+    let sealed = create_window(&(0..=29).map(get_sample).collect::<Vec<_>>(), SlotId(1));
+    ledger.mark_sealed(&LeafRef::parse(&encode_leaf(&sealed, 5)).unwrap());
+    ledger.close_change_batch();
+    let mut changes = ledger.change_log().list_changes(0).into_iter();
+    assert!(
+        changes.any(|change| change.kind == ChangeKind::Refuted && change.range.contains(time_ms))
+    );
 }
 
 #[test]

@@ -102,11 +102,12 @@ impl Ledger {
                 series.has_forked |= marker == FORK_MARKER;
                 let row =
                     (series.find_reading(reading).ok()).map(|offset| &mut series.rows[offset]);
-                let was_listed = row.is_some_and(|row| {
-                    row.flags |= flag::IN_UNCERTIFIED_SEAL;
-                    !row.is_unsupported_testimony()
-                });
-                if !was_listed {
+                let Some(row) = row else {
+                    series.log_copied_reading(state, reading.index, reading.timestamp_ms);
+                    continue;
+                };
+                row.flags |= flag::IN_UNCERTIFIED_SEAL;
+                if row.is_unsupported_testimony() {
                     series.log_stored_reading(state, reading.index, reading.timestamp_ms);
                 }
             }
