@@ -43,8 +43,8 @@ const TARGET_READING_COUNT: usize = 100_000;
 const MIN_CELL_READING_COUNT: usize = 2000;
 /// Paces a client whose response has `has_more` and no row, because the replica is still reading.
 const EMPTY_RESPONSE_DELAY: Duration = Duration::from_millis(250);
-/// Cursors of earlier releases start with one `~`, with `.` or with a letter.
-const CURSOR_PREFIX: &str = "~~";
+/// Cursors of earlier releases start with one or two `~`, with `.` or with a letter.
+const CURSOR_PREFIX: &str = "~~~";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -140,7 +140,10 @@ impl Cursor {
             Vec<(u64, u64, Option<[u8; 8]>)>,
         );
         type Release3 = (u64, Option<[u8; 8]>, BTreeMap<CellId, CellCursor>);
-        let (from_ms, cells) = if let Some(text) = text.strip_prefix('~') {
+        let (from_ms, cells) = if let Some(text) = text.strip_prefix("~~") {
+            let Self { from_ms, cells, .. } = decode_cursor(text)?;
+            (from_ms, Vec::from_iter(cells.into_keys()))
+        } else if let Some(text) = text.strip_prefix('~') {
             let (from_ms, _, cells): Release3 = decode_cursor(text)?;
             (from_ms, Vec::from_iter(cells.into_keys()))
         } else if let Some(text) = text.strip_prefix('.') {

@@ -441,18 +441,23 @@ fn a_copy_loses_its_rows_when_a_correction_ends_its_site_or_attribute() {
 }
 
 #[test]
-fn a_cursor_of_release_0_4_0_repairs_its_copy() {
+fn a_cursor_of_an_earlier_release_repairs_its_copy() {
     let (cluster, mut copy) = (start_verified_basin(), FeedCopy::default());
     let expected = query_all_rows(&cluster, &[]).unwrap();
     copy.assert_rows(&cluster, &expected);
-    // One row is missing, one has a wrong verdict, and one does not exist.
-    let (mut key, row) = copy.rows.pop_first().unwrap();
-    copy.rows.values_mut().nth(1).unwrap()["verdict"] = "tainted".into();
-    key.1 = 1000;
-    copy.rows.insert(key, row);
-    // It claims the rows of cell 0 as of the year 2100.
-    copy.cursor = "~AQAAAQABYWJjZGVmgLCP5rJ3gLCP5rJ3BgAA".into();
-    copy.assert_rows(&cluster, &expected);
+    // That of 0.4.0 claims the rows of cell 0 as of the year 2100. That of 0.5.0 has a shorter prefix.
+    for is_release_0_5 in [false, true] {
+        // One row is missing, one has a wrong verdict, and one does not exist.
+        let (mut key, row) = copy.rows.pop_first().unwrap();
+        copy.rows.values_mut().nth(1).unwrap()["verdict"] = "tainted".into();
+        key.1 = 1000;
+        copy.rows.insert(key, row);
+        copy.cursor = match is_release_0_5 {
+            true => format!("~~{}", copy.cursor.trim_start_matches('~')),
+            false => "~AQAAAQABYWJjZGVmgLCP5rJ3gLCP5rJ3BgAA".into(),
+        };
+        copy.assert_rows(&cluster, &expected);
+    }
 }
 
 #[test]
