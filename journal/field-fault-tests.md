@@ -32,6 +32,9 @@ retained readings push them out of the queue. The two readings before them are i
 
 A run of eight readings with 8 channels drains slowly on a 51-byte radio that loses 30% of its packets: up to 45 minutes. None was lost.
 
+**The replica can lack a thief's uncertified rows**, in 3 of the 200 schedules that could have thieves. Release 0.5.0 passes those three. In the traced case one slot held the rows. Its listing was
+cut 1 ms before the others', so the follower used the six longer ones. Counting every listing would let a captured slot shorten each range, so this stays open.
+
 ## Replaced tests
 
 | Test | Finding |
