@@ -27,6 +27,14 @@ pub enum Admission {
     Refused,
 }
 
+/// What a row holds as its witnesses.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Form {
+    Reading,
+    Block,
+    Carrier,
+}
+
 impl Ledger {
     /// Stores all of `blocks` or none, and leaves `blocks` empty. They ascend strictly and have one source,
     /// whose candidates for one index `max_per_index` bounds. With `None`, as in a replay, no limit applies.
@@ -101,18 +109,10 @@ impl Series {
     /// binding row does not count, and this slot's origin, which has checked the link tags, gets one more.
     fn check_block(&self, block: &Row, max_per_index: usize, rules: &Rules) -> Admission {
         let rows = self.get_index_rows(block.index);
-        // One reading can come alone, in its block and as the carrier of a run.
-        let get_form = |row: &Row| row.witnesses().map(|bytes| self.layout.is_run(bytes));
-        let is_counted = |row: &&Row| {
-            row.source == block.source
-                && !rules.is_binding(row)
-                && (get_form(row) == get_form(block) || row.reading() != block.reading())
-        };
         let limit =
             max_per_index.saturating_add((block.source == Source::Origin(rules.slot)).into());
-        let has_capacity = rows.iter().filter(is_counted).count() < limit;
+        let has_capacity = self.count_competitors(block, self.get_form(block), rules) < limit;
         // `list_offers` passes on only `Source::Origin` rows, and such a block may have been acked.
-        let is_from_origin = |row: &Row| matches!(row.source, Source::Origin(_));
         match rows.iter().find(|row| is_same_block(row, block)) {
             Some(row) if !has_capacity || is_from_origin(row) || !is_from_origin(block) => {
                 Admission::Duplicate
@@ -120,6 +120,38 @@ impl Series {
             _ if has_capacity => Admission::Stored,
             _ => Admission::Refused,
         }
+    }
+
+    fn get_form(&self, row: &Row) -> Form {
+        match row.witnesses() {
+            None => Form::Reading,
+            Some(_) if self.is_carrier(row) => Form::Carrier,
+            Some(_) => Form::Block,
+        }
+    }
+
+    /// Counts the candidates from the source of `row` that compete with its reading in `form`.
+    ///
+    /// An origin can supply one reading in every form. Another reading therefore counts once, or once for
+    /// each of its blocks, so that the forgeries of `k` origins take at most `k` of a repairing peer's limit.
+    pub(super) fn count_competitors(&self, row: &Row, form: Form, rules: &Rules) -> usize {
+        let count_rows = |variants: &[Row]| {
+            let supplied = (variants.iter())
+                .filter(|other| other.source == row.source && !rules.is_binding(other));
+            let count_form = |form| {
+                (supplied.clone())
+                    .filter(|it| self.get_form(it) == form)
+                    .count()
+            };
+            match variants[0].reading() == row.reading() {
+                true => count_form(form),
+                false => count_form(Form::Block).max(supplied.clone().take(1).count()),
+            }
+        };
+        let rows = self.get_index_rows(row.index);
+        (rows.chunk_by(|left, right| left.reading() == right.reading()))
+            .map(count_rows)
+            .sum()
     }
 
     /// `gap` is the result of [`Self::find_gap`].
@@ -165,7 +197,11 @@ impl Series {
             (None, Err(row_offset)) => {
                 return self.insert_blocks(state, row_offset, &mut vec![block]);
             }
-            (None, Ok(first)) if self.rows[first].has(flag::HAS_WITNESSES) => {
+            // If a peer's block took over the row of an origin, that origin could supply another reading.
+            (None, Ok(first))
+                if self.rows[first].has(flag::HAS_WITNESSES)
+                    || (is_from_origin(&self.rows[first]) && !is_from_origin(&block)) =>
+            {
                 block.flags |= flag::VARIANT;
                 return self.insert_blocks(state, first + 1, &mut vec![block]);
             }
@@ -182,6 +218,10 @@ impl Series {
         let row = &mut self.rows[row_offset];
         state.quotas.transfer(row, block.source, &mut self.usage);
     }
+}
+
+pub(super) fn is_from_origin(row: &Row) -> bool {
+    matches!(row.source, Source::Origin(_))
 }
 
 /// Returns true if `row` holds all that `block` does. A reading without witnesses matches any.

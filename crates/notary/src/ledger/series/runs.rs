@@ -7,6 +7,7 @@
 use pastnet_protocol::{KEY_PERIOD_MS, MAX_SLOTS, MAX_WINDOW_LENGTH, Run, SlotSecret};
 
 use super::Series;
+use super::admission::{Form, is_from_origin};
 use super::vouch::VouchOutcome;
 use super::witness::ValidWindow;
 use crate::ledger::row::{Row, Source};
@@ -29,13 +30,17 @@ pub(super) struct StoredRun {
 #[derive(Clone, Copy, PartialEq)]
 enum Progress {
     Unchecked,
+    /// Like [`Self::Unchecked`], and only a valid witness can give the run another carrier.
+    Detached,
     /// The witness is valid under the secret with this number, and a vouch is still due.
     Valid {
         secret_number: usize,
         is_deferred: bool,
     },
     /// The run is kept only for the other slots.
-    Finished,
+    Finished {
+        is_valid: bool,
+    },
 }
 
 /// The hashing that each slot's runs have caused in the present second.
@@ -133,11 +138,24 @@ impl Series {
     #[cold]
     pub(super) fn maintain_runs(&mut self, state: &mut CellState) {
         let mut runs = std::mem::take(&mut self.runs);
-        runs.retain_mut(|stored| self.renew_carrier(state, &mut stored.carrier).is_some());
+        runs.retain_mut(|stored| {
+            let is_valid = match stored.progress {
+                Progress::Detached => return true,
+                Progress::Unchecked => false,
+                Progress::Valid { .. } => true,
+                Progress::Finished { is_valid } => is_valid,
+            };
+            let has_carrier = (self.renew_carrier(state, &mut stored.carrier, is_valid)).is_some();
+            if !has_carrier && stored.progress == Progress::Unchecked {
+                stored.progress = Progress::Detached;
+            }
+            has_carrier || stored.progress == Progress::Detached
+        });
         let is_waiting = |stored: &StoredRun| {
             matches!(
                 stored.progress,
                 Progress::Unchecked
+                    | Progress::Detached
                     | Progress::Valid {
                         is_deferred: true,
                         ..
@@ -152,7 +170,15 @@ impl Series {
 
     /// Returns the offset of the row of `carrier`, which it replaces unless its reading is open. Returns
     /// `None` if no reading of the run is.
-    fn renew_carrier(&mut self, state: &mut CellState, carrier: &mut Row) -> Option<usize> {
+    ///
+    /// Unless the run `is_valid`, it moves only within its origin's limit for each index. Forged runs would
+    /// otherwise gather at one index, and fill the limit of each notary that repairs it from this one.
+    fn renew_carrier(
+        &mut self,
+        state: &mut CellState,
+        carrier: &mut Row,
+        is_valid: bool,
+    ) -> Option<usize> {
         let find_carrier = |series: &Self, carrier: &Row| {
             let mut row_offsets = series.find_range(carrier.index, carrier.index);
             row_offsets.find(|offset| series.rows[*offset].witnesses() == carrier.witnesses())
@@ -165,6 +191,11 @@ impl Series {
         let run = Run::parse_header(carrier.witnesses()?, &self.layout).ok()?;
         let mut rows = list_run_rows(&run, carrier.source, carrier.stored_s);
         rows.retain(|row| !self.is_closed(row.index) && self.find_reading(row.reading()).is_ok());
+        rows.retain(|row| {
+            is_valid
+                || (is_from_origin(row)
+                    && self.count_competitors(row, Form::Carrier, &state.rules) == 0)
+        });
         self.attach_run(&run, &mut rows, &state.rules);
         *carrier = rows.into_iter().find(|row| self.is_carrier(row))?;
         self.store_alternative(state, carrier.clone());
@@ -177,23 +208,22 @@ impl Series {
         let mut runs = std::mem::take(&mut self.runs);
         for stored in runs
             .iter_mut()
-            .filter(|stored| stored.progress != Progress::Finished)
+            .filter(|stored| !matches!(stored.progress, Progress::Finished { .. }))
         {
             stored.progress = self
                 .advance_run(state, stored, wall_ms)
-                .unwrap_or(Progress::Finished);
+                .unwrap_or(Progress::Finished { is_valid: true });
         }
         self.runs = runs;
     }
 
-    /// Returns `None` if the run needs no further work.
+    /// Returns `None` if the run is valid and needs no further work.
     fn advance_run(
         &mut self,
         state: &mut CellState,
         stored: &mut StoredRun,
         wall_ms: u64,
     ) -> Option<Progress> {
-        let witness = self.renew_carrier(state, &mut stored.carrier)?;
         let run = Run::parse_header(stored.carrier.witnesses()?, &self.layout).ok()?;
         let rows = list_run_rows(&run, stored.carrier.source, 0);
         let secret_number = match stored.progress {
@@ -207,10 +237,14 @@ impl Series {
                 let number = (state.list_secrets())
                     .position(|secret| self.check_run(secret, &run, &state.rules));
                 (self.guesses).record_search(1, number.is_some());
-                number?
+                let Some(number) = number else {
+                    return Some(Progress::Finished { is_valid: false });
+                };
+                number
             }
-            _ => return Some(Progress::Unchecked),
+            progress => return Some(progress),
         };
+        let witness = self.renew_carrier(state, &mut stored.carrier, true)?;
         state.list_secrets().nth(secret_number)?;
         let outcome = self.vouch_run_rows(state, &rows, (witness, secret_number), wall_ms);
         let is_deferred = outcome == VouchOutcome::Deferred;
@@ -261,22 +295,24 @@ impl Series {
         });
         let is_adjacent =
             |left: &usize, right: &usize| self.rows[*left].index + 1 == self.rows[*right].index;
-        let mut outcome = VouchOutcome::Closed;
-        for stretch in Vec::from_iter(open_offsets.chunk_by(is_adjacent)) {
-            let stretch_rows = &self.rows[stretch[0]..=stretch[stretch.len() - 1]];
-            match self.is_consistent(stretch, &rules) {
-                true if !(state.quotas).admits_vouch(stretch_rows, &self.usage, rules.quorum) => {
-                    outcome = VouchOutcome::Deferred
-                }
-                true => {
-                    outcome =
-                        outcome.max(self.vouch_readings(state, &create_window(stretch), wall_ms))
-                }
-                false if conflicts.is_empty() => {
-                    conflicts.extend([stretch[0], stretch[stretch.len() - 1]])
-                }
-                false => {}
+        // A thief's backdated reading contradicts only the end of a stretch. The run orders the rest.
+        let mut ordered_offsets = Vec::<usize>::new();
+        for stretch in open_offsets.chunk_by(is_adjacent) {
+            let is_consistent = self.is_consistent(stretch, &rules);
+            let (ordered, misordered): (Vec<usize>, Vec<usize>) = (stretch.iter())
+                .partition(|offset| is_consistent || self.is_consistent(&[**offset], &rules));
+            ordered_offsets.extend(ordered);
+            if conflicts.is_empty() {
+                conflicts.extend(misordered.first().into_iter().chain(misordered.last()));
             }
+        }
+        let mut outcome = VouchOutcome::Closed;
+        for stretch in Vec::from_iter(ordered_offsets.chunk_by(is_adjacent)) {
+            let stretch_rows = &self.rows[stretch[0]..=stretch[stretch.len() - 1]];
+            outcome = match (state.quotas).admits_vouch(stretch_rows, &self.usage, rules.quorum) {
+                true => outcome.max(self.vouch_readings(state, &create_window(stretch), wall_ms)),
+                false => VouchOutcome::Deferred,
+            };
         }
         // One witness is one piece of evidence, however many of its readings contradict others.
         conflicts.dedup();

@@ -140,6 +140,37 @@ fn run_moves_to_an_open_reading_and_is_dropped_with_the_last() {
     }
 }
 
+/// Delivers a forged run from slot 2 that starts at `first_index` and takes about 250,000 hashes.
+fn deliver_costly_run(ledger: &mut Ledger, first_index: u32) -> Admission {
+    let later_indices = (1..250).map(|step| 2_000 * step);
+    let indices = std::iter::once(first_index).chain(later_indices);
+    let samples = Vec::from_iter(indices.map(|index| (index, START_MS, 0)));
+    deliver_run(ledger, &encode_run(&samples, [9; 32]), 2, WALL_MS)
+}
+
+/// An expected failure: a run waits for all earlier ones from its origin.
+#[test]
+#[should_panic(expected = "no vouch after 5 s")]
+fn run_is_checked_within_5_s_behind_forged_runs_of_its_origin() {
+    let mut ledger = create_ledger();
+    for first_index in 100..130 {
+        assert_eq!(
+            deliver_costly_run(&mut ledger, first_index),
+            Admission::Stored
+        );
+    }
+    let bytes = encode_run(&[(4, START_MS, 0)], SECRET);
+    assert_eq!(
+        deliver_run(&mut ledger, &bytes, 2, WALL_MS),
+        Admission::Stored
+    );
+    for second in 1..=5 {
+        ledger.collect_repairs(0, 1000, (0, &mut RepairBudget::default()));
+        ledger.vouch_changed_windows(WALL_MS + 1_000 * second);
+    }
+    assert_eq!(take_indices(&mut ledger), [4], "no vouch after 5 s");
+}
+
 #[test]
 fn runs_from_one_origin_exhaust_only_its_budget_of_hashes() {
     let mut ledger = create_ledger();
@@ -185,4 +216,100 @@ fn slot_without_vouch_capacity_vouches_for_a_run_once_k_plus_1_slots_have() {
     ledger.collect_repairs(0, 1000, (0, &mut RepairBudget::default()));
     ledger.vouch_changed_windows(WALL_MS);
     assert_eq!(take_indices(&mut ledger).len(), 40);
+}
+
+#[test]
+fn backdated_reading_of_a_thief_costs_a_run_only_the_readings_that_it_contradicts() {
+    let mut ledger = create_ledger();
+    let backdated = [(202, get_sample(200).1 - 1, 0)];
+    deliver_run(&mut ledger, &encode_run(&backdated, SECRET), 2, WALL_MS);
+    assert_eq!(take_indices(&mut ledger), [202]);
+    let genuine = Vec::from_iter((1..=201).map(get_sample));
+    deliver_run(&mut ledger, &encode_run(&genuine, SECRET), 1, WALL_MS);
+    assert_eq!(take_indices(&mut ledger), Vec::from_iter(1..200));
+    assert_eq!(ledger.state.alarms.suspects[&SENSOR].len(), 1);
+}
+
+/// Stores what `peer` offers for the window of the indices 4 to 6, as a repair from slot 1 does.
+fn repair_window(ledger: &mut Ledger, peer: &Ledger) {
+    let (series, source) = (&peer.series[0], Source::Repair(SlotId(1)));
+    let stored_s = (WALL_MS / 1000) as u32;
+    for offer in series.list_offers(peer.rules(), series.create_range(4, 6)) {
+        let mut rows = vec![Row::new(
+            offer.reading(),
+            offer.witnesses(),
+            source,
+            stored_s,
+        )];
+        if series.is_carrier(offer) {
+            let run = Run::parse(offer.witnesses().unwrap(), &LAYOUT).unwrap();
+            if ledger.series[0].has_run(&run) {
+                continue;
+            }
+            rows = list_run_rows(&run, source, stored_s);
+            ledger.series[0].attach_run(&run, &mut rows, ledger.rules());
+        }
+        ledger.admit_blocks(SENSOR, &mut rows, Some(3), 0);
+    }
+    ledger.vouch_changed_windows(WALL_MS);
+}
+
+/// Repairs `ledger` from `peer` before and after that gets the genuine readings 4 to 6.
+fn assert_repair_succeeds(mut ledger: Ledger, peer: &mut Ledger, sends_run: bool) {
+    let genuine = [4, 5, 6].map(get_sample);
+    repair_window(&mut ledger, peer);
+    match sends_run {
+        true => deliver_run(peer, &encode_run(&genuine, SECRET), 1, WALL_MS),
+        false => deliver(peer, &create_window(&genuine, SlotId(1)), WALL_MS),
+    };
+    assert_eq!(take_indices(peer), [4, 5, 6]);
+    repair_window(&mut ledger, peer);
+    assert_eq!(take_indices(&mut ledger), [4, 5, 6]);
+}
+
+#[test]
+fn forged_blocks_and_runs_of_k_origins_leave_the_capacity_for_a_repair() {
+    for sends_run in [false, true] {
+        let mut peer = create_ledger();
+        for origin in [2, 3] {
+            let forged = [(4, get_sample(4).1, origin.into())];
+            deliver(&mut peer, &create_window(&forged, SlotId(origin)), WALL_MS);
+            deliver_run(&mut peer, &encode_run(&forged, [9; 32]), origin, WALL_MS);
+        }
+        assert_repair_succeeds(create_ledger(), &mut peer, sends_run);
+    }
+}
+
+#[test]
+fn forged_runs_that_move_to_one_index_leave_the_capacity_for_a_repair() {
+    for (mantissa, sends_run) in [(1, true), (2, true), (2, false)] {
+        let (mut ledger, mut peer) = (create_ledger(), create_ledger());
+        let earlier = [0, 1, 2, 3].map(get_sample);
+        for sample in earlier {
+            let forged = [sample, (4, get_sample(4).1, mantissa)];
+            deliver_run(&mut peer, &encode_run(&forged, [9; 32]), 2, WALL_MS);
+        }
+        let blocks = create_window(&earlier, SlotId(1));
+        for ledger in [&mut ledger, &mut peer] {
+            (1..=5).for_each(|signer| add_peer_testimony(ledger, &blocks, signer, WALL_MS));
+        }
+        peer.collect_repairs(0, 1000, (0, &mut RepairBudget::default()));
+        assert_repair_succeeds(ledger, &mut peer, sends_run);
+    }
+}
+
+#[test]
+fn block_from_a_peer_does_not_renew_the_capacity_of_the_origin_of_a_run() {
+    let mut ledger = create_ledger();
+    let list_forgeries = |first_index, mantissa| [get_sample(first_index), (4, WALL_MS, mantissa)];
+    let forged = list_forgeries(1, 2);
+    deliver_run(&mut ledger, &encode_run(&forged, [9; 32]), 2, WALL_MS);
+    let mut blocks = create_window(&forged[1..], SlotId(3));
+    blocks[0].source = Source::Repair(SlotId(3));
+    assert_eq!(deliver(&mut ledger, &blocks, WALL_MS), Admission::Stored);
+    let bytes = encode_run(&list_forgeries(2, 3), [9; 32]);
+    assert_eq!(
+        deliver_run(&mut ledger, &bytes, 2, WALL_MS),
+        Admission::Refused
+    );
 }
