@@ -9,7 +9,7 @@ use serde::Deserialize;
 use crate::checker::Report;
 use crate::scenario::Scenario;
 
-/// By the stem of a scenario file, or by `seed-N`.
+/// By the stem of a scenario file, by `seed-N` or by `outage-seed-N`.
 #[derive(Default, Deserialize)]
 pub struct ExpectedFailures(BTreeMap<String, ExpectedFailure>);
 

@@ -4,7 +4,7 @@ use pastnet_deployment::create_sensor_config;
 use pastnet_evidence::Registry;
 use pastnet_protocol::{
     BlockRef, ClockError, Decimal, Frame, FrameHeader, FrameMode, FrameWriter, LinkKey,
-    MAX_FRAME_BYTES, Payload, ReadingRef, SensorId, WindowLayout,
+    MAX_FRAME_BYTES, Payload, ReadingRef, Run, RunExtension, SensorId, WindowLayout,
 };
 
 /// The clock error that forged readings claim.
@@ -84,13 +84,8 @@ pub fn encode_frames(
     blocks: &[OwnedBlock],
 ) -> Vec<Vec<u8>> {
     let header = FrameHeader {
-        sensor,
-        origin,
-        attempt: 0,
-        excluded_slots: 0,
-        requests_individual_shares: false,
-        key_epoch,
         mode,
+        ..create_request_header(sensor, key_epoch, origin)
     };
     let mut frames = Vec::new();
     let mut remaining = blocks.iter().peekable();
@@ -110,6 +105,46 @@ pub fn encode_frames(
         frames.push(bytes[..length].to_vec());
     }
     frames
+}
+
+/// Encodes the longest prefix of `readings` that fits in a run, as a frame with `header`. `get_tag` gives
+/// the tag of a reading for a slot. Returns `None` if there is no reading.
+pub fn encode_run_frame<'a>(
+    header: FrameHeader,
+    link_key: &LinkKey,
+    layout: &WindowLayout,
+    readings: impl IntoIterator<Item = &'a OwnedReading>,
+    mut get_tag: impl FnMut(u8, &OwnedReading) -> u128,
+) -> Option<Vec<u8>> {
+    let mut run = Vec::new();
+    for reading in readings {
+        let extension = match Run::parse_header(&run, layout) {
+            Ok(run) => run.encode_extension(&reading.as_reading(), |_| 0),
+            Err(_) => Some(RunExtension::start_run(&reading.as_reading(), layout)),
+        };
+        let Some(extension) = extension else { break };
+        run.resize(extension.get_run_length(), 0);
+        let offset = extension.apply(&mut run);
+        let witnesses = run[offset..].chunks_mut(layout.witness_length.into());
+        for (slot, witness) in (0..layout.slot_count).zip(witnesses) {
+            let tag = get_tag(slot, reading).to_le_bytes();
+            (witness.iter_mut().zip(tag)).for_each(|(byte, tag_byte)| *byte ^= tag_byte);
+        }
+    }
+    let (mut bytes, run) = ([0; MAX_FRAME_BYTES], Run::parse(&run, layout).ok()?);
+    let length = FrameWriter::write_run(&mut bytes, header, &run, link_key).length;
+    Some(bytes[..length].to_vec())
+}
+
+/// Returns the header of a request to the slot `origin`.
+pub fn create_request_header(sensor: SensorId, key_epoch: u16, origin: u8) -> FrameHeader {
+    FrameHeader {
+        sensor,
+        origin,
+        key_epoch,
+        mode: FrameMode::Request(Default::default()),
+        ..FrameHeader::default()
+    }
 }
 
 /// Decodes a frame of a sensor that `registry` defines, without checking its link tag.

@@ -6,11 +6,12 @@ use std::path::Path;
 use pastnet_sim::checker::{Checker, Report, check_history};
 use pastnet_sim::expected_failures::{ExpectedFailures, Outcome};
 use pastnet_sim::history::{Event, HistoryWriter, Rule, Verdict, read_history};
-use pastnet_sim::scenario::{Scenario, generate_scenario};
+use pastnet_sim::scenario::{Scenario, generate_outage_scenario, generate_scenario};
 use pastnet_sim::simulator::simulate_scenario;
 use rayon::prelude::*;
 
 const SEED_COUNT: u64 = 100;
+const OUTAGE_SEED_COUNT: u64 = 20;
 
 const MINIMAL_SCENARIO: &str = r#"
 version = 1
@@ -80,6 +81,17 @@ fn fixed_seeds_keep_every_promise() {
         reports.iter().any(|report| report.queries.cut_off > 0),
         "no reader was cut off"
     );
+}
+
+#[test]
+fn fixed_seeds_keep_every_promise_after_a_long_outage() {
+    let name_scenario = |seed| {
+        (
+            format!("outage-seed-{seed}"),
+            generate_outage_scenario(seed),
+        )
+    };
+    assert_all_pass((0..OUTAGE_SEED_COUNT).map(name_scenario).collect());
 }
 
 #[test]

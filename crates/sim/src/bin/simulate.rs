@@ -10,7 +10,7 @@ use anyhow::{Result, anyhow};
 use clap::Parser;
 use pastnet_sim::expected_failures::{ExpectedFailures, Outcome};
 use pastnet_sim::history::HistoryWriter;
-use pastnet_sim::scenario::{Scenario, generate_scenario};
+use pastnet_sim::scenario::{Scenario, generate_outage_scenario, generate_scenario};
 use pastnet_sim::simulator::{simulate_scenario, trace::VirtualTime};
 use tracing_subscriber::EnvFilter;
 
@@ -38,7 +38,10 @@ struct Arguments {
     /// Skip the seeds that replace no station and recover no cell
     #[arg(long)]
     only_replacements: bool,
-    /// Accept the failures that this file lists for `seed-N`
+    /// Precede the faults of each seed with a long outage, so that sensors deliver runs
+    #[arg(long, conflicts_with = "file")]
+    long_outages: bool,
+    /// Accept the failures that this file lists for `seed-N` or `outage-seed-N`
     #[arg(long, value_name = "FILE", conflicts_with = "file")]
     expected_failures: Option<PathBuf>,
     /// Write the history to this file, as JSON Lines
@@ -81,6 +84,7 @@ fn main() -> Result<ExitCode> {
             seed: scenario.seed.wrapping_add(seed),
             ..scenario.clone()
         },
+        None if arguments.long_outages => generate_outage_scenario(seed),
         None => generate_scenario(seed),
     };
     if arguments.print {
@@ -150,7 +154,12 @@ fn run_seed(
             if arguments.count == 1 {
                 println!("{report}");
             }
-            expected_failures.get_outcome(&format!("seed-{seed}"), scenario, &report)
+            let prefix = if arguments.long_outages {
+                "outage-"
+            } else {
+                ""
+            };
+            expected_failures.get_outcome(&format!("{prefix}seed-{seed}"), scenario, &report)
         }
         Err(error) => Outcome::Failed(format!("{error:#}")),
     };

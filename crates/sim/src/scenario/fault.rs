@@ -138,8 +138,13 @@ pub enum FaultKind {
     Destroy {},
     /// The sensor takes `count` readings at once, off its sampling grid.
     Burst { count: u32 },
-    /// A thief copies the sensor's state and attacks with it for the duration.
-    Steal { attack: Attack },
+    /// A thief copies the sensor's state and attacks with it for the duration. With `sends_runs`, half of
+    /// the forgeries are runs.
+    Steal {
+        attack: Attack,
+        #[serde(default)]
+        sends_runs: bool,
+    },
     /// A thief copies the sensor's state and runs the copy on the sensor's schedule, `offset` ahead.
     Clone { offset: Offset },
     /// The sensor's battery dies. The cell's captured stations plant readings in its name for the
@@ -210,6 +215,8 @@ pub enum Behaviour {
     AnswerLate,
     /// As an origin, injects forged blocks that carry the captured slots' valid witnesses.
     InjectCandidates,
+    /// As an origin, injects runs of genuine and forged readings with random witnesses.
+    InjectRuns,
     /// States wrong receive times in testimony, and a wrong clock.
     LieAboutTimes,
     /// Keeps its testimony from its peers and shows it to some readers only.
@@ -274,10 +281,10 @@ impl FaultKind {
 
     /// Returns whether the station may show readings that no holder of a sensor's keys produced.
     pub fn forges_rows(&self) -> bool {
-        use Behaviour::{CorruptMessages, Equivocate, ForgeRows, HostileSeals, InjectCandidates};
+        use Behaviour::*;
         matches!(self, Self::Capture { behaviours } if behaviours.iter().any(|behaviour| matches!(
             behaviour,
-            InjectCandidates | ForgeRows | Equivocate | HostileSeals | CorruptMessages
+            InjectCandidates | InjectRuns | ForgeRows | Equivocate | HostileSeals | CorruptMessages
         )))
     }
 

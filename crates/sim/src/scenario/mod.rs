@@ -18,7 +18,7 @@ pub use duration::{Interval, Offset};
 pub use expectations::{Deadline, Expectations};
 pub use fault::{Attack, Behaviour, Direction, Fault, FaultKind, SensorSelector, StationSelector};
 pub use link::{Backhaul, Link, LinkProfile};
-pub use random::generate_scenario;
+pub use random::{generate_outage_scenario, generate_scenario};
 
 /// Version of the scenario format.
 pub const SCENARIO_VERSION: u32 = 1;

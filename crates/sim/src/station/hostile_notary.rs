@@ -7,12 +7,15 @@ use pastnet_notary::message::{
     SyncMessage, expand_backlog,
 };
 use pastnet_notary::packed::{iterate_items, push_item};
-use pastnet_protocol::{Frame, FrameMode, GapCheck, StationId, WindowLayout};
+use pastnet_protocol::{Frame, FrameMode, GapCheck, Run, StationId, WindowLayout};
 use rand::Rng;
 
 use super::adversary::{Adversary, Effect, INJECTION_SOURCE};
-use crate::forgery::{OwnedBlock, OwnedReading, decode_frame, encode_frames};
+use crate::forgery::{
+    OwnedBlock, OwnedReading, create_request_header, decode_frame, encode_frames, encode_run_frame,
+};
 use crate::scenario::Behaviour;
+use pastnet_deployment::create_sensor_config;
 
 /// Just below the sensors' initial retransmission timeout.
 const LATE_SHARE_DELAY_MS: std::ops::Range<u64> = 400..950;
@@ -51,6 +54,9 @@ impl Adversary {
 
     /// Notes the readings of a frame for false testimony, and injects conflicting ones.
     pub(super) fn observe_frame(&mut self, registry: &Registry, datagram: &[u8]) {
+        if self.has_behaviour(Behaviour::InjectRuns) {
+            self.inject_run(registry, datagram);
+        }
         let Some((frame, layout, blocks)) = decode_frame(registry, datagram) else {
             return;
         };
@@ -68,6 +74,40 @@ impl Adversary {
             self.inject_candidates(registry, &frame, &layout, last);
         }
         self.note_readings(sensor, readings);
+    }
+
+    /// Has the node originate a run with some readings of the frame in `datagram`, and then forged ones.
+    fn inject_run(&mut self, registry: &Registry, datagram: &[u8]) -> Option<()> {
+        let frame = Frame::parse(datagram).ok()?;
+        let sensor = frame.sensor();
+        let (slot, link_key) = self.derive_link_key(registry, sensor)?;
+        let layout = create_sensor_config(registry, sensor).ok()?.layout();
+        let mut readings = Vec::new();
+        match frame.run_bytes() {
+            Some(bytes) => (Run::parse(bytes, &layout).ok()?)
+                .for_each_reading(|reading| readings.push(OwnedReading::from(reading))),
+            None => {
+                let (_, _, blocks) = decode_frame(registry, datagram)?;
+                readings.extend(blocks.into_iter().map(|block| block.reading));
+            }
+        }
+        // Each injected run has a forgery, so that two captured origins do not answer each other.
+        if readings.is_empty() || readings.iter().any(OwnedReading::is_forged) {
+            return None;
+        }
+        readings.drain(..self.random.random_range(0..readings.len()));
+        readings.truncate(self.random.random_range(1..20));
+        let last = readings.last()?.clone();
+        readings.retain(|_| self.random.random_ratio(2, 3));
+        let indices = last.index.checked_add(1)?..last.index.saturating_add(12);
+        let indices = indices.take(self.random.random_range(1..12));
+        readings.extend(indices.map(|index| OwnedReading::forge(index, last.timestamp_ms, 0)));
+        let header = create_request_header(sensor, frame.key_epoch(), slot);
+        let get_tag = |_, _: &OwnedReading| self.random.random();
+        let datagram = encode_run_frame(header, &link_key, &layout, &readings, get_tag)?;
+        let source = INJECTION_SOURCE;
+        self.add_effect(0, Effect::Receive { source, datagram });
+        Some(())
     }
 
     /// Has the node originate the genuine reading with wrong witnesses, and forgeries of it and of the

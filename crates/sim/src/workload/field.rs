@@ -283,8 +283,9 @@ impl Field {
                     device.take_burst(now_ms, count, environment)
                 });
             }
-            FaultKind::Steal { attack } => {
-                self.steal_device(now_ms, device_index, Strategy::Attack(attack), fault)?
+            FaultKind::Steal { attack, sends_runs } => {
+                let strategy = Strategy::Attack { attack, sends_runs };
+                self.steal_device(now_ms, device_index, strategy, fault)?
             }
             FaultKind::Clone { offset } => {
                 let start_ms = now_ms.saturating_add_signed(-offset.ms);

@@ -11,7 +11,9 @@ use rand::Rng;
 
 use super::device::{Device, Environment};
 use super::queries::format_values;
-use crate::forgery::{OwnedBlock, OwnedReading, encode_frames};
+use crate::forgery::{
+    OwnedBlock, OwnedReading, create_request_header, encode_frames, encode_run_frame,
+};
 use crate::history::{Event, Reading};
 use crate::scenario::Attack;
 
@@ -93,27 +95,27 @@ impl Branch {
             .collect()
     }
 
+    fn compute_tag(&mut self, slot: u8, reading: &OwnedReading) -> u128 {
+        let cursor = &mut self.cursors[usize::from(slot)];
+        cursor.take_if(|cursor| !cursor.can_reach(&reading.as_reading()));
+        let cursor = cursor.get_or_insert_with(|| {
+            let mut keys = self.stolen.slot_keys[usize::from(slot)].clone();
+            keys.index = keys.index.min(reading.index);
+            keys.time_period = keys
+                .time_period
+                .min(get_time_period(reading.timestamp_ms).unwrap_or(u32::MAX));
+            WitnessCursor::new(keys)
+        });
+        let sensor = self.stolen.sensor.config().sensor;
+        (cursor.compute_tag(slot, sensor, &reading.as_reading())).unwrap_or(0)
+    }
+
     fn create_block(&mut self, layout: &WindowLayout, reading: OwnedReading) -> OwnedBlock {
         let mut witnesses = Vec::new();
-        for (slot, (cursor, accumulator)) in
-            (0..).zip(self.cursors.iter_mut().zip(&mut self.accumulators))
-        {
-            cursor.take_if(|cursor| !cursor.can_reach(&reading.as_reading()));
-            let cursor = cursor.get_or_insert_with(|| {
-                let mut keys = self.stolen.slot_keys[usize::from(slot)].clone();
-                keys.index = keys.index.min(reading.index);
-                keys.time_period = keys
-                    .time_period
-                    .min(get_time_period(reading.timestamp_ms).unwrap_or(u32::MAX));
-                WitnessCursor::new(keys)
-            });
-            *accumulator ^= cursor
-                .compute_tag(
-                    slot,
-                    self.stolen.sensor.config().sensor,
-                    &reading.as_reading(),
-                )
-                .unwrap_or(0);
+        for slot in 0..layout.slot_count {
+            let tag = self.compute_tag(slot, &reading);
+            let accumulator = &mut self.accumulators[usize::from(slot)];
+            *accumulator ^= tag;
             if layout.get_due_slots(reading.index).contains(&slot) {
                 witnesses.extend(
                     &std::mem::take(accumulator).to_le_bytes()[..layout.witness_length.into()],
@@ -126,7 +128,10 @@ impl Branch {
 
 /// What a thief does.
 pub enum Strategy {
-    Attack(Attack),
+    Attack {
+        attack: Attack,
+        sends_runs: bool,
+    },
     /// Sends one reading for each sample period from `start_ms` on.
     Clone {
         start_ms: u64,
@@ -178,10 +183,13 @@ impl Thief {
     pub fn run_attack(&mut self, now_ms: u64, environment: &mut Environment<'_>) -> Option<u64> {
         self.round = self.round.wrapping_add(1);
         let interval_ms = match self.strategy {
-            Strategy::Attack(attack) => {
+            Strategy::Attack { attack, sends_runs } => {
                 for blocks in self.forge_series(attack, now_ms, environment) {
                     self.record_forgeries(now_ms, &blocks, environment);
-                    self.transmit_blocks(None, &blocks, environment);
+                    match sends_runs && environment.random.random() {
+                        true => self.transmit_run(&blocks, environment),
+                        false => self.transmit_blocks(None, &blocks, environment),
+                    }
                 }
                 if attack == Attack::Flood {
                     FLOOD_INTERVAL_MS
@@ -223,7 +231,7 @@ impl Thief {
         (now_ms < self.end_ms).then(|| (now_ms + interval_ms).min(self.end_ms))
     }
 
-    /// Returns runs of blocks, each long enough to hold whole windows of every slot.
+    /// Returns series of blocks, each long enough to hold whole windows of every slot.
     fn forge_series(
         &mut self,
         attack: Attack,
@@ -283,6 +291,20 @@ impl Thief {
                 at_ms: now_ms,
             }));
         }
+    }
+
+    /// Sends most readings of `blocks` as one run, straight to a random slot.
+    fn transmit_run(&self, blocks: &[OwnedBlock], environment: &mut Environment<'_>) {
+        let (config, random) = (self.stolen.sensor.config(), &mut *environment.random);
+        let origin = random.random_range(0..self.members.len());
+        let header = create_request_header(config.sensor, self.stolen.key_epoch, origin as u8);
+        let link_key = LinkKey(self.stolen.slot_keys[origin].link_key);
+        let readings =
+            (blocks.iter().map(|block| &block.reading)).filter(|_| random.random_ratio(3, 4));
+        let mut branch = Branch::new(self.stolen.clone(), 0, 0);
+        let get_tag = |slot, reading: &OwnedReading| branch.compute_tag(slot, reading);
+        let frame = encode_run_frame(header, &link_key, &config.layout(), readings, get_tag);
+        (environment.frames).extend(frame.map(|frame| (Some(self.members[origin]), frame)));
     }
 
     /// Sends `blocks` straight to the slot `origin`, or to a random one.

@@ -155,6 +155,7 @@ impl Generator {
         let behaviour_count = [1, 2, 4, 8][self.random.random_range(0..4)];
         let allowed: Vec<_> = Behaviour::VARIANTS
             .iter()
+            .filter(|behaviour| **behaviour != Behaviour::InjectRuns)
             .filter(|behaviour| may_sign || !behaviour.signs_testimony())
             .collect();
         let behaviours = allowed
@@ -233,7 +234,14 @@ impl Generator {
                 300_000
             };
             let period = (start_ms, duration_ms.min(Some(max_duration_ms)));
-            self.add_sensor_fault(period, sensor.clone(), FaultKind::Steal { attack });
+            self.add_sensor_fault(
+                period,
+                sensor.clone(),
+                FaultKind::Steal {
+                    attack,
+                    sends_runs: false,
+                },
+            );
             if self.random.random_ratio(1, 3) {
                 let jam_ms = self.random.random_range(0..=start_ms.min(60_000));
                 let kind = FaultKind::Jam {

@@ -76,7 +76,10 @@ impl Generator {
             self.add_sensor_fault(
                 (theft_ms, Some(20_000)),
                 sensor.clone(),
-                FaultKind::Steal { attack },
+                FaultKind::Steal {
+                    attack,
+                    sends_runs: false,
+                },
             );
         }
         if self.random.random() {

@@ -10,6 +10,7 @@
 mod faults;
 mod handover;
 mod links;
+mod outage;
 mod rolling;
 
 use rand::seq::IndexedRandom;
@@ -21,6 +22,7 @@ use super::{
     SCENARIO_VERSION, Scenario, SensorClass,
 };
 use faults::Generator;
+pub use outage::generate_outage_scenario;
 
 const HOUR_MS: u64 = 3_600_000;
 

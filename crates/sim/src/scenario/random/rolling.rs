@@ -79,6 +79,7 @@ impl Generator {
                 let kind = match self.random.random() {
                     true => FaultKind::Steal {
                         attack: Attack::Fork,
+                        sends_runs: false,
                     },
                     false => FaultKind::Clone { offset },
                 };
