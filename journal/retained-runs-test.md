@@ -21,6 +21,8 @@ A limit of `2 k + 1` for repairs would have fixed only the first, and would have
 - The budget of hashes is per origin, so a captured origin's forged runs delay the genuine ones that it got acked. Their receive times are unaffected.
 - Firmware before 0.5.0 loses a block to the receipt for a corrupt frame. Release 0.5.0 loses one reading in the same scenario, and the three failing seeds pass without corruption.
 - The replica can lack one of a thief's refuted readings, as in [the field tests](field-fault-tests.md). That needs no run: with `rewrite`, 10 of 100 seeds of a two-minute scenario show it.
+- Of the seeds 500 to 899 with `--long-outages`, 708 fails: one reading of a 0.5.0 sensor stays `pending` after a replacement during a jam. That firmware sends no run, and the cause is not traced.
+- At 30% loss, a 51-byte radio with a period of 1 s needs up to 15 minutes to deliver a jam of 4 minutes. Four of eight seeds miss a `settle_timeout` of 3 minutes, and all of 24 verify within an hour.
 
 ## Without a finding
 
@@ -32,6 +34,9 @@ Each reading of an honest sensor verified in these scenarios.
 | Simulator | An outage of 5.5 hours with full spools and a seal every 2 minutes |
 | Processes | A jam of 4 minutes at 1 s, with two members that inject runs, two empty disks 20 s after the jam, and then a power loss of all |
 | Processes | The same jam with two restarts, two thieves, two injecting members and two crashed ones |
+| Processes | The same jam at 30% loss, with three replacements, of which the last two waited for its end |
+
+In a five-hour outage with two members that inject runs, 29 of 12,041 readings did not verify. No run had retained any of them, and none was acked.
 
 Not tried: outages of days, LoRa, a thief who combines a stolen run's witnesses with overheard blocks, and a checkpoint between the pruning of a carrier and its move.
 The checker excuses a reading beside an evicted block even if a run retained it, so the scenarios above were judged by their totals.
