@@ -11,9 +11,9 @@ from exhibit_registry import Registry
 from exhibit_tokens import Token, TokenChecker
 from exhibit_totals import SiteTotals
 from exhibit_verdicts import Page, Verdict
-from exhibit_voided import VoidedDevice, parse_only_row
+from exhibit_voided import VoidedDevices, parse_only_row
 
-TEMPLATE_HASH = "972de261da923830aeaff5a104c44e43fb9401cbb3e89aa1cc0a80f9ef706402"
+TEMPLATE_HASH = "5873aa75e84a8e0be934aacac356090306f6e1888091713d5935262b8851e0e7"
 LABELS = "case_reference", "preparer", "fingerprint_source", "verifier_source"
 ENTITIES = str.maketrans({"&": "&amp;", "<": "&lt;", ">": "&gt;", '"': "&quot;"})
 Row = Mapping[str, object]
@@ -121,7 +121,7 @@ class Report:
             "sensor": registry.find_sensor(sensor).name,
             "sites": ", ".join(site for site, _ in groupby(sites)),
             "from": self.format_time(times_ms.start),
-            "until": self.format_time(until_ms),
+            "until": self.format_time(until_ms) if until_ms > times_ms.start else "no time",
             "verified": counts.by_reason[""],
             "unverified": counts.by_reason.total() - counts.by_reason[""],
             "off_schedule": counts.off_schedule,
@@ -133,7 +133,7 @@ class Report:
         self,
         complete_times: dict[int, int],
         totals: list[SiteTotals],
-        voided: list[VoidedDevice],
+        voided: VoidedDevices,
         records: list[Row],
     ) -> dict[str, list[Row]]:
         """totals have one period each, and records are the rows of the list of that name."""
@@ -143,7 +143,7 @@ class Report:
         members = sorted((cell, item) for cell in cells for item in registry.list_tenures(cell))
         voided_rows = [
             item._asdict() | {"id": item.sensor, "record_id": (item.record_id or "")[:12]}
-            for item in voided
+            for item in voided.devices
         ]
         return {
             "sites": [{"site": site} for site in self.claim.get("sites", [])],
@@ -174,6 +174,7 @@ class Report:
             ],
             "voided_devices": [item for item in voided_rows if item["name"] is not None],
             "unknown_devices": [item for item in voided_rows if item["name"] is None],
+            "voided_amendments": [item._asdict() for item in voided.amendments],
             "voided_records": [item for item in records if item["state"] == "void"],
             "records": records,
         }

@@ -1,4 +1,4 @@
-"""The voided devices of report-format.md, and their volumes."""
+"""The voided devices and amendments of report-format.md, and the devices' volumes."""
 
 import csv
 from collections import defaultdict
@@ -14,6 +14,7 @@ from exhibit_totals import SiteTotals, format_totals_header
 from exhibit_verdicts import Evaluation, Page
 
 NOT_STATED = "not stated"
+MAX_MEASURED_DEVICE_COUNT = 256
 
 
 class VoidedDevice(NamedTuple):
@@ -22,15 +23,69 @@ class VoidedDevice(NamedTuple):
     name: str | None
     record_id: str | None
     volume: str
+    is_volume_required: bool = False
 
     def __str__(self) -> str:
         name = "without a definition" if self.name is None else repr(self.name)
         return f"device {self.sensor} {name} of site {self.site!r}, volume {self.volume}"
 
 
+class VoidedAmendment(NamedTuple):
+    site: str
+    sensor: str
+    id: str
+
+    def __str__(self) -> str:
+        return f"amendment {self.id} at site {self.site!r}, for device {self.sensor!r}"
+
+
+def list_named_devices(registry: Registry, site: str) -> set[int]:
+    """Returns the sensors of site, and those that their lists name for it, effective or not."""
+    described = {
+        sensor
+        for sensor in registry.list_devices(site)
+        if any(item.site == site for _, item in registry.list_versions(sensor))
+    }
+    devices = set(described)
+    for record in (item for item in registry.records.values() if item.kind == "sites"):
+        for listed, name in zip(record.value["sites"], record.entries, strict=True):
+            cells = {sensor >> 20 for sensor in described.intersection(listed)}
+            if name == site and record.value["cell"] in cells:
+                devices.update(listed)
+    return devices
+
+
+def list_void_records(registry: Registry, kind: str) -> list[Record]:
+    effective_ids = {record.id for record in registry.effective}
+    records = (item for item in registry.records.values() if item.kind == kind)
+    return [record for record in records if record.id not in effective_ids]
+
+
+def list_voided_amendments(registry: Registry, site: str) -> list[VoidedAmendment]:
+    devices = list_named_devices(registry, site)
+    pairs = {
+        (sensor, record.id)
+        for record in list_void_records(registry, "amendment")
+        for sensor in devices.intersection(record.value["sensors"])
+        if registry.list_versions(sensor)
+    }
+    return [
+        VoidedAmendment(site, registry.find_sensor(sensor).name, record_id[:12])
+        for sensor, record_id in sorted(pairs)
+    ]
+
+
+def lacks_void_definition(registry: Registry, sensor: int) -> bool:
+    """Returns whether sensor is cancelled, and no void record discloses its entry."""
+    return registry.is_cancelled(sensor) and not any(
+        0 <= (offset := sensor - record.value["first_sensor"]) < len(record.entries)
+        and record.entries[offset] is not WITHHELD
+        for record in list_void_records(registry, "sensor_range")
+    )
+
+
 def find_void_definitions(registry: Registry) -> dict[int, Record]:
     """Returns the void record that defines each undefined sensor."""
-    effective_ids = {record.id for record in registry.effective}
     attested_ids = {
         (item["cell"], record_id)
         for item in registry.list_values("attestation")
@@ -38,8 +93,7 @@ def find_void_definitions(registry: Registry) -> dict[int, Record]:
     }
     records = [
         ((record.value["first_sensor"] >> 20, record.id) not in attested_ids, record)
-        for record in registry.records.values()
-        if record.kind == "sensor_range" and record.id not in effective_ids
+        for record in list_void_records(registry, "sensor_range")
     ]
     definitions: dict[int, Record] = {}
     for _, record in sorted(records):
@@ -100,25 +154,27 @@ class VoidedDevices:
         self.pages: dict[int, list[Json]] = defaultdict(list)
         for page in claim.get("voided_pages", []):
             self.pages[page["sensor"]].append(page)
-        self.devices = [item for site in claim.get("sites", []) for item in self.list_devices(site)]
+        sites = claim.get("sites", [])
+        self.devices = [item for site in sites for item in self.list_devices(site)]
+        self.amendments = [
+            item for site in sites for item in list_voided_amendments(registry, site)
+        ]
         measured = {item.sensor for item in self.devices if claim["totals"]}
         is_valid = measured.intersection(self.definitions).issuperset(self.pages)
         require(is_valid, "voided_pages has a page that is not of a voided device with a total")
 
     def list_devices(self, site: str) -> Iterator[VoidedDevice]:
         registry, restored = self.registry, self.restored
-        site_ids, described = set(), set()
-        for sensor in registry.list_devices(site):
-            for _, description in registry.list_versions(sensor):
-                if description.site == site:
-                    site_ids.add(description.get_site_id())
-                    described.add(sensor)
-        own_sites: dict[int, str | None] = {}
-        for record in (item for item in registry.records.values() if item.kind == "sites"):
-            for listed, name in zip(record.value["sites"], record.entries, strict=True):
-                cells = {sensor >> 20 for sensor in described.intersection(listed)}
-                if name == site and record.value["cell"] in cells:
-                    own_sites |= {item: None for item in listed if not registry.list_versions(item)}
+        named = list_named_devices(registry, site)
+        site_ids = {
+            description.get_site_id()
+            for sensor in named
+            for _, description in registry.list_versions(sensor)
+            if description.site == site
+        }
+        own_sites: dict[int, str | None] = {
+            sensor: None for sensor in named if not registry.list_versions(sensor)
+        }
         for sensor in self.definitions:
             versions = restored.list_versions(sensor) if restored else []
             names = {item.get_site_id(): item.site for _, item in versions}
@@ -127,27 +183,63 @@ class VoidedDevices:
         for sensor, own_site in sorted(own_sites.items()):
             if restored and sensor in self.definitions:
                 name, record_id = restored.find_sensor(sensor).name, self.definitions[sensor].id
-                volume = self.compute_volume(restored, sensor, own_site)
-                yield VoidedDevice(site, sensor, name, record_id, volume)
+                totals = self.create_totals(restored, sensor, own_site)
+                volume = self.compute_volume(restored, sensor, totals)
+                is_required = totals is not None and self.was_in_period(restored, sensor)
+                yield VoidedDevice(site, sensor, name, record_id, volume, is_required)
             else:
                 yield VoidedDevice(site, sensor, None, None, NOT_STATED)
 
-    def compute_volume(self, restored: RestoredRegistry, sensor: int, own_site: str | None) -> str:
+    def create_totals(
+        self, restored: RestoredRegistry, sensor: int, own_site: str | None
+    ) -> SiteTotals | None:
+        restored.device, request = sensor, self.claim.get("totals")
+        if request and own_site is not None:
+            with suppress(ValueError):
+                version = self.claim["version"]
+                return create_whole_totals(restored, own_site, {"kind": "rate"} | request, version)
+        return None
+
+    def was_in_period(self, restored: RestoredRegistry, sensor: int) -> bool:
+        """Returns whether a cell can have saved readings of sensor from the totals' period."""
+        boundaries_ms, signer = (
+            self.claim["totals"]["boundaries_ms"],
+            self.definitions[sensor].signer,
+        )
+        revocations = self.registry.list_records("revocation")
+        times_ms = [item.issued_at_ms for item in revocations if item.value["key"] == signer]
+        return bool(
+            boundaries_ms[0] < max(times_ms, default=0)
+            and restored.find_sensor(sensor).installed_at_ms < boundaries_ms[-1]
+            and sensor >> 20 in self.registry.cells
+        )
+
+    def list_omissions(self) -> Iterator[str]:
+        """Describes what the exhibit leaves out about its voided devices and amendments."""
+        if self.claim.get("version", 1) < 6:
+            for item in (*self.devices, *self.amendments):
+                yield f"the report does not name the voided {item}; use a new exhibit"
+            return
+        for index, device in enumerate(self.devices):
+            name = f"voided device {device.sensor}"
+            is_required = device.is_volume_required and index < MAX_MEASURED_DEVICE_COUNT
+            if lacks_void_definition(self.registry, device.sensor):
+                yield f"the definition of {name} is withheld; use a new exhibit"
+            elif is_required and device.volume == NOT_STATED:
+                yield f"the evidence for the volume of {name} is missing; use a new exhibit"
+
+    def compute_volume(
+        self, restored: RestoredRegistry, sensor: int, totals: SiteTotals | None
+    ) -> str:
         request, ranges = self.claim.get("totals"), list(map(get_range, self.pages.get(sensor, [])))
         if not (request and ranges):
             return NOT_STATED
-        restored.device, version = sensor, self.claim["version"]
+        version = self.claim["version"]
         restored.check_disclosure({sensor})
         is_tiled = all(first.stop == second.start for first, second in pairwise(ranges))
         require(is_tiled and all(ranges), f"the pages of voided device {sensor} do not adjoin")
         from_ms = max(request["boundaries_ms"][0], restored.find_sensor(sensor).installed_at_ms)
         is_proven = ranges[0].start <= from_ms and request["boundaries_ms"][-1] <= ranges[-1].stop
-        totals = None
-        if own_site is not None:
-            with suppress(ValueError):
-                totals = create_whole_totals(
-                    restored, own_site, {"kind": "rate"} | request, version
-                )
         for page in (Page(item, restored) for item in self.pages[sensor]):
             evaluation = Evaluation(page, restored, version)
             evaluation.check_delivery()

@@ -64,7 +64,7 @@ from exhibit_totals import (
     format_totals_header,
 )
 from exhibit_verdicts import Evaluation, Page, Quorum, Verdict, compute_clock_error_ms
-from exhibit_voided import VoidedDevice, VoidedDevices, create_whole_totals
+from exhibit_voided import VoidedDevices, create_whole_totals
 
 MAX_BYTES = 256 << 20  # Of a line of evidence, and of any other file but readings.csv.
 MAX_PAGE_LAG_MS = 2 * HOUR_MS
@@ -444,7 +444,7 @@ class Exhibit:
         exhibit_id: str,
         as_of_times: tuple[int, int],
         anchors: Anchors,
-        voided: list[VoidedDevice],
+        voided: VoidedDevices,
     ) -> None:
         template = self.files.read_file("report.template")
         if hash_parts(template).hex() != TEMPLATE_HASH:
@@ -859,11 +859,19 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
     dependency_times_ms = list(list_dependency_times(exhibit, as_of_times))
     proven_ms = min([*map(min, as_of_times.values()), *dependency_times_ms])
     declarations_ms = min([*map(max, as_of_times.values()), *dependency_times_ms])
-    voided = VoidedDevices(exhibit.registry, exhibit.records, exhibit.claim, proven_ms).devices
-    for device in voided:
+    voided = VoidedDevices(exhibit.registry, exhibit.records, exhibit.claim, proven_ms)
+    for device in voided.devices:
         print(f"Voided, and in no row or total: {device}")
+    for amendment in voided.amendments:
+        print(f"Voided, and without effect: {amendment}")
+    warnings.update(voided.list_omissions())
     if exhibit.version > 5:
         exhibit.verify_report(exhibit_id, (proven_ms, declarations_ms), anchors, voided)
+    elif not arguments.skip_old_report:
+        warnings.add(
+            "report.html was not checked, because the exhibit's version is below 6; use "
+            "pastnet-verify, or pass --skip-old-report to accept only the rows and totals"
+        )
     print(anchors)
     if anchors.checker and anchors.covered_count < max(anchors.verified_count, 1):
         counts = f"{anchors.covered_count} of {anchors.verified_count}"
@@ -888,6 +896,9 @@ def main() -> int:
     parser.add_argument("--records", action="append", default=[], type=Path, help="newer records")
     parser.add_argument("--site", action="append", default=[], help="require all of its devices")
     parser.add_argument("--timestamp-roots", type=Path, help="require RFC 3161 tokens under these")
+    parser.add_argument(
+        "--skip-old-report", action="store_true", help="below version 6, accept the rest alone"
+    )
     arguments = parser.parse_args()
     cast(TextIOWrapper, sys.stdout).reconfigure(errors="backslashreplace")
     try:

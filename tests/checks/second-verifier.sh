@@ -30,7 +30,7 @@ mismatch_count=0
 check_exit_codes() {
     local rust_code=0 python_code=0
     "$verifier" "${@:2}" > rust.txt 2>&1 || rust_code=$?
-    python "$REPOSITORY/verifier/verify_exhibit.py" "${@:2}" > python.txt 2>&1 || python_code=$?
+    python "$REPOSITORY/verifier/verify_exhibit.py" "${@:2}" --skip-old-report > python.txt 2>&1 || python_code=$?
     cat rust.txt python.txt > output.txt
     if { [ "$1" = 0 ] || grep -q 'have different ratings' rust.txt; } &&
         ! diff <(list_inactive_records rust.txt) <(list_inactive_records python.txt) >&2; then
@@ -68,6 +68,19 @@ check_exit_codes 3 "$golden/v1" --root "$(cat "$golden/root.txt")" --timestamp-r
 [ "$(grep -c '2 verified rows existed by 2027-01-07T23:58:41.154Z' output.txt)" = 2 ]
 check_exit_codes 3 "$golden/v1" --root "$(cat "$golden/root.txt")" --timestamp-roots "$golden/other-root.pem"
 for output in rust.txt python.txt; do grep -q 'only 0 of 4 verified rows' "$output"; done
+
+# By default, neither verifier accepts an exhibit of version 5 whose report states another total.
+python -m zipfile --extract "$golden/v5-gauge.zip" old-report
+report=$(find old-report -name report.html)
+old_hash=$(sha256sum < "$report")
+sed -i 's/totals <b class="whole">/&9/' "$report"
+new_hash=$(sha256sum < "$report")
+sed -i "s/${old_hash:0:64}/${new_hash:0:64}/" "$(dirname "$report")/SHA256SUMS"
+arguments=(old-report --root "$(cat "$golden/root.txt")")
+if "$verifier" "${arguments[@]}" > rust.txt 2>&1; then exit 1; fi
+grep -q 'report.html does not match' rust.txt
+if python "$REPOSITORY/verifier/verify_exhibit.py" "${arguments[@]}" > python.txt; then exit 1; fi
+grep -q '^Not accepted: report.html was not checked' python.txt
 
 # The command that a report prints must accept its exhibit.
 read -r -a arguments < <(grep ' counter-with-faults ' cases.txt)

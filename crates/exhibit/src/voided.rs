@@ -19,8 +19,7 @@ use serde::Serialize;
 use crate::archive_extent::convert_evidence;
 use crate::records::read_pages;
 
-/// A stolen key can add any number of devices. Those beyond these limits are named without a volume.
-const MAX_MEASURED_DEVICE_COUNT: usize = 256;
+/// The devices whose evidence exceeds this size together are named without a volume.
 const MAX_EVIDENCE_BYTES: usize = 128 << 20;
 
 /// Where evidence is read from.
@@ -82,8 +81,8 @@ impl EvidenceSource<'_> {
         sites: &[String],
         request: &TotalsRequest,
     ) -> Vec<EvidencePage> {
-        let ranges_ms: BTreeMap<_, _> = self
-            .use_registry(|it| list_voided_ranges(it, sites, request, MAX_MEASURED_DEVICE_COUNT));
+        let ranges_ms: BTreeMap<_, _> =
+            self.use_registry(|it| list_voided_ranges(it, sites, request));
         let (mut all_pages, mut size_bytes) = (Vec::new(), 0);
         for (sensor, range_ms) in ranges_ms {
             let check_pages = |pages: Vec<EvidencePage>| {
@@ -134,7 +133,7 @@ impl EvidenceSource<'_> {
     }
 }
 
-/// The voided devices and series records of some sites.
+/// The voided devices, series records and amendments of some sites.
 #[derive(Clone, Debug, Serialize)]
 pub struct Voided {
     pub devices: Vec<VoidedDevice>,

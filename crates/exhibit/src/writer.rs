@@ -200,7 +200,10 @@ impl ExhibitWriter {
         );
         let void_devices = (header.sites.iter())
             .flat_map(|site| registry.list_void_site_devices(site).into_keys());
-        sensors.extend(void_devices.filter(|id| registry.get_void_definition(*id).is_some()));
+        sensors.extend(void_devices.filter(|id| registry.was_sensor_defined(*id)));
+        let void_amendments =
+            (header.sites.iter()).flat_map(|site| registry.list_void_site_amendments(site));
+        sensors.extend(void_amendments.map(|(id, ..)| id));
         let record_summaries = (header.record_pages.iter().chain(&header.voided_pages))
             .flat_map(|page| &page.summaries);
         (self.listed_record_ids).extend(record_summaries.flat_map(|summary| &summary.record_ids));

@@ -280,6 +280,9 @@ fn range_in_the_future_is_not_called_known() {
     )));
     let report = render_details(&cluster, "future");
     assert!(!report.contains("until <time datetime=\"2098"));
+    let report = fs::read_to_string(cluster.get_path("future/report.html")).unwrap();
+    assert!(report.contains("Z</td><td>no time</td>"), "{report}");
+    assert!(!report.contains("Z</td><td>2098"), "{report}");
     let root = cluster.open_deployment().get_root_fingerprint();
     let error = cluster.run_failing(&split_words(&format!(
         "verify future --root {root} {range}"

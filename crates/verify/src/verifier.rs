@@ -37,7 +37,7 @@ use crate::requirements::{
 };
 use crate::series_records::list_series_changes;
 use crate::total_changes::{TotalsRecalculation, list_label_changes};
-use crate::voided::check_voided_devices;
+use crate::voided::{check_voided_devices, list_voided_amendments, list_voided_omissions};
 
 /// Inputs to [`verify_exhibit`] that come from outside the exhibit.
 #[derive(Default)]
@@ -272,6 +272,15 @@ impl Exhibit {
             &self.record_times_ms,
         );
         findings.voided_devices = check_voided_devices(registry, header, findings.as_of_ms)?;
+        findings.voided_amendments = (header.sites.iter())
+            .flat_map(|site| list_voided_amendments(registry, site))
+            .collect();
+        findings.missing_evidence.extend(list_voided_omissions(
+            registry,
+            header,
+            &findings.voided_devices,
+            &findings.voided_amendments,
+        ));
         findings.derived_row_count = row_count.saturating_sub(findings.count_rows());
         for ((mut integrator, recalculation), site) in integrators.into_iter().zip(&header.sites) {
             let cut_range = |range| self.cut_range(range, site);

@@ -1,5 +1,5 @@
 //! What revocations have removed from a site: its voided devices with their volumes, and its voided
-//! ratings and annotations.
+//! ratings, annotations and amendments.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -15,6 +15,10 @@ use crate::format::EvidencePage;
 use crate::page_check::{evaluate_page, has_trusted_summaries};
 use crate::series_records::get_effect_name;
 use crate::{CERTIFICATION_DELAY_MS, Header};
+
+/// A stolen key can add any number of devices. Those beyond this count are named without a volume.
+const MAX_MEASURED_DEVICE_COUNT: usize = 256;
+const NOT_STATED: &str = "not stated";
 
 /// A device whose definition is void. No row and no total has its readings.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -43,13 +47,16 @@ impl fmt::Display for VoidedDevice {
     }
 }
 
-/// A rating, an annotation or the withdrawal of one, whose key was revoked.
+/// A rating, an annotation, the withdrawal of one or an amendment, whose key was revoked.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct VoidedRecord {
     pub site: String,
     pub id: String,
     pub kind: &'static str,
+    /// For an amendment, all variables of its device.
     pub variable: String,
+    /// The name of an amendment's device.
+    pub sensor: Option<String>,
 }
 
 impl fmt::Display for VoidedRecord {
@@ -59,15 +66,29 @@ impl fmt::Display for VoidedRecord {
             id,
             kind,
             variable,
+            sensor,
         } = self;
+        let device = (sensor.as_ref()).map_or(String::new(), |it| format!(", for device {it:?}"));
         write!(
             formatter,
-            "{kind} {id:.12} of {variable:?} at site {site:?}"
+            "{kind} {id:.12} of {variable:?} at site {site:?}{device}"
         )
     }
 }
 
-/// Lists the void series records of `site` that concern a time in `range_ms`.
+/// Lists the void amendments of the devices of `site`, also of one that only such a record had moved there.
+pub(crate) fn list_voided_amendments(registry: &Registry, site: &str) -> Vec<VoidedRecord> {
+    let amendments = registry.list_void_site_amendments(site).into_iter();
+    Vec::from_iter(amendments.map(|(_, sensor, record)| VoidedRecord {
+        site: site.to_owned(),
+        id: hex::encode(record.id()),
+        kind: "amendment",
+        variable: Vec::from_iter(sensor.variables.iter().map(|it| &*it.name)).join(", "),
+        sensor: Some(sensor.name.clone()),
+    }))
+}
+
+/// Lists the void amendments of `site`, and its void series records that concern a time in `range_ms`.
 pub fn list_voided_records(
     registry: &Registry,
     site: &str,
@@ -88,9 +109,10 @@ pub fn list_voided_records(
             id: hex::encode(record.id()),
             kind: get_effect_name(effect),
             variable: subject.entry.variable.clone(),
+            sensor: None,
         })
     };
-    let mut records = BTreeSet::new();
+    let mut records = BTreeSet::from_iter(list_voided_amendments(registry, site));
     for sensor in registry.list_site_sensors(site) {
         let history = registry.list_series_history(sensor).into_iter();
         let void = history.filter(|record| !registry.is_record_effective(record));
@@ -99,12 +121,11 @@ pub fn list_voided_records(
     records
 }
 
-/// Returns the range of each of the first `max_count` voided devices of `sites` that their volumes need.
+/// Returns the range of each of the first `MAX_MEASURED_DEVICE_COUNT` voided devices of `sites` that their volumes need.
 pub fn list_voided_ranges(
     registry: &Registry,
     sites: &[String],
     request: &TotalsRequest,
-    max_count: usize,
 ) -> BTreeMap<SensorId, Range<u64>> {
     let find_range = |(id, own_site): (SensorId, Option<&str>)| {
         let restored = registry.restore_void_device(id)?;
@@ -115,7 +136,10 @@ pub fn list_voided_ranges(
         .iter()
         .flat_map(|site| registry.list_void_site_devices(site));
     let mut ranges_ms = BTreeMap::new();
-    for range in devices.take(max_count).filter_map(find_range) {
+    for range in devices
+        .take(MAX_MEASURED_DEVICE_COUNT)
+        .filter_map(find_range)
+    {
         let range_ms = ranges_ms
             .entry(range.sensor)
             .or_insert(range.from_ms..range.to_ms);
@@ -202,7 +226,7 @@ pub fn list_voided_devices(
                 id,
                 name: definition.map(|(_, sensor)| sensor.name.clone()),
                 record_id: definition.map(|(record, _)| hex::encode(record.id())),
-                volume: volume.unwrap_or("not stated".to_owned()),
+                volume: volume.unwrap_or(NOT_STATED.to_owned()),
             });
         }
     }
@@ -228,4 +252,56 @@ pub(crate) fn check_voided_devices(
         "voided_pages has a page that is not of a voided device of a site with totals"
     );
     Ok(devices)
+}
+
+/// Describes what the exhibit with `header` leaves out about its voided `devices` and `amendments`, as far
+/// as no stolen key can keep a maker from including it.
+pub(crate) fn list_voided_omissions(
+    registry: &Registry,
+    header: &Header,
+    devices: &[VoidedDevice],
+    amendments: &[VoidedRecord],
+) -> Vec<String> {
+    if header.version < 6 {
+        let items = (devices.iter().map(ToString::to_string))
+            .chain(amendments.iter().map(ToString::to_string));
+        return Vec::from_iter(
+            items.map(|it| format!("the report does not name the voided {it}; use a new exhibit")),
+        );
+    }
+    let is_volume_required = |device: &VoidedDevice| {
+        let request = header.totals.as_ref()?;
+        let (record, sensor) = registry.get_void_definition(device.id)?;
+        let revoked_ms = (registry.get_revocation(record.get_signer())?).get_issued_at_ms();
+        let own_site = (*registry
+            .list_void_site_devices(&device.site)
+            .get(&device.id)?)?;
+        let (restored, period_ms) = (
+            registry.restore_void_device(device.id)?,
+            request.get_range_ms(),
+        );
+        Some(
+            period_ms.start < revoked_ms
+                && sensor.installed_at_ms < period_ms.end
+                && !registry.list_tenures(device.id.cell()).is_empty()
+                && SiteIntegrator::new(&restored, own_site, request).is_ok(),
+        )
+    };
+    let mut omissions = Vec::new();
+    for (index, device) in devices.iter().enumerate() {
+        let id = device.id.0;
+        if registry.lacks_void_definition(device.id) {
+            omissions.push(format!(
+                "the definition of voided device {id} is withheld; use a new exhibit"
+            ));
+        } else if index < MAX_MEASURED_DEVICE_COUNT
+            && device.volume == NOT_STATED
+            && is_volume_required(device) == Some(true)
+        {
+            omissions.push(format!(
+                "the evidence for the volume of voided device {id} is missing; use a new exhibit from the stations, or one of a shorter period"
+            ));
+        }
+    }
+    omissions
 }

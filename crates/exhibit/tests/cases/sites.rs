@@ -325,9 +325,10 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
                 sensors,
             }));
     };
+    // The exhibit lacks the void definition. With one, as in `voided-meter`, it is accepted.
     add_case(
         "cancelled-device",
-        (0, "284400.000000 m3"),
+        (3, "284400.000000 m3"),
         &cancel_device,
         &|_| {},
     );

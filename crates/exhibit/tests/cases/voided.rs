@@ -1,13 +1,16 @@
-//! Exhibits of a site from which a revocation has removed a meter and an annotation.
+//! Exhibits of a site from which a revocation has removed a meter, an annotation or a move.
 
 use std::path::Path;
 
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::test_support::*;
-use pastnet_evidence::{RecordBody, Revocation, Sensor, SensorBatch, SeriesEffect, Site, SiteList};
+use pastnet_evidence::{
+    Amendment, FieldValue, RecordBody, Revocation, Sensor, SensorAmendment, SensorBatch,
+    SeriesEffect, Site, SiteList,
+};
 use pastnet_protocol::SensorId;
-use pastnet_verify::Header;
 use pastnet_verify::format::EvidencePage;
+use pastnet_verify::{Findings, Header};
 
 use super::CaseWriter;
 use super::builder::*;
@@ -16,7 +19,24 @@ use super::sites::HOUR_MS;
 
 const VOIDED_SENSOR: SensorId = SensorId(SENSOR.0 + 100);
 const STATED: &str = r#""pump-b" of site "weir", volume 518400.000000 m3 (coverage 1.000000)"#;
-const NOT_STATED: &str = r#""pump-b" of site "weir", volume not stated"#;
+const NOT_STATED: &str = "the evidence for the volume of voided device";
+
+/// Adds a list of both devices under the operator key, and revokes that key.
+fn add_list_and_revocation(cell: &mut TestCell, is_list_retained: bool) {
+    let sites = vec![Site {
+        devices: vec![SENSOR, VOIDED_SENSOR],
+        name: "weir".to_owned(),
+    }];
+    let list = cell.add_operator_record(RecordBody::Sites(SiteList { cell: CELL, sites }));
+    cell.add_root_record(RecordBody::Revocation(Revocation {
+        key: *list.get_signer(),
+        reason: "lost".to_owned(),
+        retained_records: Vec::from_iter(is_list_retained.then(|| list.id())),
+        record_list_ids: Vec::new(),
+        exempt_cells: Vec::new(),
+        exempt_stations: Vec::new(),
+    }));
+}
 
 /// Returns a gauge with 1 m3/s, whose site had a second meter and an exclusion until the operator key was revoked.
 fn create_gauge(history: History, is_list_retained: bool) -> Gauge {
@@ -34,23 +54,42 @@ fn create_gauge(history: History, is_list_retained: bool) -> Gauge {
     };
     let batch = SensorBatch::new(VOIDED_SENSOR, vec![definition]);
     cell.add_operator_record(RecordBody::Sensors(batch.clone()));
-    let sites = vec![Site {
-        devices: vec![SENSOR, VOIDED_SENSOR],
-        name: "weir".to_owned(),
-    }];
-    let list = cell.add_operator_record(RecordBody::Sites(SiteList { cell: CELL, sites }));
-    cell.add_root_record(RecordBody::Revocation(Revocation {
-        key: *list.get_signer(),
-        reason: "lost".to_owned(),
-        retained_records: Vec::from_iter(is_list_retained.then(|| list.id())),
-        record_list_ids: Vec::new(),
-        exempt_cells: Vec::new(),
-        exempt_stations: Vec::new(),
-    }));
+    add_list_and_revocation(cell, is_list_retained);
     if is_list_retained {
         let sensors = vec![None];
         cell.add_root_record(RecordBody::Sensors(SensorBatch { sensors, ..batch }));
     }
+    gauge
+}
+
+/// Returns a gauge to whose site a second meter had been moved until the operator key was revoked.
+fn create_gauge_with_voided_move(history: History) -> Gauge {
+    let mut gauge = Gauge::new(
+        history.cell,
+        "discharge",
+        "m3/s",
+        vec!["1".parse().ok(); 72],
+    );
+    let cell = &mut gauge.cell;
+    let definition = Sensor {
+        name: "pump-b".to_owned(),
+        site: "canal".to_owned(),
+        ..cell.registry.get_sensor(SENSOR).unwrap().clone()
+    };
+    cell.add_root_record(RecordBody::Sensors(SensorBatch::new(
+        VOIDED_SENSOR,
+        vec![definition],
+    )));
+    let amendment = cell.add_operator_record(RecordBody::Amendment(Amendment {
+        sensors: vec![SensorAmendment {
+            sensor: VOIDED_SENSOR,
+            changes: vec![FieldValue::Site("weir".to_owned())],
+        }],
+        corrected_from_ms: None,
+        reason: "moved".to_owned(),
+    }));
+    cell.activate_record(&amendment, START_MS);
+    add_list_and_revocation(cell, false);
     gauge
 }
 
@@ -77,6 +116,20 @@ fn write_gauge(directory: &Path, gauge: &Gauge, voided_pages: Vec<EvidencePage>)
     try_write_exhibit(directory, &gauge.cell, header, vec![gauge.create_page()]).unwrap();
 }
 
+/// Writes an exhibit that has neither the pages nor the definition of its voided meter.
+fn write_without_void_definition(
+    directory: &Path,
+    history: History,
+    is_list_retained: bool,
+) -> Findings {
+    let gauge = create_gauge(history, is_list_retained);
+    write_gauge(directory, &gauge, Vec::new());
+    edit_lines(directory, "registry.txt", |lines| {
+        lines.retain(|line| !line.contains("pump-b"))
+    });
+    rederive_exhibit(directory, gauge.cell.registry.fingerprint()).unwrap()
+}
+
 pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
     for (name, expected, is_list_retained, page) in [
         ("voided-meter", STATED, true, Some((0, END_MS))),
@@ -95,7 +148,8 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
             Some((0, END_MS - HOUR_MS)),
         ),
     ] {
-        cases.add_case(name, (0, expected), |directory, history| {
+        let exit_code = if expected == STATED { 0 } else { 3 };
+        cases.add_case(name, (exit_code, expected), |directory, history| {
             let gauge = create_gauge(history, is_list_retained);
             let page =
                 page.map(|(first_hour, as_of_ms)| create_voided_page(&gauge, first_hour, as_of_ms));
@@ -103,6 +157,40 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
             None
         });
     }
+    let expected = r#"of "discharge" at site "weir", for device "pump-b""#;
+    cases.add_case("voided-move", (0, expected), |directory, history| {
+        let gauge = create_gauge_with_voided_move(history);
+        write_gauge(directory, &gauge, Vec::new());
+        let report = std::fs::read_to_string(directory.join("report.html")).unwrap();
+        assert!(report.contains("for the device <q>pump-b</q> has no effect"));
+        let details = pastnet_verify::render_details(directory, gauge.cell.registry.fingerprint());
+        assert!(
+            details
+                .unwrap()
+                .contains("for the device <q>pump-b</q>. If it had moved")
+        );
+        None
+    });
+    let expected = "the report does not name the voided amendment";
+    cases.add_case(
+        "voided-move-in-version-4",
+        (3, expected),
+        |directory, history| {
+            let gauge = create_gauge_with_voided_move(history);
+            write_gauge(directory, &gauge, Vec::new());
+            convert_to_version_4(directory, gauge.cell.registry.fingerprint());
+            None
+        },
+    );
+    let expected = "is withheld; use a new exhibit";
+    cases.add_case(
+        "voided-meter-without-definition",
+        (3, expected),
+        |directory, history| {
+            write_without_void_definition(directory, history, true);
+            None
+        },
+    );
     let mut add_tampered = |name, expected, tamper: &dyn Fn(&Path)| {
         cases.add_case(name, (1, expected), |directory, history| {
             let gauge = create_gauge(history, true);
@@ -137,4 +225,13 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
             })
         },
     );
+}
+
+#[test]
+#[should_panic(expected = "the exhibit is accepted")]
+fn exhibit_without_the_definition_of_a_device_in_a_void_list_is_not_accepted() {
+    let directory = tempfile::tempdir().unwrap();
+    let findings = write_without_void_definition(directory.path(), History::new(1), false);
+    assert_eq!(findings.voided_devices[0].name, None);
+    assert!(!findings.is_conclusive(), "the exhibit is accepted");
 }

@@ -71,6 +71,24 @@ fn counter_ledger_has_the_register_at_each_end_and_event() {
 }
 
 #[test]
+fn counter_ledger_prints_the_values_that_a_jittering_register_read() {
+    let values = [50000, 50200, 50400, 50360, 50390, 50370, 50600, 50800];
+    let mut gauge = Gauge::with_register(History::new(1), "1000000", &values);
+    gauge.totals.boundaries_ms = vec![START_MS, START_MS + 3 * HOUR_MS + HOUR_MS / 2];
+    let ledgers = parse_ledgers(&write_report(&gauge));
+    let (sum, rows) = ledgers[0].split_last().unwrap();
+    assert_eq!(sum, &["Sum", "375.000000"]);
+    assert!(rows.last().unwrap()[1].ends_with("50360 50390"), "{rows:?}");
+    for cells in rows {
+        // The readings are hourly from 08:00, and each time is written as `DATE TIME UTC`.
+        let times = cells[0].split(' ').skip(1).step_by(3);
+        let expected =
+            times.map(|time| values[time[..2].parse::<usize>().unwrap() - 8].to_string());
+        assert_eq!(cells[1], Vec::from_iter(expected).join(" "));
+    }
+}
+
+#[test]
 fn rows_of_random_counter_ledgers_add_up_to_their_totals() {
     let parse_volume = |cells: &Vec<String>| match cells.last().unwrap().as_str() {
         "not covered" | "none" => 0.0,

@@ -175,6 +175,11 @@ fn report_shows_how_stage_became_volume_and_every_record() {
         findings.count_rows(),
         read_text(directory.path(), "readings.csv").lines().count() as u64 - 1
     );
+    let summary = read_text(directory.path(), "report.html");
+    assert!(
+        summary.contains("<q>weir</q> totals <b class=\"whole\">9499500.000000</b> (unit: m3)")
+    );
+    assert_eq!(summary.matches("<td>in force</td>").count(), 6);
     let report = render_test_details(directory.path());
     for expected in [
         "<q>weir</q> totals <b class=\"whole\">9,693,000.000000 m3</b>",
@@ -215,6 +220,9 @@ fn records_without_effect_are_printed_with_their_cause() {
     let report = render_test_details(&path);
     assert!(report.contains("has voided 2 of its") && report.contains("Withdrawal without effect"));
     assert_eq!(report.matches("revoked that key in record").count(), 2);
+    let report = read_text(&path, "report.html");
+    assert!(report.contains("<b>Voided flag:") && report.contains("<b>Voided withdrawal:"));
+    assert_eq!(report.matches("<td>void</td>").count(), 2);
 }
 
 #[test]

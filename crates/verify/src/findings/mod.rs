@@ -28,7 +28,7 @@ use crate::record_status::{ListedIds, RecordStatus, list_record_statuses};
 use crate::records_file::collect_listed_ids;
 use crate::renewal::find_voided_range;
 use crate::totals::SiteTotals;
-use crate::{Header, LabelChange, OtherRatingTotals, TotalChange, VoidedDevice};
+use crate::{Header, LabelChange, OtherRatingTotals, TotalChange, VoidedDevice, VoidedRecord};
 
 /// Why an omission cannot be excluded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -97,6 +97,8 @@ pub struct Findings {
     pub missing_evidence: Vec<String>,
     /// The devices of the exhibit's sites whose definitions are void.
     pub voided_devices: Vec<VoidedDevice>,
+    /// The void amendments of those sites' devices.
+    pub voided_amendments: Vec<VoidedRecord>,
     /// The rows that ratings derive. The other row counts do not include them.
     pub derived_row_count: u64,
     pub sensors: Vec<SensorFindings>,
@@ -292,6 +294,7 @@ impl<'a> FindingsBuilder<'a> {
             missing_evidence: Vec::new(),
             listed_record_ids: collect_listed_ids(registry, &header.record_pages),
             voided_devices: Vec::new(),
+            voided_amendments: Vec::new(),
             derived_row_count: 0,
             totals: Vec::new(),
             legacy_explanations: BTreeMap::new(),

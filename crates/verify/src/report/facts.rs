@@ -21,7 +21,7 @@ use crate::findings::Incompleteness;
 use crate::legacy::totals::CounterExplanation;
 use crate::totals::ranges::collect_ranges;
 use crate::totals::{Explanation, SiteTotals, format_sum, format_unannotated_sum};
-use crate::{Findings, Header, RecordStatus, SensorFindings, Stretch, VoidedDevice};
+use crate::{Findings, Header, RecordStatus, SensorFindings, Stretch, VoidedDevice, VoidedRecord};
 
 /// The coordinates of a figure's marks run from 0 to this.
 const FIGURE_SIZE: u64 = 1000;
@@ -71,6 +71,7 @@ pub(super) struct Facts<'a> {
     /// The last start of a range that begins after both the period and its sensor's installation.
     late_start_ms: Option<u64>,
     voided_devices: &'a [VoidedDevice],
+    voided_amendments: &'a [VoidedRecord],
 }
 
 #[derive(Serialize)]
@@ -448,6 +449,7 @@ pub(super) fn collect_facts<'a>(
         stations: stations.collect(),
         unlisted_other_records: &findings.unlisted_records,
         voided_devices: &findings.voided_devices,
+        voided_amendments: &findings.voided_amendments,
         late_start_ms: findings.find_late_sensor().map(|sensor| sensor.from_ms),
     }
 }

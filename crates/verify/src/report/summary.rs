@@ -154,7 +154,10 @@ fn collect_lists(
         Some(create_row! {
             sites = sensor.range_sites.join(", "),
             from = format_time(sensor.from_ms),
-            until = format_time(sensor.complete_until_ms),
+            until = match sensor.complete_until_ms > sensor.from_ms {
+                true => format_time(sensor.complete_until_ms),
+                false => "no time".to_owned(),
+            },
             verified = counts[""],
             unverified = counts.values().sum::<u64>() - counts[""],
         })
@@ -224,6 +227,13 @@ fn collect_lists(
         ),
         ("voided_devices", voided_devices),
         ("unknown_devices", unknown_devices),
+        (
+            "voided_amendments",
+            Vec::from_iter(findings.voided_amendments.iter().map(|record| {
+                let sensor = record.sensor.as_deref().unwrap_or_default();
+                create_row!(site = record.site, id = record.id[..12], sensor = sensor)
+            })),
+        ),
         (
             "voided_records",
             Vec::from_iter(records.iter().filter(|row| row["state"] == "void").cloned()),

@@ -155,6 +155,7 @@ fn describe_exhibit(findings: &Findings) -> Vec<(&'static str, String)> {
     lines.extend((findings.corrections.iter()).map(|text| ("Corrected rule", text.clone())));
     lines.extend((findings.missing_evidence.iter()).map(|text| ("Missing evidence", text.clone())));
     lines.extend((findings.voided_devices.iter()).map(|device| ("Voided", device.to_string())));
+    lines.extend((findings.voided_amendments.iter()).map(|record| ("Voided", record.to_string())));
     for status in &findings.record_statuses {
         lines.extend(
             (status.inactive_cause.iter())

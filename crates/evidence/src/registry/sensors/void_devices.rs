@@ -86,17 +86,24 @@ impl Registry {
         Some((&definition.record, &definition.original))
     }
 
-    /// Returns the undefined sensors that a void definition or a device list, effective or not, puts at
-    /// `site`. Each has the name that its own description gives that site, if there is one.
-    pub fn list_void_site_devices(&self, site: &str) -> BTreeMap<SensorId, Option<&str>> {
-        let (mut devices, mut site_ids) = (BTreeMap::new(), BTreeSet::new());
+    /// Returns whether the root key has cancelled `sensor`, and no void record discloses its entry.
+    pub fn lacks_void_definition(&self, sensor: SensorId) -> bool {
+        let discloses_entry = |record: &Record| match record.get_body() {
+            RecordBody::Sensors(batch) if !self.is_record_effective(record) => {
+                let index = (sensor.0 - batch.first_sensor.0) as usize;
+                !record.list_withheld_entries().contains(&index)
+            }
+            _ => false,
+        };
+        let table = self.sensor_tables.get(&sensor.cell());
+        self.get_cancellation(sensor).is_some()
+            && table.is_some_and(|it| !it.list_covering_records(&[sensor]).any(discloses_entry))
+    }
+
+    /// Returns the sensors of `site`, and all others that their device lists name for it, effective or not.
+    fn list_named_site_devices(&self, site: &str) -> BTreeSet<SensorId> {
+        let mut devices = BTreeSet::new();
         for sensor in self.list_site_sensors(site) {
-            let versions = self.list_sensor_versions(sensor).map(|(_, it)| it);
-            site_ids.extend(
-                versions
-                    .filter(|it| it.site == site)
-                    .map(Sensor::get_site_id),
-            );
             let records = self.index.list_records(Topic::SiteList(sensor)).iter();
             let lists = records.flat_map(|record| match record.get_body() {
                 RecordBody::Sites(list) => list.sites.as_slice(),
@@ -104,10 +111,34 @@ impl Registry {
             });
             let listed = (lists.filter(|list| list.name == site && list.devices.contains(&sensor)))
                 .flat_map(|list| &list.devices);
-            devices.extend(
-                (listed.filter(|id| self.get_sensor(**id).is_none())).map(|id| (*id, None)),
-            );
+            devices.extend(listed.chain([&sensor]));
         }
+        devices
+    }
+
+    /// Lists the void amendments of the defined sensors that are, or that a device list puts, at `site`.
+    pub fn list_void_site_amendments(&self, site: &str) -> Vec<(SensorId, &Sensor, &Record)> {
+        let mut amendments = Vec::new();
+        for id in self.list_named_site_devices(site) {
+            let void = (self.list_amendments(id).iter()).filter(|it| !self.is_record_effective(it));
+            amendments.extend(void.filter_map(|record| Some((id, self.get_sensor(id)?, record))));
+        }
+        amendments.sort_by_key(|(id, _, record)| (*id, record.id()));
+        amendments.dedup_by_key(|(id, _, record)| (*id, record.id()));
+        amendments
+    }
+
+    /// Returns the undefined sensors that a void definition or a device list, effective or not, puts at
+    /// `site`. Each has the name that its own description gives that site, if there is one.
+    pub fn list_void_site_devices(&self, site: &str) -> BTreeMap<SensorId, Option<&str>> {
+        let named = self.list_named_site_devices(site).into_iter();
+        let undefined = named.filter(|id| self.get_sensor(*id).is_none());
+        let mut devices = BTreeMap::from_iter(undefined.map(|id| (id, None)));
+        let versions =
+            (self.list_site_sensors(site).into_iter()).flat_map(|id| self.list_sensor_versions(id));
+        let site_ids = BTreeSet::from_iter(
+            (versions.filter(|(_, it)| it.site == site)).map(|(_, it)| it.get_site_id()),
+        );
         let definitions = self.get_void_definitions();
         for site_id in site_ids {
             for id in definitions.by_site_id.get(site_id).into_iter().flatten() {
