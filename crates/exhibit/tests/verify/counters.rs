@@ -91,38 +91,51 @@ fn day_in_a_silence_of_months_has_its_share() {
     assert_eq!(totals.whole.peak_flow.as_deref(), Some("10.000000"));
 }
 
-#[test]
-fn new_logger_continues_the_register_only_if_that_is_stated() {
-    // The new logger starts at hour 12 with a dropout.
+/// Returns the totals of 20 hours at 10 m3 per hour. The old logger ends at hour 8, and the new one, whose
+/// attribute `same register` is `attribute_text`, starts at hour 13, or at hour 12 if it `has_dropout`.
+fn compute_replacement_totals(attribute_text: &str, has_dropout: bool) -> SiteTotals {
     let gauge = create_hourly_gauge(History::new(1), "", 21, |hour| match hour {
         9..12 => None,
-        12 => Some(7),
+        12 => has_dropout.then_some(7),
         _ => Some(1000 + 10 * hour as i64),
     });
     let readings = list_readings(&gauge);
     let (old, new) = readings.split_at(9);
     let new_id = SensorId::new(CELL, 100);
-    for (text, new, expected) in [
-        ("yes", new, "200.000000 m3 (coverage 1.000000)"),
-        ("", &new[1..], "150.000000 m3 (coverage 0.750000)"),
+    let mut cell = gauge.cell.clone();
+    let sensor = Sensor {
+        name: "new".to_owned(),
+        predecessor: Some(SENSOR),
+        installed_at_ms: get_time_ms(10),
+        attributes: [("same register".to_owned(), attribute_text.to_owned())].into(),
+        ..cell.registry.get_sensor(SENSOR).unwrap().clone()
+    };
+    cell.add_root_record(RecordBody::Sensors(SensorBatch::new(new_id, vec![sensor])));
+    let readings = [(SENSOR, old), (new_id, new)];
+    compute_hourly_totals(&gauge, &cell.registry, &readings, 0..20)
+}
+
+#[test]
+fn new_logger_continues_the_register_only_if_that_is_stated() {
+    for (text, has_dropout, expected) in [
+        ("yes", true, "200.000000 m3 (coverage 1.000000)"),
+        ("", false, "150.000000 m3 (coverage 0.750000)"),
     ] {
-        let mut cell = gauge.cell.clone();
-        let sensor = Sensor {
-            name: "new".to_owned(),
-            predecessor: Some(SENSOR),
-            installed_at_ms: get_time_ms(10),
-            attributes: [("same register".to_owned(), text.to_owned())].into(),
-            ..cell.registry.get_sensor(SENSOR).unwrap().clone()
-        };
-        cell.add_root_record(RecordBody::Sensors(SensorBatch::new(new_id, vec![sensor])));
-        let totals = compute_hourly_totals(
-            &gauge,
-            &cell.registry,
-            &[(SENSOR, old), (new_id, new)],
-            0..20,
-        );
+        let totals = compute_replacement_totals(text, has_dropout);
         assert_eq!(totals.to_string(), expected);
     }
+}
+
+/// An expected failure: the 50 m3 between the two loggers are in neither bound.
+#[test]
+#[should_panic(expected = "total_max 150 is below the true volume 200")]
+fn upper_bound_includes_the_time_between_two_loggers() {
+    let totals = compute_replacement_totals("", false);
+    let total_max = (totals.whole.total_max).map_or(f64::INFINITY, |text| text.parse().unwrap());
+    assert!(
+        total_max >= 200.0,
+        "total_max {total_max} is below the true volume 200"
+    );
 }
 
 #[test]

@@ -171,6 +171,29 @@ fn run_is_checked_within_5_s_behind_forged_runs_of_its_origin() {
     assert_eq!(take_indices(&mut ledger), [4], "no vouch after 5 s");
 }
 
+/// An expected failure: an unchecked run stays stored, and uses no quota, once its readings are certified.
+#[test]
+#[should_panic(expected = "stored runs exceed MAX_PER_SENSOR")]
+fn unchecked_runs_of_one_origin_stay_within_its_quota() {
+    let mut ledger = create_ledger();
+    // These spend the origin's budget of hashes.
+    for first_index in 1500..1503 {
+        deliver_costly_run(&mut ledger, first_index);
+    }
+    for index in 0..1100 {
+        let samples = [(index, START_MS + u64::from(index), 1)];
+        deliver_run(&mut ledger, &encode_run(&samples, [9; 32]), 2, WALL_MS);
+        let blocks = create_window(&samples, SlotId(1));
+        (1..=5).for_each(|signer| add_peer_testimony(&mut ledger, &blocks, signer, WALL_MS));
+        ledger.collect_repairs(0, 1000, (0, &mut RepairBudget::default()));
+    }
+    let run_count = ledger.series[0].runs.len();
+    assert!(
+        run_count <= crate::ledger::quota::MAX_PER_SENSOR as usize,
+        "{run_count} stored runs exceed MAX_PER_SENSOR"
+    );
+}
+
 #[test]
 fn runs_from_one_origin_exhaust_only_its_budget_of_hashes() {
     let mut ledger = create_ledger();
