@@ -23,3 +23,6 @@ The test now waits until the killed gateway has released its lock. No assertion,
 
 The pending reading was acked in one frame with both of its neighbors, which verify. The failure remains without any one of the crash, the capture, the readers' partition, the first lossy link and the last pause.
 Each other removal hides it, but also changes the random schedule, and so proves no cause.
+
+**The detached runs are now bounded,** at 64 for each sensor and slot, and later ones are dropped. Keeping one only while it has an open reading would not bound
+them, because a captured origin can put the same open reading into every run. The limit costs only runs that came through the origin that exceeds it.

@@ -18,6 +18,8 @@ use crate::ledger::{CellState, Rules};
 const MAX_STEPS_PER_SECOND: u64 = 500_000;
 /// The steps of one chain from one reading to the next, whatever their distance.
 const MAX_SEEK_STEPS: u64 = 1024;
+/// The detached runs of one sensor from one slot, which no quota of rows counts. A sensor's buffer holds fewer runs.
+const MAX_DETACHED_RUNS: usize = 64;
 
 /// A run with a reading that has no certificate.
 #[derive(Clone)]
@@ -150,6 +152,12 @@ impl Series {
                 stored.progress = Progress::Detached;
             }
             has_carrier || stored.progress == Progress::Detached
+        });
+        let mut detached_counts = [0; MAX_SLOTS];
+        runs.retain(|stored| {
+            let count = &mut detached_counts[stored.carrier.source.get_slot()];
+            *count += usize::from(stored.progress == Progress::Detached);
+            stored.progress != Progress::Detached || *count <= MAX_DETACHED_RUNS
         });
         let is_waiting = |stored: &StoredRun| {
             matches!(

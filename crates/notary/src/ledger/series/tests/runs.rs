@@ -171,9 +171,8 @@ fn run_is_checked_within_5_s_behind_forged_runs_of_its_origin() {
     assert_eq!(take_indices(&mut ledger), [4], "no vouch after 5 s");
 }
 
-/// An expected failure: an unchecked run stays stored, and uses no quota, once its readings are certified.
+/// An unchecked run uses no quota of rows once its readings are certified.
 #[test]
-#[should_panic(expected = "stored runs exceed MAX_PER_SENSOR")]
 fn unchecked_runs_of_one_origin_stay_within_its_quota() {
     let mut ledger = create_ledger();
     // These spend the origin's budget of hashes.
