@@ -46,3 +46,8 @@ The first four were rejected from reading the code, without a measurement.
 
 - A new gateway gets every revision that the logs hold. After years those have merged into long ranges, which it reads from the stations although it has imported them.
 - A slot compares the statuses of all uncertified rows of each sensor that has changed, so that cost grows with one sensor's pending rows.
+
+## A backlog of 72 hours is still open
+
+With the final follower, `tests/known_bugs/limits/backlog-of-72-hours.toml` verified all 784,807 readings, but no sweep had shown 244,754 of them at its end, 41 minutes after
+the reconnection. The follower of 0.5.0 left 30,083. The sweeps read 91 bytes a reading. The cause is not traced, and the run takes 16 CPU-minutes.
