@@ -20,3 +20,9 @@ The longest chain is now the release build, then `second-verifier.sh` or the ten
 - That the 0.5.0 fixture passed, because the other four had. `upgrade.sh` counted its derived rows as readings.
 
 The upgrade fixtures have fixed addresses, so two runs of `upgrade.sh` on one machine collide.
+
+## A test whose setup could fail unseen
+
+`test_cloned_sensor_has_a_link_a_warning_and_a_remedy` failed in one of three runs, with no conflicting reading on any station. It gave `replay` 5 s and ignored its result.
+The second copy of a sensor saves its readings after 4.1 to 6.0 s, on 0.5.0 as well (440 trials on an otherwise busy machine). Presumably its first request equals the other copy's, and it waits for the retry.
+With 5 s, 2 of 80 second copies took no reading, and so made no fork. With 60 s, all of 600 forks were declared. The test now uses the default timeout, and asserts that both copies saved their readings.

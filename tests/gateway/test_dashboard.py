@@ -541,8 +541,9 @@ def test_cloned_sensor_has_a_link_a_warning_and_a_remedy(cluster: Cluster, url: 
     shutil.copytree(cluster.directory / "deployment", cluster.directory / "clone", ignore=ignored)
     for value, deployment in [("999", "clone"), ("1", "deployment")]:
         (cluster.directory / "values.csv").write_text("flow\n" + f"{value}\n" * 20)
-        options = ["--sensor=gauge-70", "--column=flow", "--variable=flow", "--timeout=5s"]
-        cluster.try_command("replay", "values.csv", f"--deployment={deployment}", *options)
+        options = ["--sensor=gauge-70", "--column=flow", "--variable=flow"]
+        result = cluster.try_command("replay", "values.csv", f"--deployment={deployment}", *options)
+        assert "Saved 20 readings" in result.stdout + result.stderr, result.stderr
     with open_dashboard(url) as page:
         page.locator("#health").get_by_role("link", name="gauge-70").click()
         expect(page.locator("#series")).to_contain_text("may be a thief's")
