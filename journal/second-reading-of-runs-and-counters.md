@@ -25,4 +25,5 @@ The pending reading was acked in one frame with both of its neighbors, which ver
 Each other removal hides it, but also changes the random schedule, and so proves no cause.
 
 **The detached runs are now bounded,** at 64 for each sensor and slot, and later ones are dropped. Keeping one only while it has an open reading would not bound
-them, because a captured origin can put the same open reading into every run. The limit costs only runs that came through the origin that exceeds it.
+them, because a captured origin can put the same open reading into every run. A second reader found that the count merges a slot's runs as an origin with those that it repairs, so forgeries that an honest peer
+passes on can displace its genuine runs. The two should be counted apart. That is the known issue `detached-runs-dropped`, found by reading.
