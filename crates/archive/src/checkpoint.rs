@@ -53,6 +53,8 @@ impl Checkpoint {
         let mut encoder = zstd::Encoder::new(vec![VERSION], COMPRESSION_LEVEL)?;
         // No signature covers a page's ranges, nor the number of pages and excerpts.
         encoder.include_checksum(true)?;
+        // Without the size, zstd allocates and clears the tables for its largest window.
+        encoder.set_pledged_src_size(Some(content.len() as u64))?;
         encoder.write_all(&content)?;
         Ok(encoder.finish()?)
     }

@@ -56,10 +56,20 @@ impl Archive {
     /// Opens the archive of the deployment `root` at `location`: an existing directory, or
     /// `s3://BUCKET/PREFIX` with the endpoint and credentials in the `AWS_*` environment variables.
     pub fn open(location: &str, root: RootFingerprint) -> Result<Self> {
-        let prefix = format!("v{}/{}", layout::VERSION, hex::encode(root.0));
-        let store = Store::open(location, &prefix)
+        let store = Store::open(location, &Self::format_prefix(root))
             .with_context(|| format!("cannot open the archive {location:?}"))?;
         Ok(Self { store, root })
+    }
+
+    /// Like [`Self::open`] for a directory, but syncs no write. It is for generated data only.
+    pub fn open_without_sync(directory: &str, root: RootFingerprint) -> Result<Self> {
+        let store = Store::open_directory(directory, &Self::format_prefix(root), false)?;
+        Ok(Self { store, root })
+    }
+
+    /// Returns the path of the objects of the deployment `root`, relative to the archive's location.
+    pub fn format_prefix(root: RootFingerprint) -> String {
+        format!("v{}/{}", layout::VERSION, hex::encode(root.0))
     }
 
     /// Stores `segment` of `cell`, whose signatures the caller has checked.

@@ -42,15 +42,18 @@ impl Store {
     /// Opens `location`. All later paths are relative to `prefix` inside it.
     pub fn open(location: &str, prefix: &str) -> Result<Self> {
         match location.split_once("://") {
-            None => {
-                let store = Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true));
-                Ok(Self::new(store.clone(), store, prefix))
-            }
+            None => Self::open_directory(location, prefix, true),
             Some(("s3", path)) => open_bucket(AmazonS3Builder::from_env(), path, prefix),
             Some((scheme, _)) => {
                 bail!("the scheme is {scheme:?}; expected a directory or s3://BUCKET/PREFIX")
             }
         }
+    }
+
+    /// Opens the existing `directory`. Unless `is_durable`, a power loss can damage what is written.
+    pub fn open_directory(directory: &str, prefix: &str, is_durable: bool) -> Result<Self> {
+        let store = Arc::new(LocalFileSystem::new_with_prefix(directory)?.with_fsync(is_durable));
+        Ok(Self::new(store.clone(), store, prefix))
     }
 
     fn new(reader: Arc<dyn ObjectStore>, writer: Arc<dyn ObjectStore>, prefix: &str) -> Self {

@@ -1,14 +1,23 @@
 //! The sites of `benchmarks/season.sh`: 20 with a rate, 20 with a stage and 20 with a counter.
 
-use pastnet_deployment::SensorSpec;
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+use anyhow::Result;
+use pastnet_deployment::{ChangeBuilder, Deployment, DeploymentEditor, SensorSpec};
 use pastnet_evidence::Variable;
 use pastnet_fleet::generate_value;
-use pastnet_protocol::{Decimal, SensorId};
+use pastnet_protocol::{CellId, Decimal, SensorId};
+use rayon::prelude::*;
+
+use crate::device::{Device, Source};
+use crate::plan::Plan;
 
 const GROUP_SIZE: u32 = 20;
 pub const SITE_COUNT: u32 = 3 * GROUP_SIZE;
 /// The first site of each group. Its sensor is replaced in the middle of the season.
-pub const REPLACED_SITES: [u32; 3] = [0, GROUP_SIZE, 2 * GROUP_SIZE];
+const REPLACED_SITES: [u32; 3] = [0, GROUP_SIZE, 2 * GROUP_SIZE];
 /// Its register restarts at 60% of the season.
 const RESET_SITE: u32 = 2 * GROUP_SIZE + 1;
 /// Its register shows 0 for an hour at 30% of the season.
@@ -37,6 +46,38 @@ pub fn describe_sensor(sensor: &mut SensorSpec, site: u32) {
     };
     let (name, unit) = (name.to_owned(), unit.to_owned());
     sensor.variables = [Variable { name, unit }].into();
+}
+
+/// Replaces the sensors of [`REPLACED_SITES`] halfway. `pastnet publish` sends that to the stations.
+pub fn commit_replacements(plan: &Plan, deployment: &Deployment) -> Result<()> {
+    let (coverage, key) = (deployment.load_coverage()?, deployment.load_root_key()?);
+    let at_ms = plan.get_hour_start_ms(plan.hour_count / 2);
+    let mut builder = ChangeBuilder::new(deployment.load_registry()?, coverage, key, at_ms);
+    for (number, site) in (plan.site_count + plan.live_count..).zip(REPLACED_SITES) {
+        builder.replace_sensor(SensorId::new(CellId(0), site), &format!("sensor-{number}"))?;
+    }
+    DeploymentEditor::open(deployment)?.commit(&builder.finish())
+}
+
+/// Writes the raw values of those of `devices` that belong to the season into `directory`.
+pub fn write_raw_values(plan: &Plan, directory: &Path, devices: &[Device<'_>]) -> Result<()> {
+    fs::create_dir_all(directory)?;
+    devices.par_iter().try_for_each(|device| {
+        let Source::Season(gauge) = device.source else {
+            return Ok(());
+        };
+        let name = format!("site-{}.{}", gauge.site, u8::from(gauge.is_successor));
+        let mut file = BufWriter::new(File::create(directory.join(name))?);
+        let mut readings = Vec::new();
+        for hour in 0..plan.hour_count {
+            device.generate_readings(hour, &mut readings);
+            for reading in &readings {
+                file.write_all(&reading.timestamp_ms.to_le_bytes())?;
+                file.write_all(&reading.value.mantissa.to_le_bytes())?;
+            }
+        }
+        Ok(file.flush()?)
+    })
 }
 
 impl Gauge {
