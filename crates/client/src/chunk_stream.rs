@@ -8,7 +8,7 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry};
 use pastnet_protocol::SensorId;
 
-use crate::{Client, ClientError, Page, PageStream, Query};
+use crate::{Client, ClientError, IndexMerger, Page, PageStream, Query};
 
 const MAX_CHUNK_READINGS: usize = 128;
 /// A running query applies a declaration within this time of its acknowledgement.
@@ -26,10 +26,12 @@ pub struct Chunk {
     pub to_ms: Option<u64>,
 }
 
-/// A read, and the reading up to which an earlier one has returned its first sensor.
 struct Read {
     pages: PageStream,
+    /// The reading up to which an earlier read has returned the first sensor.
     returned_until: Option<(SensorId, Reading)>,
+    /// The first sensor, with the readings that the earlier read had moved into the repeated page.
+    moved_readings: Option<(SensorId, IndexMerger)>,
 }
 
 /// What remains of a page.
@@ -45,6 +47,7 @@ struct RemainingPage {
 /// remainder of the page again if they have changed.
 pub struct ChunkStream {
     client: Client,
+    query: Query,
     /// Each but the first repeats a part of a page of the previous one.
     reads: Vec<Read>,
     remaining: Option<RemainingPage>,
@@ -57,9 +60,11 @@ impl Client {
         ChunkStream {
             client: self.clone(),
             reads: vec![Read {
-                pages: self.read(query.with_index_order()),
+                pages: self.read(query.clone().with_index_order()),
                 returned_until: None,
+                moved_readings: None,
             }],
+            query,
             remaining: None,
             last_returned: None,
         }
@@ -89,15 +94,21 @@ impl ChunkStream {
     }
 
     fn start_page(&mut self, mut page: Page) {
-        let returned_until = self
-            .reads
-            .last()
-            .and_then(|read| read.returned_until.as_ref());
+        let (read, (registry, as_of_ms)) = (self.reads.last_mut(), page.get_verdict_inputs());
+        let (returned_until, mut moved_readings) = read.map_or((None, None), |read| {
+            (read.returned_until.as_ref(), read.moved_readings.as_mut())
+        });
         let series = page.series.iter_mut().map(|series| {
-            let mut readings = std::mem::take(&mut series.readings);
             if let Some((_, last)) = returned_until.filter(|(sensor, _)| *sensor == series.sensor) {
-                readings.retain(|reading| reading.as_reading_ref() > last.as_reading_ref());
+                (series.readings).retain(|reading| reading.as_reading_ref() > last.as_reading_ref());
             }
+            if let Some((sensor, merger)) = &mut moved_readings
+                && *sensor == series.sensor
+            {
+                let is_last = series.to_ms >= self.query.get_range_ms(*sensor).end;
+                merger.merge_series(series, (&registry, as_of_ms), is_last);
+            }
+            let readings = std::mem::take(&mut series.readings);
             (series.get_range(), readings.into_iter())
         });
         self.remaining = Some(RemainingPage {
@@ -117,7 +128,9 @@ impl ChunkStream {
             readings: readings.take(MAX_CHUNK_READINGS).collect(),
             to_ms: readings.as_slice().is_empty().then_some(range.to_ms),
         };
-        self.last_returned = (chunk.readings.last()).map(|last| (chunk.sensor, last.clone()));
+        if let Some(last) = chunk.readings.last() {
+            self.last_returned = Some((chunk.sensor, last.clone()));
+        }
         series.pop_front_if(|_| chunk.to_ms.is_some());
         Some(chunk)
     }
@@ -148,9 +161,12 @@ impl ChunkStream {
             remaining.expires_at = self.get_page_expiry().max(started_at + MAX_RECORD_AGE / 2);
             self.remaining = Some(remaining);
         } else {
+            let first = remaining.series.pop_front();
             self.reads.push(Read {
                 pages: self.client.read(query.with_index_order()),
-                returned_until: self.last_returned.take(),
+                returned_until: self.last_returned.clone(),
+                moved_readings: first
+                    .map(|(range, readings)| (range.sensor, IndexMerger::new(readings.collect()))),
             });
         }
     }

@@ -10,6 +10,7 @@ mod clock;
 mod driver;
 mod error;
 mod follower;
+mod index_merger;
 mod key_period;
 mod operation;
 mod page;
@@ -30,6 +31,7 @@ pub use follower::{
     CellFollower, CellUpdate, FollowerDriver, FollowerOptions, FollowerStart, LogPosition, Proof,
     RangeUpdate,
 };
+pub use index_merger::IndexMerger;
 pub use operation::{Operation, OutgoingRequest, ReaderOptions};
 pub use page::{Page, PageEvidence, Query, Series, Vouch};
 pub use pastnet_evidence::Reading;

@@ -19,9 +19,12 @@ pub struct Query {
     pub to_ms: u64,
     /// Whether pages include [`Page::evidence`].
     pub keep_evidence: bool,
-    /// Whether the pages of a declared sensor are merged, up to a limit, so that the readings of a fork
-    /// are in index order. The merged page has their earliest as-of time. Ignored with `keep_evidence`.
+    /// Whether each sensor's readings are in index order across pages; see [`crate::IndexMerger`]. A page can
+    /// then have uncertified readings from outside its range. Ignored with `keep_evidence`.
     pub is_index_ordered: bool,
+    /// Whether only the readings that a slot lists without a certificate are read, with their facts. No
+    /// evidence is fetched, so one of them can have a certificate or be refuted although it does not say so.
+    pub is_uncertified_only: bool,
     /// The sensors that have their own range instead of `from_ms..to_ms`.
     pub sensor_ranges_ms: Arc<BTreeMap<SensorId, Range<u64>>>,
 }
@@ -34,6 +37,7 @@ impl Query {
             to_ms,
             keep_evidence: false,
             is_index_ordered: false,
+            is_uncertified_only: false,
             sensor_ranges_ms: Arc::default(),
         }
     }
@@ -69,13 +73,17 @@ impl Query {
         queries
     }
 
+    pub(crate) fn get_range_ms(&self, sensor: SensorId) -> Range<u64> {
+        let range_ms = self.sensor_ranges_ms.get(&sensor).cloned();
+        range_ms.unwrap_or(self.from_ms..self.to_ms)
+    }
+
     /// Returns the ranges of the sensors of `cell`, ascending.
     pub(crate) fn list_ranges(&self, cell: CellId) -> Vec<SensorRange> {
         let sensors = self.sensors.iter().filter(|sensor| sensor.cell() == cell);
         let mut ranges: Vec<_> = sensors
             .map(|&sensor| {
-                let range_ms = self.sensor_ranges_ms.get(&sensor).cloned();
-                let Range { start, end } = range_ms.unwrap_or(self.from_ms..self.to_ms);
+                let Range { start, end } = self.get_range_ms(sensor);
                 SensorRange {
                     sensor,
                     from_ms: start,
@@ -148,18 +156,12 @@ pub struct Vouch {
 }
 
 impl Page {
-    /// Appends `next`, whose first series continues the last of this page. Both have a quorum and no evidence.
-    pub(crate) fn append_page(&mut self, next: Self) {
-        self.as_of_ms = self.as_of_ms.min(next.as_of_ms);
-        self.is_as_of_lagging |= next.is_as_of_lagging;
-        let mut series = next.series.into_iter();
-        if let Some((last, first)) = self.series.last_mut().zip(series.next()) {
-            last.to_ms = first.to_ms;
-            last.readings.extend(first.readings);
-            (last.readings)
-                .sort_by(|left, right| left.as_reading_ref().cmp(&right.as_reading_ref()));
-        }
-        self.series.extend(series);
+    /// Returns what [`crate::IndexMerger::merge_series`] needs of this page.
+    pub fn get_verdict_inputs(&self) -> (Arc<Registry>, Option<u64>) {
+        (
+            self.registry.clone(),
+            self.has_quorum.then_some(self.as_of_ms),
+        )
     }
 
     /// Returns whether `registry` has the same records as this page's, of those that affect its rows.

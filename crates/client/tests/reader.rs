@@ -666,7 +666,7 @@ fn refuted_reading_of_a_later_page_is_in_index_order() {
 }
 
 #[test]
-fn merged_pages_have_fresh_records_beside_a_faulty_station() {
+fn ordered_pages_have_fresh_records_beside_a_faulty_station() {
     let mut template = MockCell::new(SEAL_COUNT);
     let last_ms = TestReading::new(READING_COUNT - 1).timestamp_ms;
     let declaration = template.keys.declare_sensor(last_ms);
@@ -685,6 +685,5 @@ fn merged_pages_have_fresh_records_beside_a_faulty_station() {
         cell.store_record(1..7, &earlier);
         let result = cell.finish_read(&mut reader);
         assert_complete(&result, 7, &format!("{behavior:?}"));
-        assert_eq!(result.pages.len(), 1, "{behavior:?}");
     }
 }

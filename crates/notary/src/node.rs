@@ -261,7 +261,7 @@ impl Node {
                 return Ok(rejection.map_or(Response::Stored, refuse_request));
             }
             Request::ConfirmTime(confirmation) => return self.confirm_time(&confirmation),
-            Request::Summary { .. } | Request::Poll(_)
+            Request::Summary { .. } | Request::UncertifiedSummary { .. } | Request::Poll(_)
                 if !self.station.keys.is_clock_plausible(now) =>
             {
                 return Ok(Response::Refused(Refusal::ClockUnconfirmed));
@@ -280,9 +280,10 @@ impl Node {
                 (self.leases).grant_lease(&*self.station.data, now, record_count, lease_ms)?;
                 cell
             }
-            Request::Evidence { ref selection } | Request::MoreEvidence { ref selection, .. } => {
-                selection.cell
-            }
+            Request::Evidence { ref selection }
+            | Request::MoreEvidence { ref selection, .. }
+            | Request::UncertifiedSummary { ref selection, .. }
+            | Request::Contradictions { ref selection, .. } => selection.cell,
             Request::WriteBack { cell, .. }
             | Request::ListStatements(StatementQuery { cell, .. })
             | Request::ListSegments { cell, .. }

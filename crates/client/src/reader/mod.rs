@@ -7,6 +7,7 @@
 mod evidence_pool;
 mod evidence_transfer;
 mod extent;
+mod first_pass;
 mod page_evaluation;
 mod page_fetch;
 mod slot;
@@ -22,22 +23,18 @@ use rand_chacha::ChaCha20Rng;
 
 pub(crate) use self::evidence_pool::estimate_transfer_ms;
 pub(crate) use self::evidence_transfer::{EvidenceTransfer, MAX_EVIDENCE_BYTES};
+use self::first_pass::FirstPass;
 use self::page_fetch::PageFetch;
 use crate::operation::{RequestTable, decode_outcome};
 use crate::registry::RegistryView;
 use crate::{ClientError, Operation, OutgoingRequest, Page, Query, ReaderOptions};
 
-/// A page with fewer decided readings is short if at most `k` stations asked for its size.
-const SHORT_PAGE_READINGS: usize = 256;
 /// After this many consecutive short pages, the stations that force them count as failed.
 const MAX_SHORT_PAGES: u32 = 8;
 /// Without a quorum nothing bounds a hostile station's page count, so the read ends after these.
 const MAX_PAGES_WITHOUT_QUORUM: u32 = 256;
 /// The number of times that one page's registry records are checked again before it fails.
 const MAX_REGISTRY_CHECKS: u32 = 5;
-/// The limits of [`CellReader::count_merged_fetches`], which bound the memory of a read.
-const MAX_MERGED_FETCHES: usize = 32;
-const MAX_MERGED_READINGS: usize = 500_000;
 
 /// How one station has behaved in a read.
 #[derive(Clone, Copy, Default)]
@@ -47,6 +44,8 @@ struct StationRecord {
     /// The failures since its last valid summary.
     failure_streak: u32,
     has_answered: bool,
+    /// The readings that it has listed in the finished pages of the present first pass.
+    uncertified_count: usize,
 }
 
 impl StationRecord {
@@ -80,6 +79,21 @@ impl Session {
     fn create_nonce(&mut self) -> [u8; 16] {
         self.random.random()
     }
+
+    /// Records the size of the complete `fetch`. Fails after too many short ones.
+    fn count_finished_fetch(&mut self, fetch: &PageFetch) -> Result<(), ClientError> {
+        for (station, count) in fetch.list_uncertified_counts() {
+            self.stations.entry(station).or_default().uncertified_count += count;
+        }
+        if !fetch.is_short() {
+            self.short_page_count = 0;
+        } else if self.short_page_count < MAX_SHORT_PAGES {
+            self.short_page_count += 1;
+        } else {
+            return Err(fetch.create_error(self, "it is needed for a quorum of full-size pages"));
+        }
+        Ok(())
+    }
 }
 
 /// Reads the sensors of one cell, trusting no single station.
@@ -97,7 +111,10 @@ pub struct CellReader {
     pages_without_quorum: u32,
     /// Returned after the last page.
     error: Option<ClientError>,
-    is_index_ordered: bool,
+    /// The ranges of the query, if their readings must be in index order.
+    ordered_ranges: Vec<SensorRange>,
+    /// That of the sensor whose pages are being returned, if it has several.
+    first_pass: Option<FirstPass>,
 }
 
 impl CellReader {
@@ -120,10 +137,8 @@ impl CellReader {
             Vec::new()
         };
         let create_fetch = |ranges: &[SensorRange]| {
-            PageFetch::new(Selection {
-                cell,
-                sensors: ranges.to_vec(),
-            })
+            let sensors = ranges.to_vec();
+            PageFetch::new(Selection { cell, sensors }, query.is_uncertified_only)
         };
         Self {
             session: Session {
@@ -148,7 +163,11 @@ impl CellReader {
             pages_without_quorum: 0,
             error,
             // A summary proves the range of one fetch.
-            is_index_ordered: query.is_index_ordered && !query.keep_evidence,
+            ordered_ranges: match query.is_index_ordered && !query.keep_evidence {
+                true => ranges,
+                false => Vec::new(),
+            },
+            first_pass: None,
         }
     }
 
@@ -159,10 +178,10 @@ impl CellReader {
         if self.fetches.is_empty() {
             return self.error.take().map(Err);
         }
-        let mut merged_count = self.count_merged_fetches();
-        let merged = self.fetches.iter().take(merged_count);
-        // `None`, for an incomplete fetch, is the least.
-        let checked_at_ms = merged.map(PageFetch::get_registry_check_time).min()??;
+        let checked_at_ms = self.fetches[0].get_registry_check_time()?;
+        if (self.first_pass.as_ref()).is_some_and(|pass| pass.fetch.is_some()) {
+            return None;
+        }
         let fetch = &mut self.fetches[0];
         let is_stale =
             self.session.now_ms > checked_at_ms + self.session.options.max_summary_age_ms;
@@ -183,11 +202,12 @@ impl CellReader {
             fetch.set_error(
                 fetch.create_error(&self.session, "its responses are too slow to be fresh"),
             );
-            merged_count = 1;
         }
         let mut page = self.take_front_page()?;
-        for _ in 1..merged_count {
-            page.append_page(self.take_front_page()?);
+        if let Some(pass) = &mut self.first_pass
+            && pass.merge_page(&mut page)
+        {
+            self.first_pass = None;
         }
         self.advance_fetches();
         Some(Ok(page))
@@ -198,31 +218,22 @@ impl CellReader {
         self.fetches.is_empty() && self.error.is_none()
     }
 
-    /// Returns how many of the first fetches make up the next page. Fetches split a sensor's range by
-    /// time, and the readings of a fork do not ascend in both index and time. The parts of a declared
-    /// sensor are therefore returned together, in index order. The result ends with the first incomplete fetch.
-    fn count_merged_fetches(&self) -> usize {
-        if !self.is_index_ordered {
-            return 1;
+    /// Starts the first pass of the sensor within which the next page ends, and continues it.
+    fn advance_first_pass(&mut self) {
+        if self.first_pass.is_none()
+            && let Some([front]) = self.fetches.front().map(|own| &own.selection.sensors[..])
+            && let Ok(index) =
+                (self.ordered_ranges).binary_search_by_key(&front.sensor, |range| range.sensor)
+            && self.ordered_ranges[index] != *front
+        {
+            let range = self.ordered_ranges[index];
+            self.first_pass = Some(FirstPass::new(&mut self.session, range));
         }
-        let (mut reading_count, mut short_count) = (0, self.session.short_page_count);
-        let is_merged = |(fetch, next): &(&PageFetch, &PageFetch)| {
-            reading_count += fetch.count_readings();
-            short_count += u32::from(is_short_fetch(fetch));
-            let registry = self.session.get_registry();
-            let ends = (fetch.selection.sensors.last()).zip(next.selection.sensors.first());
-            ends.is_some_and(|(last, first)| {
-                last.sensor == first.sensor && registry.get_compromise_time_ms(last.sensor).is_some()
-            })
-                && fetch.get_registry_check_time().is_some()
-                && reading_count < MAX_MERGED_READINGS
-                // The wait for slow stations grows only once short pages are taken, and must
-                // reach its maximum before they end the read.
-                && short_count <= MAX_SHORT_PAGES - 3
-                && fetch.get_error().or(next.get_error()).is_none()
-        };
-        let pairs = self.fetches.iter().zip(self.fetches.iter().skip(1));
-        1 + (pairs.take(MAX_MERGED_FETCHES - 1).take_while(is_merged)).count()
+        if let Some(pass) = &mut self.first_pass
+            && let Err(error) = pass.advance(&mut self.session)
+        {
+            self.error.get_or_insert(error);
+        }
     }
 
     /// Returns a fetch that lists no readings, but the registry records of the first pages.
@@ -232,7 +243,7 @@ impl CellReader {
             .iter()
             .flat_map(|fetch| &fetch.selection.sensors);
         let mut sensors: Vec<SensorRange> = (ranges
-            .take(MAX_SELECTION_SENSORS + MAX_MERGED_FETCHES))
+            .take(2 * MAX_SELECTION_SENSORS))
         .map(|range| SensorRange {
             from_ms: 0,
             to_ms: 0,
@@ -242,7 +253,7 @@ impl CellReader {
         sensors.dedup();
         sensors.truncate(MAX_SELECTION_SENSORS);
         let cell = self.fetches[0].selection.cell;
-        PageFetch::new(Selection { cell, sensors })
+        PageFetch::new(Selection { cell, sensors }, false)
             .with_lease(self.session.lease_ms.min(MAX_LEASE_MS))
     }
 
@@ -256,22 +267,16 @@ impl CellReader {
                 self.fetches.clear();
             }
         }
-        if !is_short_fetch(&fetch) {
-            self.session.short_page_count = 0;
-        } else if self.session.short_page_count < MAX_SHORT_PAGES {
-            self.session.short_page_count += 1;
-        } else {
-            self.error = Some(fetch.create_error(
-                &self.session,
-                "it is needed for a quorum of full-size pages",
-            ));
+        if let Err(error) = self.session.count_finished_fetch(&fetch) {
+            self.error = Some(error);
             self.fetches.clear();
         }
         Some(fetch.into_page(&self.session))
     }
 
     fn handle_outcome(&mut self, request_id: u64, response: Option<&[u8]>) {
-        let active = self.fetches.iter_mut().chain(&mut self.registry_check);
+        let active = (self.fetches.iter_mut().chain(&mut self.registry_check))
+            .chain(self.first_pass.iter_mut().flat_map(|pass| &mut pass.fetch));
         let mut slots = active.filter_map(|fetch| Some((fetch.find_request(request_id)?, fetch)));
         if let Some((slot_index, fetch)) = slots.next() {
             fetch.handle_outcome(&mut self.session, slot_index, decode_outcome(response));
@@ -304,18 +309,16 @@ impl CellReader {
         let mut index = 0;
         while index < self.fetches.len() {
             let depth = self.session.options.pipeline_depth.max(1);
-            if (self.fetches[index].is_started() || index + 1 < self.count_merged_fetches() + depth)
+            if (self.fetches[index].is_started() || index < depth)
                 && let Some(remainder) = self.fetches[index].advance(&mut self.session)
             {
-                self.fetches.insert(index + 1, PageFetch::new(remainder));
+                let fetch = PageFetch::new(remainder, self.fetches[index].is_uncertified_only);
+                self.fetches.insert(index + 1, fetch);
             }
             index += 1;
         }
+        self.advance_first_pass();
     }
-}
-
-fn is_short_fetch(fetch: &PageFetch) -> bool {
-    fetch.has_uncorroborated_end() && fetch.count_decided_readings() < SHORT_PAGE_READINGS
 }
 
 impl Operation for CellReader {
@@ -341,7 +344,8 @@ impl Operation for CellReader {
     }
 
     fn get_next_timeout(&self) -> Option<u64> {
-        let fetches = self.fetches.iter().chain(&self.registry_check);
+        let fetches = (self.fetches.iter().chain(&self.registry_check))
+            .chain(self.first_pass.iter().flat_map(|pass| &pass.fetch));
         let timeouts = fetches.filter_map(PageFetch::get_next_timeout);
         timeouts.min().filter(|_| !self.fetches.is_empty())
     }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use pastnet_evidence::read::{Selection, SensorRange, Summary};
+use pastnet_evidence::read::{Request, Selection, SensorRange, Summary};
 use pastnet_evidence::{
-    Evaluation, Excerpt, Record, Registry, SlotId, SlotListing, UnstableReading, evaluate_sensor,
+    Evaluation, Excerpt, Record, Registry, SlotId, SlotListing, UnstableReading, evaluate_sensor, evaluate_sensor_with_facts,
 };
 use pastnet_protocol::SensorId;
 
@@ -29,15 +29,18 @@ pub(super) struct PageEvaluation {
     pub(super) unacknowledged_records: Vec<Record>,
     /// The bitmap of the counted slots that do not name one of those.
     pub(super) unaware_slots: u16,
+    /// The request for what refutes [`Evaluation::unchecked_indices`], if a sensor has any.
+    pub(super) contradiction_request: Option<Request>,
 }
 
 impl PageEvaluation {
-    /// Evaluates `summaries`, each with its slot. Each must cover `selection`.
+    /// Evaluates `summaries`, each with its slot. Each must cover `selection`. Without a `pool`
+    /// they list only uncertified readings, which keep their facts.
     pub(super) fn compute(
         registry: &Registry,
         selection: &Selection,
         summaries: &[(u8, &Summary)],
-        pool: &EvidencePool,
+        pool: Option<&EvidencePool>,
     ) -> Self {
         let mut sensors = evaluate_sensors(registry, selection, summaries, pool);
         let mut undelivered_ranges = BTreeMap::<u8, Vec<SensorRange>>::new();
@@ -86,8 +89,19 @@ impl PageEvaluation {
         let unaware_slots =
             (counted.iter().filter(is_unaware)).fold(0, |slots, (slot, _)| slots | 1 << slot);
         let counted_slots = counted.iter().map(|(slot, _)| *slot).collect();
+        let unchecked = (selection.sensors.iter().zip(&sensors).filter(|_| pool.is_some()))
+            .filter_map(|(range, evaluation)| Some((*range, evaluation.unchecked_indices?)));
+        let (ranges, indices): (Vec<_>, Vec<_>) = unchecked.unzip();
+        let contradiction_request = (!ranges.is_empty()).then_some(Request::Contradictions {
+            selection: Selection {
+                cell: selection.cell,
+                sensors: ranges,
+            },
+            indices,
+        });
         Self {
             sensors,
+            contradiction_request,
             counted_slots,
             undelivered_ranges,
             has_quorum,
@@ -142,7 +156,7 @@ fn evaluate_sensors(
     registry: &Registry,
     selection: &Selection,
     summaries: &[(u8, &Summary)],
-    pool: &EvidencePool,
+    pool: Option<&EvidencePool>,
 ) -> Vec<Evaluation> {
     let ranges = selection.sensors.iter().enumerate();
     ranges
@@ -156,6 +170,9 @@ fn evaluate_sensors(
                     listing: &summary.body.listings[index],
                 })
                 .collect();
+            let Some(pool) = pool else {
+                return evaluate_sensor_with_facts(registry, range, &listings, &[]);
+            };
             let excerpts: Vec<_> = pool.get_excerpts(range.sensor).iter().collect();
             evaluate_sensor(registry, range, &listings, &excerpts)
         })

@@ -17,6 +17,11 @@ use crate::registry::RecordFetch;
 const MAX_WRITE_BACK_ROUNDS: u32 = 4;
 /// A slot that has not delivered what it listed this often is no longer awaited.
 const MAX_UNDELIVERED_SUMMARIES: u32 = 3;
+/// The most uncertified readings of one station that a first pass holds in memory.
+const MAX_UNCERTIFIED_READINGS: usize = 250_000;
+const UNCERTIFIED_LIMIT_FAILURE: Failure = Failure::Rejected(
+    "it lists over 250,000 uncertified readings of one sensor; expected a shorter range",
+);
 
 enum PendingRequest {
     Summary {
@@ -25,6 +30,7 @@ enum PendingRequest {
         sent_at_ms: u64,
     },
     Records,
+    Contradictions(Request),
     Evidence(EvidenceTransfer),
     WriteBack {
         excerpt_count: usize,
@@ -38,6 +44,8 @@ pub(super) struct HeldSummary {
     /// The summary shows every record that the station had stored by this time.
     pub(super) requested_at_ms: u64,
     pub(super) received_at_ms: u64,
+    /// The number of its readings, if it has been reduced to the uncertified ones.
+    pub(super) uncertified_count: usize,
     /// `None` once the registry holds every listed record.
     missing_records: Option<RecordFetch>,
 }
@@ -72,12 +80,20 @@ pub(super) struct Slot {
     has_written_records: bool,
     write_back_round_count: u32,
     evidence_bytes: usize,
+    is_uncertified_only: bool,
+    /// Whether the station is asked for [`Request::UncertifiedSummary`]. One of release 0.5 refuses that.
+    omits_certified: bool,
+    /// The latest [`Request::Contradictions`] that has ended, and whether the station answered it.
+    contradictions: Option<(Request, bool)>,
     request: Option<(u64, PendingRequest)>,
 }
 
 impl Slot {
-    pub(super) fn new(station: StationId) -> Self {
+    pub(super) fn new(station: StationId, is_uncertified_only: bool) -> Self {
         Self {
+            is_uncertified_only,
+            omits_certified: is_uncertified_only,
+            contradictions: None,
             station,
             held: None,
             evidence: EvidenceState::NotRequested,
@@ -191,15 +207,16 @@ impl Slot {
                 selection: page.clone(),
                 sent_at_ms: session.now_ms,
             };
-            self.send_request(
-                session,
-                &Request::Summary {
+            let selection = page.clone();
+            let request = match self.omits_certified {
+                true => Request::UncertifiedSummary { nonce, selection },
+                false => Request::Summary {
                     nonce,
-                    selection: page.clone(),
+                    selection,
                     lease_ms,
                 },
-                pending,
-            );
+            };
+            self.send_request(session, &request, pending);
         } else if let Some(fetch) = self
             .held
             .as_ref()
@@ -225,6 +242,21 @@ impl Slot {
             started_at_ms: session.now_ms,
         };
         self.send_evidence_request(session, EvidenceTransfer::new(selection));
+    }
+
+    /// Sends `request` for contradictions, unless the slot is busy, has no summary or has had it.
+    pub(super) fn request_contradictions(&mut self, session: &mut Session, request: &Request) {
+        let is_new = (self.contradictions.as_ref()).is_none_or(|(sent, _)| sent != request);
+        if is_new && self.is_idle() && self.held.is_some() {
+            let pending = PendingRequest::Contradictions(request.clone());
+            self.send_request(session, request, pending);
+        }
+    }
+
+    /// Returns whether the station has answered `request` for contradictions.
+    pub(super) fn has_answered(&self, request: &Request) -> bool {
+        (self.contradictions.as_ref())
+            .is_some_and(|(sent, is_answered)| *is_answered && sent == request)
     }
 
     /// Returns when the next part of a write-back may be sent, unless a summary must come first or
@@ -302,6 +334,25 @@ impl Slot {
             return false;
         };
         let outcome = match (&request, outcome) {
+            // A failure does not discard the summary, because a station of release 0.5 refuses the request.
+            (PendingRequest::Contradictions(sent), outcome) => {
+                self.contradictions = Some((sent.clone(), outcome.is_ok()));
+                let Ok(Response::Evidence { excerpts, .. }) = outcome else {
+                    return false;
+                };
+                if self.evidence_bytes > MAX_EVIDENCE_BYTES {
+                    return false;
+                }
+                let size_bytes = pool.insert(session, page, excerpts.into_vec());
+                self.evidence_bytes += size_bytes;
+                return size_bytes > 0;
+            }
+            (PendingRequest::Summary { .. }, Err(Failure::Refused(Refusal::Invalid(_))))
+                if self.omits_certified =>
+            {
+                (self.omits_certified, self.summary_due_at_ms) = (false, Some(0));
+                return false;
+            }
             // The station has stored the declaration; only its writer waits for the leases to end.
             (PendingRequest::WriteBack { .. }, Err(Failure::Refused(Refusal::Leased))) => {
                 Ok(Response::Stored)
@@ -374,17 +425,30 @@ impl Slot {
         &mut self,
         session: &mut Session,
         page: &Selection,
-        summary: Summary,
+        mut summary: Summary,
         requested_at_ms: u64,
     ) -> Result<(), Failure> {
         if session.get_registry().is_station_revoked(self.station) {
             return Err(Failure::REVOKED);
         }
-        summary.verify(&session.view.0, &mut session.verifier)?;
+        match self.omits_certified {
+            true => summary.verify_uncertified(&session.view.0, &mut session.verifier)?,
+            false => summary.verify(&session.view.0, &mut session.verifier)?,
+        };
         if summary.body.listings.is_empty() {
             return Err(Failure::Rejected("its summary cursor does not advance"));
         }
         let record = session.stations.entry(self.station).or_default();
+        let mut uncertified_count = 0;
+        if self.is_uncertified_only {
+            let body = &mut summary.body;
+            for (range, listing) in body.selection.sensors.iter().zip(&mut body.listings) {
+                uncertified_count += listing.retain_uncertified(range.sensor);
+            }
+            if record.uncertified_count + uncertified_count > MAX_UNCERTIFIED_READINGS {
+                return Err(UNCERTIFIED_LIMIT_FAILURE);
+            }
+        }
         (record.failure_streak, record.has_answered) = (0, true);
         let extent = Extent::compute(&summary.body, page);
         let missing_records = Some(RecordFetch::new(
@@ -398,6 +462,7 @@ impl Slot {
             extent,
             requested_at_ms,
             received_at_ms: session.now_ms,
+            uncertified_count,
             missing_records,
         });
         Ok(())

@@ -100,6 +100,8 @@ pub struct MockStation {
     pub change_log: MockChangeLog,
     /// Uncertified readings that only this station holds.
     pub own_readings: Vec<TestReading>,
+    /// Whether the station refuses the requests that release 0.5 lacks.
+    pub is_release_0_5: bool,
 }
 
 #[derive(Clone)]
@@ -159,6 +161,7 @@ impl MockCell {
             session: None,
             change_log: MockChangeLog::default(),
             own_readings: Vec::new(),
+            is_release_0_5: false,
         };
         Self {
             initial_registry: Arc::new(keys.registry.clone()),
@@ -362,6 +365,22 @@ impl MockCell {
                 *limit = limit.map(|_| 0);
                 Response::Summary(summary)
             }
+            (_, Request::UncertifiedSummary { .. } | Request::Contradictions { .. })
+                if self.stations[station].is_release_0_5 =>
+            {
+                Response::Refused(Refusal::Invalid("unknown request".to_owned()))
+            }
+            (_, Request::UncertifiedSummary { nonce, selection }) => {
+                Response::Summary(self.create_uncertified_summary(station, nonce, selection))
+            }
+            (_, Request::Contradictions { selection, .. }) => {
+                let sensors = vec![SensorRange::new(SENSOR, 0, u64::MAX)];
+                let whole = Selection {
+                    sensors,
+                    ..selection
+                };
+                self.create_evidence(station, &whole, 0)
+            }
             (_, Request::Poll(poll)) => self.create_update(station, &poll),
             (_, Request::Evidence { selection, .. }) => {
                 self.create_evidence(station, &selection, 0)
@@ -460,6 +479,23 @@ impl MockCell {
         let body = self.create_summary_body(index, nonce, selection);
         let signature =
             self.keys.signers[index].sign(&body.digest(&self.keys.registry.fingerprint()));
+        Summary { body, signature }
+    }
+
+    fn create_uncertified_summary(
+        &mut self,
+        index: usize,
+        nonce: [u8; 16],
+        selection: Selection,
+    ) -> Summary {
+        let seals = std::mem::take(&mut self.seals);
+        let mut body = self.create_summary_body(index, nonce, selection);
+        self.seals = seals;
+        if self.stations[index].behavior == Behavior::Honest {
+            (body.listings.iter_mut()).for_each(|listing| _ = listing.retain_uncertified(SENSOR));
+        }
+        let digest = body.digest_uncertified(&self.keys.registry.fingerprint());
+        let signature = self.keys.signers[index].sign(&digest);
         Summary { body, signature }
     }
 

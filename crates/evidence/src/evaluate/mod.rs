@@ -23,9 +23,8 @@ use delivery::find_undelivered_slots;
 
 /// Slots normally list a certificate within this time after the reading's receipt.
 const MAX_LISTING_DELAY_MS: u64 = 90_000;
-/// How far `received_at` may exceed what an earlier reader showed. With 0, the ordinary differences
-/// between the slots' certificates would each cost a write-back.
-const MAX_RECEIVE_TIME_RISE_S: u32 = 2;
+/// No reading is certified with a timestamp this far after the clocks of `q` slots.
+const MAX_FUTURE_MS: u64 = 600_000;
 
 /// A reading with its verdict.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -101,7 +100,7 @@ pub struct SlotListing<'a> {
 }
 
 /// A reading with a certificate that fewer than `q` slots list, so that an earlier or a later reader
-/// may show another verdict or a much earlier `received_at`.
+/// may show another verdict or an earlier `received_at`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UnstableReading {
     /// The index in [`Evaluation::readings`].
@@ -137,6 +136,9 @@ pub struct Evaluation {
     pub write_back: Vec<usize>,
     /// Whether a slot may hold further evidence that changes a verdict.
     pub lacks_evidence: bool,
+    /// The least and the greatest index of the readings that at most `k` slots list, and that a certified
+    /// reading outside the range could refute. Their listers need not have named that reading.
+    pub unchecked_indices: Option<(u32, u32)>,
 }
 
 /// Evaluates the readings in `range`. Excerpts of other sensors, repeated excerpts and a slot's
@@ -195,6 +197,11 @@ pub fn reevaluate_sensor(
         uses_quorum_time,
     )
     .evaluate()
+}
+
+/// Returns the bounds of two ranges of indices, of which `later` does not start or end before `earlier`.
+fn join_indices(earlier: Option<(u32, u32)>, later: Option<(u32, u32)>) -> Option<(u32, u32)> {
+    Some((earlier.or(later)?.0, later.or(earlier)?.1))
 }
 
 struct Evaluator<'a> {
@@ -256,6 +263,8 @@ impl<'a> Evaluator<'a> {
             ..Evaluation::default()
         };
         let mut write_back = BTreeSet::new();
+        // The unchecked indices before the first certified reading, and after the latest one so far.
+        let (mut leading, mut trailing, mut has_certified) = (None, None, false);
         for (group_index, group) in groups.into_iter().enumerate() {
             if !self.range.contains(group[0].reading.timestamp_ms) {
                 continue;
@@ -263,6 +272,13 @@ impl<'a> Evaluator<'a> {
             let mut facts = self.collect_facts(group);
             facts.is_refuted = conflicts.contains(&group_index);
             let mut reading = context.evaluate(&facts);
+            if ordered[group_index].is_certified {
+                (trailing, has_certified) = (None, true);
+            } else if self.is_unchecked(&facts) {
+                let indices = Some((facts.index, facts.index));
+                trailing = join_indices(trailing, indices);
+                leading = join_indices(leading, indices.filter(|_| !has_certified));
+            }
             // Also without a quorum: a slot that is asked for a remainder first is not asked again.
             evaluation.lacks_evidence |= reading.verdict == Verdict::NotariesCompromised;
             if !evaluation.has_quorum {
@@ -285,7 +301,19 @@ impl<'a> Evaluator<'a> {
             evaluation.readings.push(reading);
         }
         evaluation.write_back.extend(write_back);
+        let future_ms = evaluation.as_of_ms.saturating_add(MAX_FUTURE_MS);
+        evaluation.unchecked_indices = join_indices(
+            leading.filter(|_| self.range.from_ms > 0),
+            trailing.filter(|_| self.range.to_ms < future_ms),
+        );
         evaluation
+    }
+
+    /// Returns whether `facts` are of an unrefuted reading that perhaps no honest slot lists.
+    fn is_unchecked(&self, facts: &ReadingFacts) -> bool {
+        facts.proven_s.is_none()
+            && !facts.is_refuted
+            && facts.listing_stations.len() <= self.claims.quorum.k.into()
     }
 
     /// Returns [`UnstableReading::listing_slots`] if the reading of `group` is unstable.
@@ -316,8 +344,7 @@ impl<'a> Evaluator<'a> {
                 let counted_count = self.claims.listings.len() - self.undelivered.len();
                 let rank = counted_count + 1 - self.claims.quorum.size();
                 let shown_s = get_nth_smallest(self.list_times(group).map(|time| time.1), rank)?;
-                let max_s = (shown_s.max(context.get_trusted_s(facts)?))
-                    .saturating_add(MAX_RECEIVE_TIME_RISE_S);
+                let max_s = shown_s.max(context.get_trusted_s(facts)?);
                 (listed_s > max_s).then(|| select_slots(&|time_s| time_s <= max_s))
             }
             _ => None,

@@ -234,6 +234,20 @@ pub enum Request {
         selection: Selection,
         skipped_count: usize,
     },
+    /// Like [`Self::Summary`], for only the readings without a certificate. The signature is over
+    /// [`SummaryBody::digest_uncertified`], so it proves no completeness. Release 0.5 refuses it.
+    UncertifiedSummary {
+        nonce: [u8; 16],
+        #[serde(with = "wire::selection")]
+        selection: Selection,
+    },
+    /// Asks for the evidence of the nearest certified readings outside each range that would refute a
+    /// reading inside it. `indices` has the least and greatest index for each range. Release 0.5 refuses it.
+    Contradictions {
+        #[serde(with = "wire::selection")]
+        selection: Selection,
+        indices: Vec<(u32, u32)>,
+    },
 }
 
 impl Request {

@@ -60,6 +60,16 @@ impl Listing {
         }
     }
 
+    /// Removes the seals and the readings that are listed with a time. Returns the number of the others.
+    pub fn retain_uncertified(&mut self, sensor: SensorId) -> usize {
+        let entries = list_leaf_entries(&self.unsealed);
+        let entries = Vec::from_iter(entries.filter(|(_, listed_s)| !is_listed_time(*listed_s)));
+        let count = entries.len();
+        self.unsealed = crate::encode_leaf_entries(sensor, entries);
+        self.sealed.clear();
+        count
+    }
+
     /// Returns whether each end of `range` is unbounded, or its outermost reading is listed with a time.
     /// Those refute whatever a certified reading outside the range does. A reading with the same
     /// timestamp and an index nearer to the middle would not.
@@ -225,6 +235,11 @@ impl SummaryBody {
             &tree.root(),
         )
     }
+
+    /// Returns the digest of an answer to [`super::Request::UncertifiedSummary`].
+    pub fn digest_uncertified(&self, fingerprint: &RootFingerprint) -> Hash {
+        hash_parts(&[b"pastnet/uncertified-summary/v1", &self.digest(fingerprint)])
+    }
 }
 
 /// A station's signed answer to [`super::Request::Summary`].
@@ -238,6 +253,24 @@ impl Summary {
     /// Checks the structure and the signature, and returns the slot that the signer holds at
     /// present. The caller must compare `nonce` and `selection` with its request.
     pub fn verify(&self, registry: &Registry, verifier: &mut SignatureVerifier) -> Result<u8> {
+        self.verify_digest(registry, verifier, SummaryBody::digest)
+    }
+
+    /// Like [`Self::verify`], for an answer to [`super::Request::UncertifiedSummary`].
+    pub fn verify_uncertified(
+        &self,
+        registry: &Registry,
+        verifier: &mut SignatureVerifier,
+    ) -> Result<u8> {
+        self.verify_digest(registry, verifier, SummaryBody::digest_uncertified)
+    }
+
+    fn verify_digest(
+        &self,
+        registry: &Registry,
+        verifier: &mut SignatureVerifier,
+        compute_digest: fn(&SummaryBody, &RootFingerprint) -> Hash,
+    ) -> Result<u8> {
         let body = &self.body;
         body.selection.validate()?;
         if body.selection.list_covered_ranges(body.complete).count() != body.listings.len() {
@@ -254,7 +287,7 @@ impl Summary {
             .ok_or(Error::NotMember { station, cell })?;
         verifier.verify(
             registry,
-            &body.digest(&registry.fingerprint()),
+            &compute_digest(body, &registry.fingerprint()),
             &self.signature,
         )?;
         Ok(slot.0)

@@ -27,6 +27,8 @@ impl Request {
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let request = decode_message("request", bytes)?;
         if let Self::Summary { selection, .. }
+        | Self::UncertifiedSummary { selection, .. }
+        | Self::Contradictions { selection, .. }
         | Self::Evidence { selection }
         | Self::MoreEvidence { selection, .. } = &request
         {

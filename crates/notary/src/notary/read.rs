@@ -19,7 +19,7 @@ impl Notary {
         io.store.commit_testimony()?;
         let (segments, cell) = (io.store.segments(), context.membership.cell.0);
         let response = match request {
-            Request::Summary { .. } | Request::Poll(_) | Request::ListUnsealable { .. }
+            Request::Summary { .. } | Request::UncertifiedSummary { .. } | Request::Poll(_) | Request::ListUnsealable { .. }
                 if !context.is_caught_up =>
             {
                 Ok(Response::Refused(Refusal::CatchingUp))
@@ -27,6 +27,12 @@ impl Notary {
             Request::Summary {
                 nonce, selection, ..
             } => (io.create_summary(nonce, selection)).map(Response::Summary),
+            Request::UncertifiedSummary { nonce, selection } => {
+                (io.create_uncertified_summary(nonce, selection)).map(Response::Summary)
+            }
+            Request::Contradictions { selection, indices } => {
+                io.collect_contradictions(&selection, &indices)
+            }
             Request::Poll(poll) => Ok((self.sessions)
                 .handle_poll(io, &poll)
                 .map_or_else(Response::Refused, |update| Response::Update(update.into()))),

@@ -9,13 +9,14 @@ mod write_back;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use pastnet_evidence::read::{
     Cursor, EvidenceBundle, Listing, Response, Selection, SensorRange, Summary, SummaryBody,
     TARGET_RESPONSE_BYTES,
 };
-use pastnet_evidence::{Excerpt, UNCERTIFIED, encode_leaf_entries, hash_leaf, list_leaf_entries};
-use pastnet_protocol::SensorId;
+use pastnet_evidence::{Excerpt, Hash, RootFingerprint, UNCERTIFIED, encode_leaf_entries, hash_leaf, list_leaf_entries};
+use pastnet_protocol::{ReadingRef, SensorId};
 use pastnet_storage::{Leaf, SegmentScan};
 
 pub use self::certificates::{
@@ -57,6 +58,38 @@ impl SlotIo<'_> {
             listings.push(self.add_contradictions(range, listing)?);
             Ok(range.to_ms)
         })?;
+        Ok(self.sign_summary((nonce, selection), (complete, listings), SummaryBody::digest))
+    }
+
+    /// Like [`Self::create_summary`], without the certified and sealed readings.
+    pub fn create_uncertified_summary(
+        &self,
+        nonce: [u8; 16],
+        selection: Selection,
+    ) -> io::Result<Summary> {
+        let mut listings = Vec::new();
+        let complete = self.scan_selection(&selection, SUMMARY_BUDGET_BYTES, |scan, range| {
+            // PENDING scan.set_sealed_span(0..0);
+            let page = scan.find_leaves(range)?;
+            let range = SensorRange::new(range.sensor, range.from_ms, page.until_ms);
+            let mut listing = Listing {
+                unsealed: self.list_unsealed(range, &page.uncertified),
+                sealed: Vec::new(),
+            };
+            listing.retain_uncertified(range.sensor);
+            listings.push(listing);
+            Ok(range.to_ms)
+        })?;
+        let compute_digest = SummaryBody::digest_uncertified;
+        Ok(self.sign_summary((nonce, selection), (complete, listings), compute_digest))
+    }
+
+    fn sign_summary(
+        &self,
+        (nonce, selection): ([u8; 16], Selection),
+        (complete, listings): (Cursor, Vec<Listing>),
+        compute_digest: fn(&SummaryBody, &RootFingerprint) -> Hash,
+    ) -> Summary {
         let covered = selection.list_covered_ranges(complete);
         let sensors: Vec<SensorId> = covered.map(|range| range.sensor).collect();
         let registry = self.context.registry;
@@ -68,8 +101,53 @@ impl SlotIo<'_> {
             complete,
             listings,
         };
-        let signature = (self.context.signer).sign(&body.digest(&registry.fingerprint()));
-        Ok(Summary { body, signature })
+        let signature = (self.context.signer).sign(&compute_digest(&body, &registry.fingerprint()));
+        Summary { body, signature }
+    }
+
+    /// Answers [`pastnet_evidence::read::Request::Contradictions`].
+    pub fn collect_contradictions(
+        &self,
+        selection: &Selection,
+        indices: &[(u32, u32)],
+    ) -> io::Result<Response> {
+        let (mut seals, mut points) = (Vec::new(), Vec::new());
+        for (range, &(first_index, last_index)) in selection.sensors.iter().zip(indices) {
+            let create_entry = |index| {
+                let (timestamp_ms, payload) = (range.from_ms, &[][..]);
+                let reading = ReadingRef {
+                    index,
+                    timestamp_ms,
+                    payload,
+                };
+                (reading, UNCERTIFIED)
+            };
+            let entries = BTreeMap::from_iter([first_index, last_index].map(create_entry));
+            let leaf = encode_leaf_entries(range.sensor, entries);
+            self.add_refuting_evidence(*range, &leaf, (&mut seals, &mut points))?;
+        }
+        let mut excerpts = EvidenceBundle::default();
+        seals.extend(read_kept_testimony(self, &seals)?);
+        excerpts.add_excerpts(seals);
+        visit_certificates(self, &points, |found| excerpts.add_excerpts(found));
+        let complete = selection.get_end_cursor();
+        Ok(Response::Evidence { excerpts, complete })
+    }
+
+    /// Adds the seals and the ranges of the nearest certified readings outside `range` that refute an
+    /// uncertified one of `leaf`.
+    fn add_refuting_evidence(
+        &self,
+        range: SensorRange,
+        leaf: &[u8],
+        (seals, ranges): (&mut Vec<Excerpt>, &mut Vec<SensorRange>),
+    ) -> io::Result<()> {
+        for point in find_contradictions(self.store, range, leaf)? {
+            let mut scan = self.store.segments().begin_scan(EVIDENCE_BUDGET_BYTES)?;
+            seals.extend(scan.find_excerpts(point)?.excerpts);
+            ranges.push(point);
+        }
+        Ok(())
     }
 
     /// Adds to the `listing` of `range` the nearest certified readings outside it that refute one in it.
@@ -158,17 +236,24 @@ impl SlotIo<'_> {
             let unsealed = self.list_unsealed(range, &page.uncertified);
             seals.extend(page.excerpts);
             ranges.push(range);
-            for point in find_contradictions(self.store, range, &unsealed)? {
-                let mut scan = self.store.segments().begin_scan(budget_bytes)?;
-                seals.extend(scan.find_excerpts(point)?.excerpts);
-                ranges.push(point);
-            }
+            self.add_refuting_evidence(range, &unsealed, (&mut seals, &mut ranges))?;
             Ok(range.to_ms)
         })?;
         seals.extend(read_kept_testimony(self, &seals)?);
         visit(seals);
         visit_certificates(self, &ranges, visit);
         Ok(complete)
+    }
+
+    /// Returns a range with the timestamps of all sealed readings of `sensor`. A read skips the seals from before
+    /// its first reading and after its last, so a new or dead sensor costs as little in year ten as in week one.
+    fn get_sealed_span_ms(&self, sensor: SensorId) -> Range<u64> {
+        let Some(series) = self.store.ledger().get_series(sensor) else {
+            return 0..u64::MAX;
+        };
+        let closed = series.closed_ranges().iter();
+        let times_ms = closed.flat_map(|range| [range.first_ms, range.last_ms]);
+        SensorRange::from_timestamps(sensor, times_ms).map_or(0..0, |span| span.from_ms..span.to_ms)
     }
 
     /// Calls `visit` for the ranges of `selection` until `budget_bytes` of evidence are covered.
@@ -189,6 +274,7 @@ impl SlotIo<'_> {
                 return Ok(create_cursor(0));
             }
             let (to_ms, cost_bytes) = self.store.ledger().limit_range(*range, budget_bytes / 2);
+            // PENDING scan.set_sealed_span(self.get_sealed_span_ms(range.sensor));
             let until_ms = visit(&mut scan, SensorRange { to_ms, ..*range })?;
             if until_ms < range.to_ms {
                 return Ok(create_cursor(until_ms));

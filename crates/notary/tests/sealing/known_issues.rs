@@ -54,11 +54,21 @@ fn request_summary(cell: &mut TestCell, station_index: usize, from_ms: u64) -> S
 
 /// Evaluates `summaries` with the records of the first of the stations `sources`, and the evidence of all.
 fn evaluate_summaries(cell: &mut TestCell, summaries: &[Summary], sources: &[usize]) -> Evaluation {
+    let request = Request::new_evidence(summaries[0].body.selection.clone(), 0);
+    evaluate_evidence(cell, summaries, sources, &request)
+}
+
+/// Like [`evaluate_summaries`], with the evidence that `request` returns.
+fn evaluate_evidence(
+    cell: &mut TestCell,
+    summaries: &[Summary],
+    sources: &[usize],
+    request: &Request,
+) -> Evaluation {
     let selection = &summaries[0].body.selection;
     let mut bundle = Vec::new();
     for &source in sources {
-        let request = Request::new_evidence(selection.clone(), 0);
-        let Response::Evidence { excerpts, .. } = cell.send_request(source, &request) else {
+        let Response::Evidence { excerpts, .. } = cell.send_request(source, request) else {
             panic!("station {source} gave no evidence");
         };
         bundle.extend(excerpts.into_vec());
@@ -257,16 +267,17 @@ fn acked_block_is_fetched_after_a_rollback_of_the_keys_and_the_data() {
     assert_rolled_back_station_fetches_its_block(true);
 }
 
-/// A captured station lists a row with the index of a sealed reading.
-fn assert_refuted_row_is_a_conflict(is_sealed_reading_in_range: bool) {
+/// A captured station lists a row with the index of a sealed reading, which the range lacks.
+#[test]
+fn refuted_row_is_a_conflict_in_a_range_without_the_refuting_reading() {
     let mut cell = start_cell();
     cell.run_for(3000);
     cell.is_sampling = false;
     cell.run_for(4 * INTERVAL_MS);
     assert_eq!(list_sealed_indices(&cell, 0, SENSOR), [0, 1, 2]);
     let timestamp_ms = cell.now_ms;
-    let from_ms = timestamp_ms * u64::from(!is_sealed_reading_in_range);
-    let mut summaries = [0, 1, 2, 3, 5].map(|index| request_summary(&mut cell, index, from_ms));
+    let mut summaries =
+        [0, 1, 2, 3, 5].map(|index| request_summary(&mut cell, index, timestamp_ms));
     let mut leaf = LeafWriter::new(SENSOR);
     let reading = ReadingRef {
         index: 0,
@@ -278,25 +289,14 @@ fn assert_refuted_row_is_a_conflict(is_sealed_reading_in_range: bool) {
         unsealed: leaf.finish(),
         sealed: Vec::new(),
     };
-    let readings = evaluate_summaries(&mut cell, &summaries, &[0, 1, 2, 3]).readings;
-    let row = readings.iter().find(|it| it.timestamp_ms == timestamp_ms);
-    assert_eq!(
-        row.unwrap().verdict,
-        Verdict::Conflict,
-        "the reason depends on from_ms"
-    );
-}
-
-#[test]
-fn refuted_row_is_a_conflict_in_a_range_with_the_refuting_reading() {
-    assert_refuted_row_is_a_conflict(true);
-}
-
-/// J34.
-#[test]
-#[should_panic(expected = "the reason depends on from_ms")]
-fn refuted_row_is_a_conflict_in_a_range_without_the_refuting_reading() {
-    assert_refuted_row_is_a_conflict(false);
+    let evaluation = evaluate_summaries(&mut cell, &summaries, &[0, 1, 2, 3]);
+    let request = Request::Contradictions {
+        selection: create_selection(timestamp_ms),
+        indices: Vec::from_iter(evaluation.unchecked_indices),
+    };
+    let readings = evaluate_evidence(&mut cell, &summaries, &[0], &request).readings;
+    let verdicts = Vec::from_iter(readings.iter().map(|reading| reading.verdict));
+    assert_eq!(verdicts, [Verdict::Conflict]);
 }
 
 /// Defines a sensor after four replacements, and starts it with a known time after a fifth. Release 0.4.0

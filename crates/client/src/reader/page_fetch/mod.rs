@@ -8,8 +8,9 @@ mod requests;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use pastnet_evidence::read::Selection;
-use pastnet_evidence::{Excerpt, UnstableReading, Verdict};
+use pastnet_evidence::read::{Selection, SensorRange};
+use pastnet_evidence::{Excerpt, Reading, UnstableReading, Verdict};
+use pastnet_protocol::StationId;
 
 use super::Session;
 use super::evidence_pool::{EvidencePool, needs_evidence};
@@ -22,6 +23,10 @@ use crate::{ClientError, Page, PageEvidence, Series};
 
 /// How long slots are awaited that a page can do without, in hedge delays.
 const STRAGGLER_HEDGE_DELAYS: u64 = 8;
+/// A page with fewer decided readings is short if at most `k` stations asked for its size. One of only
+/// uncertified readings must also span less than a day.
+const SHORT_PAGE_READINGS: usize = 256;
+const SHORT_PAGE_MS: u64 = 86_400_000;
 
 /// The certificates that too few slots listed when the page first had a quorum. They include all
 /// that an earlier reader saw as verified, so the page keeps its quorum without later ones.
@@ -74,6 +79,8 @@ impl WriteBack {
 
 pub(super) struct PageFetch {
     pub(super) selection: Selection,
+    /// See [`crate::Query::is_uncertified_only`].
+    pub(super) is_uncertified_only: bool,
     lease_ms: u64,
     slots: Vec<Slot>,
     pool: EvidencePool,
@@ -97,9 +104,10 @@ pub(super) struct PageFetch {
 }
 
 impl PageFetch {
-    pub(super) fn new(selection: Selection) -> Self {
+    pub(super) fn new(selection: Selection, is_uncertified_only: bool) -> Self {
         Self {
             selection,
+            is_uncertified_only,
             lease_ms: 0,
             slots: Vec::new(),
             pool: EvidencePool::default(),
@@ -136,25 +144,22 @@ impl PageFetch {
         self.slots.iter().any(|slot| slot.held.is_some())
     }
 
-    /// Returns whether at most `k` stations asked for a page as small as this one.
-    pub(super) fn has_uncorroborated_end(&self) -> bool {
-        self.has_uncorroborated_end
-    }
-
-    pub(super) fn count_readings(&self) -> usize {
+    /// Returns whether the page is small, and at most `k` stations asked for that.
+    pub(super) fn is_short(&self) -> bool {
         let sensors = (self.evaluation.iter()).flat_map(|evaluation| &evaluation.sensors);
-        sensors.map(|sensor| sensor.readings.len()).sum()
+        let readings = sensors.flat_map(|sensor| &sensor.readings);
+        let is_counted = |reading: &&Reading| self.is_uncertified_only || !reading.verdict.is_pending();
+        let is_brief = |range: &SensorRange| range.to_ms - range.from_ms < SHORT_PAGE_MS;
+        self.has_uncorroborated_end
+            && readings.filter(is_counted).count() < SHORT_PAGE_READINGS
+            && (!self.is_uncertified_only || self.selection.sensors.iter().all(is_brief))
     }
 
-    pub(super) fn count_decided_readings(&self) -> usize {
-        let sensors = self
-            .evaluation
-            .iter()
-            .flat_map(|evaluation| &evaluation.sensors);
-        sensors
-            .flat_map(|sensor| &sensor.readings)
-            .filter(|reading| !reading.verdict.is_pending())
-            .count()
+    /// Iterates over the stations with the number of readings in their summaries of uncertified readings.
+    pub(super) fn list_uncertified_counts(&self) -> impl Iterator<Item = (StationId, usize)> {
+        (self.slots.iter()).filter_map(|slot| {
+            Some((slot.station, slot.get_usable_summary()?.uncertified_count))
+        })
     }
 
     /// If the page is complete, returns a time before which no acknowledged record was missed.
@@ -361,7 +366,7 @@ impl PageFetch {
         for station in list_member_stations(registry, self.selection.cell) {
             let previous = previous_slots.next().filter(|slot| slot.station == station);
             self.slots
-                .push(previous.unwrap_or_else(|| Slot::new(station)));
+                .push(previous.unwrap_or_else(|| Slot::new(station, self.is_uncertified_only)));
         }
         for slot in &mut self.slots {
             slot.discard_revoked_summary(session);
@@ -390,7 +395,7 @@ impl PageFetch {
             session.get_registry(),
             &self.selection,
             &summaries,
-            &self.pool,
+            (!self.is_uncertified_only).then_some(&self.pool),
         );
         for &slot_index in evaluation.undelivered_ranges.keys() {
             let slot = &mut self.slots[usize::from(slot_index)];
@@ -449,6 +454,15 @@ impl PageFetch {
                 .any(|(key, unstable)| unstable.listing_slots != 0 && write_back.is_required(key))
     }
 
+    /// Returns whether fewer than `q` slots have been asked what refutes the readings that at most `k` list.
+    fn lacks_contradictions(&self, session: &Session) -> bool {
+        let request = (self.evaluation.as_ref()).and_then(|own| own.contradiction_request.as_ref());
+        request.is_some_and(|request| {
+            let answered = self.slots.iter().filter(|slot| slot.has_answered(request));
+            answered.count() < session.get_registry().parameters().quorum.size()
+        })
+    }
+
     /// Returns whether there is a quorum and no further response could improve a verdict or the as-of time.
     fn is_evaluation_final(&self, session: &Session) -> bool {
         let (Some(evaluation), Some(_)) = (&self.evaluation, &self.write_back) else {
@@ -465,6 +479,7 @@ impl PageFetch {
         evaluation.has_quorum
             && !self.is_write_back_open()
             && !evaluation.lacks_evidence
+            && !self.lacks_contradictions(session)
             && !self.is_as_of_lagging(session)
             && (!session.keep_evidence
                 || undeclared_count > usize::from(registry.parameters().quorum.k))

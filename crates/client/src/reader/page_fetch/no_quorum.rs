@@ -50,7 +50,7 @@ impl PageFetch {
         let cursor = cursor.filter(|&&cursor| cursor < self.selection.get_end_cursor());
         let remainder = cursor.map(|&cursor| self.narrow_page(cursor));
         for slot in &mut self.slots {
-            if slot.held.is_some() && slot.is_idle() {
+            if slot.held.is_some() && slot.is_idle() && !self.is_uncertified_only {
                 slot.request_evidence(session, self.selection.clone());
             }
         }
@@ -78,7 +78,7 @@ impl PageFetch {
             session.get_registry(),
             &self.selection,
             &summaries,
-            &self.pool,
+            (!self.is_uncertified_only).then_some(&self.pool),
         ));
         self.is_complete = true;
     }

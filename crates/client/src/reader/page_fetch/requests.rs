@@ -24,7 +24,17 @@ impl PageFetch {
                 self.check_deadline(session, due_at_ms);
             }
         }
-        self.request_evidence(session);
+        if !self.is_uncertified_only {
+            self.request_evidence(session);
+            self.request_contradictions(session);
+        }
+    }
+
+    fn request_contradictions(&mut self, session: &mut Session) {
+        let evaluation = self.evaluation.as_ref().filter(|own| own.has_quorum);
+        if let Some(request) = evaluation.and_then(|own| own.contradiction_request.as_ref()) {
+            (self.slots.iter_mut()).for_each(|slot| slot.request_contradictions(session, request));
+        }
     }
 
     /// Asks one slot for the evidence that is missing, and one more after each hedge delay, which backs off.
