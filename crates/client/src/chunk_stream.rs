@@ -100,7 +100,8 @@ impl ChunkStream {
         });
         let series = page.series.iter_mut().map(|series| {
             if let Some((_, last)) = returned_until.filter(|(sensor, _)| *sensor == series.sensor) {
-                (series.readings).retain(|reading| reading.as_reading_ref() > last.as_reading_ref());
+                (series.readings)
+                    .retain(|reading| reading.as_reading_ref() > last.as_reading_ref());
             }
             if let Some((sensor, merger)) = &mut moved_readings
                 && *sensor == series.sensor

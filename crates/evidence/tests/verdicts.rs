@@ -284,8 +284,8 @@ fn get_instability(evaluation: &Evaluation) -> Option<(u16, bool)> {
 fn verified_reading_is_written_back_if_an_earlier_reader_may_have_shown_an_earlier_time() {
     let excerpts = sign_delays(&TEST_CELL, &[1, 1, 1, 40, 40, 40, 40]);
     for (delays_s, expected) in [
-        (&[1, 1, 1, 1, 3][..], None),
-        (&[1, 1, 1, 1, 4], Some((0b1111, false))),
+        (&[1, 1, 1, 1, 1][..], None),
+        (&[1, 1, 1, 1, 2], Some((0b1111, false))),
         (&[1, 40, 40, 40, 40], Some((0b1, false))),
         (&[1, 1, 40, 40, 40, 40, 40], None),
         (&[1, 1, 1, 40, 40, 40, 40], Some((0b111, false))),

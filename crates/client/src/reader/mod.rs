@@ -242,14 +242,13 @@ impl CellReader {
             .fetches
             .iter()
             .flat_map(|fetch| &fetch.selection.sensors);
-        let mut sensors: Vec<SensorRange> = (ranges
-            .take(2 * MAX_SELECTION_SENSORS))
-        .map(|range| SensorRange {
-            from_ms: 0,
-            to_ms: 0,
-            ..*range
-        })
-        .collect();
+        let mut sensors: Vec<SensorRange> = (ranges.take(2 * MAX_SELECTION_SENSORS))
+            .map(|range| SensorRange {
+                from_ms: 0,
+                to_ms: 0,
+                ..*range
+            })
+            .collect();
         sensors.dedup();
         sensors.truncate(MAX_SELECTION_SENSORS);
         let cell = self.fetches[0].selection.cell;

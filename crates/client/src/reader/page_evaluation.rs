@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use pastnet_evidence::read::{Request, Selection, SensorRange, Summary};
 use pastnet_evidence::{
-    Evaluation, Excerpt, Record, Registry, SlotId, SlotListing, UnstableReading, evaluate_sensor, evaluate_sensor_with_facts,
+    Evaluation, Excerpt, Record, Registry, SlotId, SlotListing, UnstableReading, evaluate_sensor,
+    evaluate_sensor_with_facts,
 };
 use pastnet_protocol::SensorId;
 
@@ -89,8 +90,12 @@ impl PageEvaluation {
         let unaware_slots =
             (counted.iter().filter(is_unaware)).fold(0, |slots, (slot, _)| slots | 1 << slot);
         let counted_slots = counted.iter().map(|(slot, _)| *slot).collect();
-        let unchecked = (selection.sensors.iter().zip(&sensors).filter(|_| pool.is_some()))
-            .filter_map(|(range, evaluation)| Some((*range, evaluation.unchecked_indices?)));
+        let unchecked = (selection
+            .sensors
+            .iter()
+            .zip(&sensors)
+            .filter(|_| pool.is_some()))
+        .filter_map(|(range, evaluation)| Some((*range, evaluation.unchecked_indices?)));
         let (ranges, indices): (Vec<_>, Vec<_>) = unchecked.unzip();
         let contradiction_request = (!ranges.is_empty()).then_some(Request::Contradictions {
             selection: Selection {

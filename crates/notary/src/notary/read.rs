@@ -19,7 +19,10 @@ impl Notary {
         io.store.commit_testimony()?;
         let (segments, cell) = (io.store.segments(), context.membership.cell.0);
         let response = match request {
-            Request::Summary { .. } | Request::UncertifiedSummary { .. } | Request::Poll(_) | Request::ListUnsealable { .. }
+            Request::Summary { .. }
+            | Request::UncertifiedSummary { .. }
+            | Request::Poll(_)
+            | Request::ListUnsealable { .. }
                 if !context.is_caught_up =>
             {
                 Ok(Response::Refused(Refusal::CatchingUp))

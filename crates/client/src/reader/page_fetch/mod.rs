@@ -148,7 +148,8 @@ impl PageFetch {
     pub(super) fn is_short(&self) -> bool {
         let sensors = (self.evaluation.iter()).flat_map(|evaluation| &evaluation.sensors);
         let readings = sensors.flat_map(|sensor| &sensor.readings);
-        let is_counted = |reading: &&Reading| self.is_uncertified_only || !reading.verdict.is_pending();
+        let is_counted =
+            |reading: &&Reading| self.is_uncertified_only || !reading.verdict.is_pending();
         let is_brief = |range: &SensorRange| range.to_ms - range.from_ms < SHORT_PAGE_MS;
         self.has_uncorroborated_end
             && readings.filter(is_counted).count() < SHORT_PAGE_READINGS
@@ -157,9 +158,8 @@ impl PageFetch {
 
     /// Iterates over the stations with the number of readings in their summaries of uncertified readings.
     pub(super) fn list_uncertified_counts(&self) -> impl Iterator<Item = (StationId, usize)> {
-        (self.slots.iter()).filter_map(|slot| {
-            Some((slot.station, slot.get_usable_summary()?.uncertified_count))
-        })
+        (self.slots.iter())
+            .filter_map(|slot| Some((slot.station, slot.get_usable_summary()?.uncertified_count)))
     }
 
     /// If the page is complete, returns a time before which no acknowledged record was missed.
