@@ -15,6 +15,7 @@ mod rekeys;
 mod replacement;
 mod restore;
 mod revocation_preview;
+mod seal_export;
 mod series;
 mod session;
 mod settings;
@@ -28,6 +29,7 @@ pub use replacement::{
 };
 pub use restore::RestoreReport;
 pub use revocation_preview::SensorImpact;
+pub use seal_export::SealExport;
 pub use session::Session;
 pub use time_confirmation::ConfirmationReport;
 pub use update::{Correction, Difference, Update};

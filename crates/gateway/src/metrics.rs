@@ -163,6 +163,7 @@ fn collect_deployment_metrics(gateway: &Gateway, health: &Health) -> Registry {
             ("silent_sensors", "Sensors whose readings are overdue. Absent while no station of the cell serves.", report.filter(|report| report.serving_count > 0).map(|_| silent_sensors.count() as f64)),
             ("sample_rate_hertz", "The readings per second that the sensors in service take.", Some(sample_rate.sum())),
             ("serving_slots", "Slots that count towards a quorum.", report.map(|report| report.serving_count as f64)),
+            ("seal_copies", "The least number of copies of a seal on the stations that answer.", report.map(|report| report.copy_count as f64)),
             ("unsealed_readings", "Readings that no seal holds yet.", convert_count(report.and_then(|report| report.unsealed_readings))),
             ("uncertified_readings", "Readings without a certificate.", convert_count(report.and_then(|report| report.pending_readings))),
             ("skipped_samples", "Samples that sensors skipped since the stations started.", convert_count(report.and_then(|report| report.skipped_samples))),

@@ -123,10 +123,14 @@ impl<'a> Assessor<'a> {
         let get_median = |get_value: fn(&SlotStatus) -> Option<u64>| {
             find_median(serving.iter().map(|slot| get_value(slot))).flatten()
         };
+        let has_every_seal = |slot: &&SlotStatus| {
+            slot.is_disk_intact && slot.horizon_ms == 0 && slot.damaged_segments == 0
+        };
         let health = CellHealth {
             id: cell.0,
             stations: members.iter().map(get_name).collect(),
             serving_count: serving.len(),
+            copy_count: reported.iter().copied().filter(has_every_seal).count(),
             quorum_size: parameters.quorum.size(),
             unsealed_readings: get_median(|slot| Some(slot.unsealed_readings)),
             pending_readings: get_median(|slot| Some(slot.uncertified_readings)),
@@ -135,9 +139,12 @@ impl<'a> Assessor<'a> {
             last_seal_ms: get_median(|slot| slot.last_seal_ms),
         };
         let name = format!("cell-{}", cell.0);
+        let complete_count = serving.iter().filter(|slot| slot.horizon_ms == 0).count();
         if health.serving_count < health.quorum_size {
             self.health.add_problem(Cause::CellWithoutQuorum, &name);
-        } else if health.serving_count == health.quorum_size {
+        } else if complete_count < health.quorum_size {
+            self.health.add_problem(Cause::HistoryWithoutQuorum, &name);
+        } else if complete_count == health.quorum_size {
             self.health.add_problem(Cause::CellAtRisk, &name);
         }
         let seal_delay_ms = WITNESS_DELAY_MS + 2 * parameters.testimony_interval_ms;
@@ -304,6 +311,10 @@ impl<'a> Assessor<'a> {
             (
                 Cause::StationCatchingUp,
                 status.is_some() && !lacks_quorum && !slot.is_some_and(|slot| slot.is_caught_up),
+            ),
+            (
+                Cause::OldSealsMissing,
+                slot.is_some_and(|slot| slot.is_caught_up && slot.horizon_ms > 0),
             ),
             (
                 Cause::LinkSaturated,

@@ -133,6 +133,8 @@ pub struct CellHealth {
     /// Station names by slot.
     pub stations: Vec<String>,
     pub serving_count: usize,
+    /// The least number of copies of a seal: the members that answer, and lack no seal.
+    pub copy_count: usize,
     pub quorum_size: usize,
     pub unsealed_readings: Option<u64>,
     pub pending_readings: Option<u64>,
@@ -157,6 +159,7 @@ pub struct SilentSensor {
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
     CellWithoutQuorum,
+    HistoryWithoutQuorum,
     TimeUnconfirmed,
     SensorDeclaredByCell,
     CellAtRisk,
@@ -171,6 +174,7 @@ pub enum Cause {
     StationSlow,
     DiskDamaged,
     StationCatchingUp,
+    OldSealsMissing,
     ClockOffset,
     DiskLow,
     SealOverdue,
@@ -190,6 +194,7 @@ impl Cause {
     pub fn get_description(self) -> &'static str {
         match self {
             Self::CellWithoutQuorum => "Cells without a quorum",
+            Self::HistoryWithoutQuorum => "Cells without a quorum for their old readings",
             Self::TimeUnconfirmed => "Stations that await `pastnet confirm-time`",
             Self::SensorDeclaredByCell => "Sensors that their cell has declared cloned or opened",
             Self::CellAtRisk => "Cells that one more failure would stop",
@@ -206,6 +211,7 @@ impl Cause {
             Self::StationSlow => "Members with a round trip of over 2 s",
             Self::DiskDamaged => "Stations with a stale, empty or damaged disk",
             Self::StationCatchingUp => "Stations that are catching up",
+            Self::OldSealsMissing => "Stations that still copy their old seals",
             Self::ClockOffset => "Stations with a wrong clock",
             Self::DiskLow => "Stations with under 30 days of disk left",
             Self::SealOverdue => "Cells without a seal for three intervals",

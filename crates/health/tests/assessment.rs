@@ -254,3 +254,21 @@ fn one_report_with_a_valid_proof_calls_a_station_misbehaving() {
     ];
     assert_eq!(proofs.map(is_misbehaving), [true, false, false, false]);
 }
+
+#[test]
+fn member_without_its_old_seals_counts_as_a_lost_copy() {
+    use Cause::*;
+    for (refilling_count, causes) in [
+        (1, &[OldSealsMissing][..]),
+        (2, &[CellAtRisk, OldSealsMissing]),
+        (3, &[HistoryWithoutQuorum, OldSealsMissing]),
+    ] {
+        let health = assess_reports(|station, status| {
+            status.slots[0].horizon_ms = u64::from(station < refilling_count);
+            true
+        });
+        assert_eq!(Vec::from_iter(health.problems.into_keys()), causes);
+        assert_eq!(health.cells[0].serving_count, 7);
+        assert_eq!(health.cells[0].copy_count, 7 - usize::from(refilling_count));
+    }
+}

@@ -4,6 +4,7 @@
 
 mod cell;
 mod inheritance;
+mod refill;
 mod replacement;
 mod verdict;
 
@@ -15,6 +16,7 @@ use stateright::{Checker, HasDiscoveries, Model};
 
 pub use self::cell::{CellModel, Subject};
 pub use self::inheritance::{Author, InheritanceModel};
+pub use self::refill::RefillModel;
 pub use self::replacement::{Fence, ReplacementModel};
 pub use self::verdict::VerdictModel;
 
@@ -30,6 +32,7 @@ pub trait CheckedModel:
 
 impl CheckedModel for CellModel {}
 impl CheckedModel for InheritanceModel {}
+impl CheckedModel for RefillModel {}
 impl CheckedModel for ReplacementModel {}
 impl CheckedModel for VerdictModel {}
 

@@ -180,6 +180,8 @@ pub struct Heartbeat {
     pub clock: ClockSample,
     /// False while the sender knows that its disk is stale, empty or damaged.
     pub is_intact: bool,
+    /// The timestamp before which the sender still lacks seals, or 0.
+    pub horizon_ms: u64,
     /// The number of past and present members that the sender knows. A replacement that it lacks
     /// may void some of its data.
     pub tenure_count: usize,

@@ -26,6 +26,10 @@ pub struct Tuning {
     pub packing_age_ms: u64,
     /// A proposal up to this size is sent whole, and a larger one as an outline.
     pub max_whole_proposal_bytes: usize,
+    /// A stale disk copies the seals of this much recent time before it votes, and the others afterwards.
+    pub recent_history_ms: u64,
+    /// The least pause after each answer of a peer about the old seals. An answer has up to 32 KiB of a seal.
+    pub history_pause_ms: u64,
     /// The relay's spool may take this share of the space that the disk's other files leave.
     pub spool_disk_percent: u8,
     /// A further limit of the spool's size.
@@ -43,6 +47,8 @@ impl Default for Tuning {
             urgent_testimony_interval_ms: 1000,
             packing_age_ms: 80_000,
             max_whole_proposal_bytes: 8192,
+            recent_history_ms: 3_600_000,
+            history_pause_ms: 0,
             spool_disk_percent: 50,
             max_spool_bytes: None,
         }

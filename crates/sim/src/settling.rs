@@ -27,6 +27,11 @@ pub fn list_unsettled_conditions(
                 Rule::Liveness,
                 format!("{name} has not caught up in cell {}", slot.cell),
             ));
+        } else if slot.horizon_ms > 0 {
+            conditions.push((
+                Rule::Liveness,
+                format!("{name} lacks its old seals in cell {}", slot.cell),
+            ));
         } else if context.scenario.expect.is_sealed && certified_count > 0 {
             conditions.push((
                 Rule::Boundedness,

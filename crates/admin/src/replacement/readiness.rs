@@ -104,6 +104,15 @@ async fn find_obstacle(
             statuses.len()
         ));
     }
+    // A member without its old seals counts as a lost disk, and so does the successor.
+    let copy_count = (statuses.iter())
+        .filter(|(_, status)| status.horizon_ms == 0)
+        .count();
+    if copy_count < quorum_size {
+        return Some(format!(
+            "only {copy_count} other members have all old seals, and {quorum_size} must; `pastnet status` names those that still copy them"
+        ));
+    }
     let newest = registry
         .get_members(cell)?
         .iter()

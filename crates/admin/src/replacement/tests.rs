@@ -24,6 +24,8 @@ struct Network {
     /// The records that a quorum holds.
     published: RefCell<Registry>,
     dead_stations: RefCell<Vec<StationId>>,
+    /// The members that lack their old seals.
+    refilling_stations: RefCell<Vec<StationId>>,
     start: Instant,
 }
 
@@ -46,6 +48,7 @@ impl Network {
             published: RefCell::new(provisioned.registry.clone()),
             provisioned,
             dead_stations: RefCell::new(Vec::from_iter(dead_station)),
+            refilling_stations: RefCell::default(),
             start: Instant::now(),
         }
     }
@@ -144,6 +147,7 @@ impl OperatorEnvironment for Machine<'_> {
             cell: cell.0,
             is_caught_up: true,
             is_clock_confirmed: true,
+            horizon_ms: u64::from(self.network.refilling_stations.borrow().contains(&station)),
             ..SlotStatus::default()
         };
         Ok(match request {
@@ -264,4 +268,26 @@ async fn member_that_dies_during_the_wait_for_a_lease_prevents_the_revocation() 
     assert!(!network.published.borrow().is_station_revoked(StationId(0)));
     let error = result.unwrap_err().to_string();
     assert!(error.contains("only 4 other members serve"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_waits_until_a_quorum_of_other_members_has_the_old_seals() {
+    let network = Network::new(7, None);
+    network
+        .refilling_stations
+        .replace(vec![StationId(5), StationId(6)]);
+    let error = network
+        .replace_station(0, "station-0", 0)
+        .await
+        .unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("only 4 other members have all old seals"),
+        "{error}"
+    );
+    assert!(!network.published.borrow().is_station_revoked(StationId(0)));
+    // The loss of a member without its old seals costs no copy of them.
+    let successor = network.replace_station(0, "station-6", 0).await.unwrap();
+    network.assert_successors(&[successor], 1);
 }

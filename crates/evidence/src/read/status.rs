@@ -74,6 +74,8 @@ pub struct SlotStatus {
     pub is_caught_up: bool,
     /// False while the disk is known to be stale, empty or damaged.
     pub is_disk_intact: bool,
+    /// The Unix millisecond before which the disk still lacks seals after a refill, or 0.
+    pub horizon_ms: u64,
     /// True while a quorum's clocks agree with this station's.
     pub is_clock_confirmed: bool,
     /// True if round trips prove that most peers' clocks differ from this station's.

@@ -27,6 +27,7 @@ pub(crate) use self::series::admission::Admission;
 pub use self::series::compact::encode_compact_leaves;
 use self::series::forks::AlarmQueues;
 pub(crate) use self::series::forks::{PROOF_BITS, SuspectWindow};
+pub use self::series::horizon::Horizon;
 pub(crate) use self::series::inheritance::{EarlierSecret, InheritedState};
 pub(crate) use self::series::observations::Observation;
 pub(crate) use self::series::orphans::OrphanAction;
@@ -95,6 +96,7 @@ pub(crate) struct CellState {
     rules: Rules,
     secret: SlotSecret,
     inherited: InheritedState,
+    horizon: Horizon,
     /// The time of the rows being inserted. Each method of [`Ledger`] that can insert one sets it.
     arrival: Arrival,
     counters: Counters,
@@ -132,6 +134,7 @@ impl Ledger {
             rules,
             secret,
             inherited: InheritedState::default(),
+            horizon: Horizon::default(),
             arrival: Arrival::default(),
             counters: Counters::default(),
             quotas: Quotas::default(),

@@ -291,10 +291,11 @@ impl Notary {
                     self.send_heartbeat(context, slot, heartbeat.clock.echo.is_none());
                 }
                 let knows_tenures = heartbeat.tenure_count >= self.view.tenures.len();
-                let is_intact = heartbeat.is_intact && knows_tenures;
+                let horizon_ms =
+                    (heartbeat.is_intact && knows_tenures).then_some(heartbeat.horizon_ms);
                 let wait_ms = self.testifier.get_backlog_wait_ms(context.now.monotonic_ms);
                 let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
-                (self.sync).handle_heartbeat(io, is_intact, &heartbeat.inventory, wait_ms)?
+                (self.sync).handle_heartbeat(io, horizon_ms, &heartbeat.inventory, wait_ms)?
             }
             CellMessage::Testimony(testimony) => self.testifier.handle_testimony(io, testimony)?,
             CellMessage::Seal(SealMessage::Announce { id }) => {
@@ -325,7 +326,7 @@ impl Notary {
             .min(self.origins[1].get_next_timeout())
             .min(self.saver.get_next_timeout())
             .min(self.testifier.get_next_timeout())
-            .min(self.sync.catch_up.rebuild.get_next_timeout())
+            .min(self.sync.get_next_timeout())
     }
 
     pub fn handle_timeout(&mut self, context: &Context<'_>) -> Result<()> {
@@ -407,7 +408,7 @@ impl Notary {
         for (id, sealed_count) in std::mem::take(&mut self.actions.stored_seals) {
             let io = &SlotIo::new(context, &mut self.store, &mut self.actions);
             self.sealer.handle_stored_seal(io, &id, sealed_count);
-            self.sync.segments.set.handle_stored_segment(&id);
+            self.sync.handle_stored_segment(&id);
             self.inherited_secrets.handle_stored_seal(&id);
         }
         let commit_delay_ms = self.actions.commit_delay_ms.take();
@@ -457,6 +458,7 @@ impl Notary {
             slot: self.membership.slot.0,
             is_caught_up: self.is_caught_up(),
             is_disk_intact: !self.store.is_stale(),
+            horizon_ms: self.store.get_horizon_ms(),
             is_clock_confirmed: context.is_clock_confirmed,
             commits: self.store.commit_count(),
             stored_blocks: counters.stored_blocks,
@@ -488,6 +490,7 @@ impl Notary {
             clock: (self.clock).create_sample(slot, context.now, context.is_clock_plausible),
             // At most one member may refill while another is retiring.
             is_intact: !self.store.is_stale() && !self.store.fence.was_lifted(),
+            horizon_ms: self.store.get_horizon_ms(),
             tenure_count: self.view.tenures.len(),
             needs_reply,
             registry_digest: self.registry_digest,

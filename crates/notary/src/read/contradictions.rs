@@ -58,6 +58,8 @@ fn find_nearest_timestamp(
     range: SensorRange,
     mut span: Range<u64>,
 ) -> io::Result<Option<u64>> {
+    // Otherwise one forged block would fail every recent read of the sensor during a refill.
+    span.start = span.start.max(store.get_horizon_ms());
     let mut scan = store.segments().begin_scan(SEARCH_BUDGET_BYTES)?;
     while !span.is_empty() && !scan.is_exhausted() {
         let step_ms = SEARCH_STEP_MS.min(span.end - span.start);

@@ -66,7 +66,7 @@ pub fn store_certificates(io: &mut SlotIo<'_>, excerpts: Vec<Excerpt>) -> Result
 /// Returns a leaf of the readings that `evidence_list` certifies with an earlier time than any
 /// certificate or seal that this notary holds. After `witness_retention` no seal can take a
 /// certificate out of the log, so the earlier time must also change the timeliness.
-/// A stale disk restores whatever a seal would not have pruned, since it may have listed that.
+/// A refilling disk restores whatever a seal would not have pruned, since it may have listed that.
 fn find_new_certificates(
     SlotIo { context, store, .. }: &SlotIo<'_>,
     sensor: SensorId,
@@ -88,14 +88,14 @@ fn find_new_certificates(
             row.add_testimony(scope.slot, times_s, is_trusted);
         }
     }
-    let is_stale = store.is_stale();
+    let is_refilling = store.is_refilling();
     let get_time = |row: &Row| {
         let time = row.get_receive_time(context.quorum())?;
-        (time.trusted_s.filter(|_| !is_stale)).or(Some(time.signed_s))
+        (time.trusted_s.filter(|_| !is_refilling)).or(Some(time.signed_s))
     };
     let is_better = |reading: &ReadingRef<'_>, received_s: u32, held_s: u32| {
         let classify = |time_s| series.classify_time(*reading, time_s);
-        match reading.timestamp_ms < context.get_expiry_ms() && !is_stale {
+        match reading.timestamp_ms < context.get_expiry_ms() && !is_refilling {
             true => classify(received_s) < classify(held_s) && received_s < held_s,
             false => received_s < held_s,
         }

@@ -74,6 +74,10 @@ impl Fence {
         self.lifted_stations == self.retiring_stations
     }
 
+    pub fn has_retiring_station(&self) -> bool {
+        !self.retiring_stations.is_empty()
+    }
+
     pub fn is_lifted_for(&self, station: StationId) -> bool {
         self.lifted_stations.contains(&station)
     }

@@ -9,6 +9,7 @@ use pastnet_storage::FileSystem;
 use pastnet_storage::key_files::get_slot_file_name;
 
 use super::derive_key_proofs;
+use super::sealed_key_proofs::get_search_start_ms;
 use crate::Result;
 use crate::context::SlotIo;
 use crate::ledger::{EarlierSecret, InheritedState, Ledger};
@@ -24,6 +25,8 @@ pub struct InheritedSecrets {
     tenure: Option<Tenure>,
     /// True if the seals may hold key proofs that the last search did not find.
     has_new_seals: bool,
+    /// The horizon at the last search.
+    horizon_ms: u64,
     /// The earliest monotonic time of the next search.
     search_ms: u64,
 }
@@ -57,6 +60,7 @@ impl InheritedSecrets {
             keys: station.keys.file_system.clone(),
             tenure: tenure.inheritance.map(|_| tenure.clone()),
             has_new_seals: true,
+            horizon_ms: 0,
             search_ms: 0,
         })
     }
@@ -77,7 +81,8 @@ impl InheritedSecrets {
     }
 
     pub fn handle_stored_seal(&mut self, id: &SegmentId) {
-        self.has_new_seals |= (self.tenure.as_ref()).is_some_and(|it| id.first_ms < it.since_ms);
+        self.has_new_seals |= id.last_ms >= self.horizon_ms
+            && (self.tenure.as_ref()).is_some_and(|it| id.first_ms < it.since_ms);
     }
 
     /// Erases the secrets once each reading in their range would be late. Until then it takes the key
@@ -88,6 +93,8 @@ impl InheritedSecrets {
             return Ok(());
         };
         let terms = tenure.inheritance.unwrap_or_default();
+        self.has_new_seals |=
+            self.horizon_ms > get_search_start_ms(io).max(io.store.get_horizon_ms());
         if context.now.wall_ms.saturating_sub(terms.until_ms) > context.registry.get_max_delay_ms()
         {
             io.store.ledger_mut().erase_inherited_secrets();
@@ -103,7 +110,7 @@ impl InheritedSecrets {
             }
             self.tenure = None;
         } else if self.has_new_seals && context.now.monotonic_ms >= self.search_ms {
-            self.has_new_seals = false;
+            (self.has_new_seals, self.horizon_ms) = (false, io.store.get_horizon_ms());
             self.search_ms = context.now.monotonic_ms + SEARCH_INTERVAL_MS;
             for inherited in context.registry.list_inherited_secrets(cell, tenure) {
                 let (generation, start_ms) =

@@ -59,6 +59,8 @@ pub fn list_statements(io: &SlotIo<'_>, query: &StatementQuery) -> io::Result<Re
     Ok(Response::Statements {
         statements,
         has_more: !signed.is_empty(),
-        is_final: io.context.is_caught_up && registry.is_station_retiring(query.cell, query.signer),
+        is_final: io.context.is_caught_up
+            && !io.store.is_refilling()
+            && registry.is_station_retiring(query.cell, query.signer),
     })
 }

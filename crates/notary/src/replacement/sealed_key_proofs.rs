@@ -28,6 +28,12 @@ struct Succession {
     since_ms: u64,
 }
 
+/// Returns the earliest timestamp of the seals that [`derive_key_proofs`] searches.
+pub(super) fn get_search_start_ms(io: &SlotIo<'_>) -> u64 {
+    let span_ms = SEARCHED_INTERVALS.saturating_mul(io.context.parameters().seal_interval_ms);
+    (io.store.last_seal()).map_or(0, |seal| seal.id.last_ms.saturating_sub(span_ms))
+}
+
 /// Returns the proofs that the recent seals give for the messages of `sensors` with the keys of `station`.
 pub fn derive_key_proofs(
     io: &SlotIo<'_>,
@@ -40,8 +46,8 @@ pub fn derive_key_proofs(
     else {
         return Ok(Vec::new());
     };
-    let span_ms = SEARCHED_INTERVALS.saturating_mul(context.parameters().seal_interval_ms);
-    let from_ms = last_seal.id.last_ms.saturating_sub(span_ms);
+    // A file from before the horizon may be unverified.
+    let from_ms = get_search_start_ms(io).max(io.store.get_horizon_ms());
     let mut ids = segments.list(from_ms, u64::MAX, None, usize::MAX)?;
     ids.retain(|id| id.is_signed);
     // Every stored seal existed by then. The timestamps correct a clock that was behind.

@@ -8,7 +8,7 @@ use pastnet_protocol::{MAX_PAYLOAD_BYTES, Quorum, ReadingRef};
 use pastnet_storage::{Leaves, MAX_LEAF_BYTES, MAX_LEAF_READINGS, MAX_SEGMENT_LEAVES, Segment};
 
 use super::schedule::get_turn_ms;
-use crate::context::{Context, SlotIo};
+use crate::context::SlotIo;
 use crate::ledger::{Ledger, Row, Series, flag};
 use crate::read::MAX_REQUESTED_RANGES;
 
@@ -57,11 +57,14 @@ pub fn list_unsealable(io: &SlotIo<'_>, to_ms: u64) -> Vec<(SensorRange, u32)> {
 /// Returns a function that gives the `received_at` of the certified readings that have all the testimony
 /// that they are likely to get: that of every live slot, or what arrives within `delay_ms`. Sealing
 /// sooner is safe, but testimony that lowers a `received_at` makes a reading need a second seal.
-fn create_selector(context: &Context<'_>, delay_ms: u64) -> impl Fn(&Series, &Row) -> Option<u32> {
+fn create_selector(io: &SlotIo<'_>, delay_ms: u64) -> impl Fn(&Series, &Row) -> Option<u32> {
+    let context = io.context;
     let aged_until_s = (context.now.wall_ms.saturating_sub(delay_ms) / 1000) as u32;
     // Signers may already be in the next key period.
     let period = get_key_period(context.now.wall_ms + get_turn_ms(context.parameters()));
-    let earliest_ms = context.registry.get_earliest_timestamp_ms(period);
+    // The peers may have sealed a reading from before the horizon, and would refuse it.
+    let earliest_ms =
+        (context.registry.get_earliest_timestamp_ms(period)).max(io.store.get_horizon_ms());
     let (quorum, live_slots) = (context.quorum(), context.live_slots);
     move |series, row| {
         get_new_seal_time(series, row, quorum, earliest_ms).filter(|received_s| {
@@ -73,14 +76,14 @@ fn create_selector(context: &Context<'_>, delay_ms: u64) -> impl Fn(&Series, &Ro
 /// Returns the leaves of the readings that [`create_selector`] selects.
 pub(super) fn select_leaves(io: &SlotIo<'_>, delay_ms: u64) -> impl Leaves {
     (io.store.ledger().list_series().iter()).filter_map(move |series| {
-        let select = create_selector(io.context, delay_ms);
+        let select = create_selector(io, delay_ms);
         (series.view_all_rows()).encode_leaf(|row| select(series, row))
     })
 }
 
 /// Counts the readings that [`create_selector`] selects, and those with a `received_at` before `cutoff_ms`.
 pub(super) fn count_readings(io: &SlotIo<'_>, delay_ms: u64, cutoff_ms: u64) -> (usize, usize) {
-    let select = create_selector(io.context, delay_ms);
+    let select = create_selector(io, delay_ms);
     let (mut reading_count, mut early_count) = (0, 0);
     for series in io.store.ledger().list_series() {
         let view = series.view_all_rows();

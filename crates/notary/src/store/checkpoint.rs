@@ -126,6 +126,7 @@ pub fn write_checkpoint(io: &mut SlotIo<'_>) -> Result<()> {
     if let Some(seal) = store.last_seal {
         store.record_last_seal(seal);
     }
+    store.append_record(&LogRecord::Horizon(store.ledger.horizon().clone()));
     let snapshot = store.ledger.change_log().clone();
     store.append_record(&LogRecord::ChangeLog(snapshot.into()));
     store.log.remove_files_before(file_number)?;

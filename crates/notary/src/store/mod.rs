@@ -6,6 +6,7 @@ mod compression;
 mod evidence;
 mod evidence_table;
 mod incomplete_seals;
+pub mod rebuild;
 mod record;
 pub mod replay;
 pub mod seals;
@@ -25,7 +26,7 @@ pub use self::record::{LogRecord, push_stored_block};
 use self::seals::StoredSeal;
 use crate::Result;
 use crate::context::Membership;
-use crate::ledger::{Ledger, Rules};
+use crate::ledger::{Horizon, Ledger, Rules};
 use crate::marks::{MarkStore, skip_lost_sequences};
 use crate::replacement::{Fence, KeyProofFile, RecentStatements, VoidedProofFile, VoidedProofs};
 use crate::station::Station;
@@ -185,8 +186,8 @@ impl Store {
     /// Checks the next segment, and compares the next directory with the catalog.
     pub fn scrub_segments(&mut self) -> std::io::Result<()> {
         self.segments.scrub_next()?;
-        // On a stale disk only `Rebuild` adds a file to the catalog, after verifying it.
-        if !self.is_stale {
+        // During a refill only `Rebuild` adds a file to the catalog, after verifying it.
+        if !self.is_refilling() {
             self.segments.audit_next_partition()?;
         }
         Ok(())
@@ -251,6 +252,27 @@ impl Store {
     /// Returns true while the disk is known to lack something that it once held.
     pub fn is_stale(&self) -> bool {
         self.is_stale
+    }
+
+    /// Returns true while the disk is stale or lacks its old seals.
+    pub fn is_refilling(&self) -> bool {
+        self.is_stale || self.get_horizon_ms() > 0
+    }
+
+    /// Returns the timestamp before which the disk may lack seals, or 0.
+    pub fn get_horizon_ms(&self) -> u64 {
+        self.ledger.horizon().from_ms
+    }
+
+    /// The next checkpoint logs `horizon`.
+    pub fn set_horizon(&mut self, horizon: Horizon) {
+        self.segments.set_horizon_ms(horizon.from_ms);
+        self.ledger.set_horizon(horizon);
+    }
+
+    /// Returns true if `excerpt` is valid, with enough signatures that count.
+    pub fn verify_excerpt(&mut self, registry: &Registry, excerpt: &Excerpt) -> bool {
+        excerpt.verify(registry, &mut self.verifier).is_ok()
     }
 
     /// Records durably that the disk lost data, so that a restart cannot forget it.

@@ -5,7 +5,7 @@ use pastnet_evidence::read::ChangeCursor;
 use pastnet_protocol::{SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{ChangeLog, ClosedRange, Observation, Row, Rules, Source};
+use crate::ledger::{ChangeLog, ClosedRange, Horizon, Observation, Row, Rules, Source};
 use crate::message::{Block, Evidence, EvidenceId};
 use crate::packed::push_item;
 
@@ -59,6 +59,8 @@ pub enum LogRecord<'a> {
     ChangeMark(ChangeCursor),
     /// The checkpoint of the change log, which follows that of the rows.
     ChangeLog(Box<ChangeLog>),
+    /// The checkpoint of the horizon, which follows that of the closed ranges.
+    Horizon(Horizon),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -111,7 +113,7 @@ impl<'a> LogRecord<'a> {
     fn get_version(&self) -> u8 {
         match self {
             Self::SealedRuns(..) | Self::Observation(_) => EXTENDED_RECORD_VERSION,
-            Self::ChangeMark(_) | Self::ChangeLog(_) => CHANGE_RECORD_VERSION,
+            Self::ChangeMark(_) | Self::ChangeLog(_) | Self::Horizon(_) => CHANGE_RECORD_VERSION,
             _ => LOG_RECORD_VERSION,
         }
     }

@@ -55,6 +55,10 @@ pub fn restore_state(
     leaves.retain(|leaf| !holds_certificates(io.store, leaf));
     let seal_ids = Vec::new();
     (io.store).record_voided_proofs(VoidedProofs { seal_ids, leaves })?;
+    // A disk without its old seals has lost more than the voided proofs.
+    if io.store.is_stale && io.store.get_horizon_ms() > 0 {
+        io.store.mark_stale()?;
+    }
     restore_key_proofs(io)?;
     if resets_closed_ranges {
         checkpoint::write_checkpoint(io)?;
@@ -137,6 +141,7 @@ fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location)
         LogRecord::Observation(observation) => _ = ledger.record_observation(observation),
         LogRecord::ChangeMark(mark) => ledger.restore_change_mark(mark),
         LogRecord::ChangeLog(snapshot) => ledger.restore_change_log(*snapshot),
+        LogRecord::Horizon(horizon) => io.store.set_horizon(horizon),
         LogRecord::Seal(bytes) => match decode_value(bytes) {
             Some(SealRecord::Storing(id)) => {
                 io.store.logged_seal_count += 1;

@@ -22,10 +22,6 @@ use crate::read::attach_testimony;
 
 /// The decoding budget of [`prune_redundant_certificates`]: about ten full segments.
 const SCAN_BUDGET_BYTES: usize = 64 << 20;
-/// A rebuild step ends after this many segments or readings, and other input is served until the next.
-const REBUILD_STEP_SEGMENTS: usize = 256;
-const REBUILD_STEP_READINGS: u32 = 300_000;
-const REBUILD_PAUSE_MS: u64 = 10;
 
 /// A seal, and the Unix time at which this notary stored it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -83,7 +79,7 @@ pub fn filter_signatures(
 }
 
 /// Returns the segment in `bytes`, if it is the seal `id` and has enough signatures.
-fn verify_seal(io: &mut SlotIo<'_>, id: SegmentId, bytes: &[u8]) -> Option<Segment> {
+pub(super) fn verify_seal(io: &mut SlotIo<'_>, id: SegmentId, bytes: &[u8]) -> Option<Segment> {
     let reader = SegmentReader::from_bytes(bytes).ok()?;
     let statement = reader.statement();
     if reader.id() != id || statement.cell != io.context.membership.cell {
@@ -120,8 +116,9 @@ pub fn restore_seal(io: &mut SlotIo<'_>, id: SegmentId, bytes: &[u8]) -> Result<
 /// Durably stores a valid seal. Prunes the certificates that it replaces, and returns their number.
 pub fn store_seal(io: &mut SlotIo<'_>, segment: &Segment) -> Result<usize> {
     let (id, store) = (segment.id(), &mut *io.store);
-    // A stale disk is rebuilt from all its segments after a restart.
-    if !store.is_stale {
+    let is_old = id.last_ms < store.get_horizon_ms();
+    // After a restart `Rebuild` applies all segments of a stale disk, and those before the horizon.
+    if !store.is_stale && !is_old {
         store.append_record(&LogRecord::Seal(&encode_value(&SealRecord::Storing(id))));
         store.commit()?;
         store.logged_seal_count += 1;
@@ -129,7 +126,8 @@ pub fn store_seal(io: &mut SlotIo<'_>, segment: &Segment) -> Result<usize> {
     store.save_key_proofs()?;
     let attached = attach_testimony(io, segment);
     (io.store.segments).insert(attached.as_ref().unwrap_or(segment))?;
-    if id.is_signed {
+    let is_superseded = (io.store.last_seal).is_some_and(|last| last.id.last_ms >= id.last_ms);
+    if id.is_signed && !(is_old && is_superseded) {
         io.store.segments.add_recent_seal(&id)?;
         let stored_ms = io.context.now.wall_ms;
         io.store.record_last_seal(StoredSeal { id, stored_ms });
@@ -179,7 +177,7 @@ pub(super) fn log_uncertified_seals(io: &mut SlotIo<'_>) -> Result<()> {
 }
 
 /// Prunes from memory what the `leaves` of a stored seal replace. Returns the number of certificates.
-fn apply_leaves(io: &mut SlotIo<'_>, is_certified: bool, leaves: impl Leaves) -> usize {
+pub(super) fn apply_leaves(io: &mut SlotIo<'_>, is_certified: bool, leaves: impl Leaves) -> usize {
     let (registry, ledger) = (io.context.registry, &mut io.store.ledger);
     let is_declared = |tenure: &&Tenure| registry.get_capture_period(tenure.station).is_some();
     let tenures = registry.list_tenures(io.context.membership.cell);
@@ -230,63 +228,4 @@ pub fn prune_redundant_certificates(io: &mut SlotIo<'_>) -> Result<()> {
         checkpoint::compact_log(io, pruned_count)?;
     }
     Ok(())
-}
-
-/// Applies every stored seal, which is needed when the log lost data. A file that this station
-/// has not stored, such as a copy from the archive, is verified first.
-#[derive(Default)]
-pub struct Rebuild {
-    cursor: Option<SegmentId>,
-    is_complete: bool,
-    /// The monotonic time of the next step, once the first has been done.
-    next_step_ms: Option<u64>,
-}
-
-impl Rebuild {
-    pub fn is_complete(&self) -> bool {
-        self.is_complete
-    }
-
-    pub fn get_next_timeout(&self) -> u64 {
-        self.next_step_ms.unwrap_or(u64::MAX)
-    }
-
-    /// Does one step if it is due.
-    pub fn advance(&mut self, io: &mut SlotIo<'_>) -> Result<()> {
-        let now_ms = io.context.now.monotonic_ms;
-        if self.next_step_ms > Some(now_ms) {
-            return Ok(());
-        }
-        let ids = (io.store.segments).list(0, u64::MAX, self.cursor, REBUILD_STEP_SEGMENTS)?;
-        let (mut reading_count, mut verified_ids) = (0, Vec::new());
-        self.is_complete = ids.len() < REBUILD_STEP_SEGMENTS;
-        for id in ids {
-            if reading_count >= REBUILD_STEP_READINGS {
-                self.is_complete = false;
-                break;
-            }
-            self.cursor = Some(id);
-            // A recovery writes the catalog of a new station, before any file was verified.
-            if io.store.segments.is_in_catalog(&id)?
-                && (io.store.has_served() || !io.store.segments.contains(&id)?)
-            {
-                reading_count += apply_stored_seal(io, &id)?;
-                continue;
-            }
-            let bytes = (io.store.segments.read_verified_bytes(&id)).unwrap_or_default();
-            let Some(segment) = verify_seal(io, id, &bytes) else {
-                io.store.segments.quarantine(&id)?;
-                continue;
-            };
-            // The file is replaced unless it is this notary's own encoding, whose index is correct.
-            match segment.to_bytes() == bytes {
-                true => verified_ids.push(id),
-                false => io.store.segments.insert(&segment)?,
-            }
-            apply_leaves(io, id.is_signed, segment.list_leaves());
-            reading_count += segment.reading_count();
-        }
-        self.next_step_ms = (!self.is_complete).then_some(now_ms + REBUILD_PAUSE_MS);
-        Ok(io.store.segments.add_to_catalog(&verified_ids)?)
-    }
 }

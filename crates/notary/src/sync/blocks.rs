@@ -63,7 +63,10 @@ fn store_blocks<'a>(
     purpose: Purpose,
 ) -> u64 {
     let (slot, arrival) = (io.context.sender, io.context.get_arrival());
-    let is_stale = io.store.is_stale();
+    let is_stale = match purpose {
+        Purpose::CatchUp => io.store.is_refilling(),
+        _ => io.store.is_stale(),
+    };
     let max_per_index = match purpose {
         Purpose::CatchUp => io.context.membership.slot_count(),
         _ => usize::from(io.context.quorum().k) + 1,
@@ -314,7 +317,7 @@ impl BlockSet {
         // Blocks after `cutoff_ms` may be in flight, so that their digests would differ.
         let cutoff_ms = wall_ms.saturating_sub(age_ms + context.get_transit_ms());
         let vouched_ms = (io.store.ledger().get_last_vouched_ms()).min(self.replayed_vouch_ms)
-            * u64::from(!io.store.is_stale());
+            * u64::from(!io.store.is_refilling());
         let margin_ms = context.parameters().clock_tolerance_ms + context.get_transit_ms();
         let from_ms = vouched_ms.saturating_sub(margin_ms).min(cutoff_ms);
         let recent_ms = recent_ms.clamp(from_ms, cutoff_ms);
@@ -394,7 +397,10 @@ impl ItemSet for BlockSet {
                     || own_id == id
                     || view.is_block_redundant(row.reading(), io.context.quorum()))
         });
-        Ok(!is_held && (io.store.is_stale() || !series.is_closed(id.index) || !rows.is_empty()))
+        Ok(
+            !is_held
+                && (io.store.is_refilling() || !series.is_closed(id.index) || !rows.is_empty()),
+        )
     }
 
     /// Returns every block with the reading, whose witnesses may have been dropped since.

@@ -4,10 +4,13 @@
 use pastnet_evidence::{Recovery, SlotId, SlotSet};
 use pastnet_protocol::MAX_SLOTS;
 
+use super::floors::FloorSet;
+use super::history::choose_first_horizon_ms;
 use crate::Result;
 use crate::context::SlotIo;
+use crate::ledger::Horizon;
 use crate::replacement::Restoration;
-use crate::store::seals::Rebuild;
+use crate::store::rebuild::Rebuild;
 use crate::store::{Store, checkpoint};
 
 /// How long a notary that has enough peers waits for the others, which may hold a vouch that it lost.
@@ -20,6 +23,7 @@ pub enum Stage {
     Testimony,
     Certificates,
     Blocks,
+    Floors,
     Segments,
     /// With the number of signers whose pass has started.
     Statements(usize),
@@ -29,7 +33,8 @@ pub enum Stage {
 #[derive(Clone, Copy, Default)]
 pub struct PeerCopy {
     pub stage: Stage,
-    pub is_intact: bool,
+    /// The peer's horizon, or `None` while its disk is stale.
+    horizon_ms: Option<u64>,
     /// The monotonic time at which the first stage began, or 0 for the start of the catch-up.
     pub started_ms: u64,
 }
@@ -56,21 +61,60 @@ impl CatchUp {
         !store.is_stale() || self.rebuild.is_complete()
     }
 
+    /// Chooses the seals that the stale disk copies before it votes.
+    pub fn begin_refill(&mut self, io: &mut SlotIo<'_>) {
+        // A disk that only lost voided proofs may need fewer peers than its old seals would, and only a
+        // stale one stores the signatures of a retiring member.
+        let needs_all_seals = io.store.get_only_loss().is_some() || io.store.fence.was_lifted();
+        let from_ms = choose_first_horizon_ms(io.context) * u64::from(!needs_all_seals);
+        io.store.set_horizon(Horizon {
+            from_ms,
+            floors: Vec::new(),
+            is_first_refill: from_ms > 0 && !io.store.has_served(),
+        });
+        self.rebuild = Rebuild::new(from_ms..u64::MAX);
+        (self.copies, self.complete_slots) = Default::default();
+    }
+
     /// Records what a heartbeat says about the disk of `slot`. What was copied while the peer was
-    /// stale may be incomplete, so its recovery restarts the copy.
-    pub fn set_intact(&mut self, slot: SlotId, is_intact: bool, now_ms: u64) {
-        let copy = &mut self.copies[slot];
-        if !std::mem::replace(&mut copy.is_intact, is_intact) && is_intact {
-            (copy.stage, copy.started_ms) = (Stage::Testimony, now_ms);
-            self.complete_slots.remove(slot);
+    /// refilling may be incomplete, so its recovery restarts the copy.
+    pub fn set_peer_horizon(&mut self, io: &SlotIo<'_>, slot: SlotId, horizon_ms: Option<u64>) {
+        let list_coverage = |catch_up: &Self| {
+            [io.store.get_horizon_ms(), 0].map(|from_ms| catch_up.holds_seals(slot, from_ms))
+        };
+        let previous = list_coverage(self);
+        self.copies[slot].horizon_ms = horizon_ms;
+        if list_coverage(self) > previous {
+            self.restart_copy(slot, io.context.now.monotonic_ms);
         }
     }
 
-    /// Ends the catch-up if enough peers are complete. `lossy_slots` list segments that nobody has delivered.
+    pub fn restart_copy(&mut self, slot: SlotId, now_ms: u64) {
+        let copy = &mut self.copies[slot];
+        (copy.stage, copy.started_ms) = (Stage::Testimony, now_ms);
+        self.complete_slots.remove(slot);
+    }
+
+    /// Returns true if the disk of `slot` is intact and has its seals from `from_ms` on.
+    fn holds_seals(&self, slot: SlotId, from_ms: u64) -> bool {
+        (self.copies[slot].horizon_ms).is_some_and(|horizon_ms| horizon_ms <= from_ms)
+    }
+
+    /// Returns true if the old seals of `copied_slots` are all that this disk must hold.
+    pub fn has_enough_history(&self, io: &SlotIo<'_>, copied_slots: SlotSet) -> bool {
+        let complete_slots = (copied_slots.iter()).filter(|slot| self.holds_seals(*slot, 0));
+        complete_slots.count() >= io.context.quorum().size()
+            || (io.store.ledger().horizon().is_first_refill
+                && find_copied_survivors(io, copied_slots).is_some())
+    }
+
+    /// Ends the catch-up if enough peers are complete. `lossy_slots` list segments that nobody has delivered,
+    /// or floors that nobody has proved.
     pub fn finish_if_sufficient(
         &mut self,
         io: &mut SlotIo<'_>,
         lossy_slots: SlotSet,
+        floors: &FloorSet,
     ) -> Result<()> {
         let (membership, now_ms) = (io.context.membership, io.context.now.monotonic_ms);
         if !self.is_rebuilt(io.store) || !self.has_enough_copies(io, lossy_slots) {
@@ -85,6 +129,15 @@ impl CatchUp {
             return Ok(());
         }
         if io.store.is_stale() {
+            let mut horizon = io.store.ledger().horizon().clone();
+            if horizon.from_ms > 0 {
+                let survivors = find_copied_survivors(io, self.complete_slots);
+                let survivors = survivors
+                    .filter(|_| horizon.is_first_refill)
+                    .unwrap_or_default();
+                horizon.floors = floors.list_floors(io.store, survivors);
+                io.store.set_horizon(horizon);
+            }
             // `write_checkpoint` removes damaged log files, which would mark the disk stale at every start.
             checkpoint::write_checkpoint(io)?;
         }
@@ -95,6 +148,7 @@ impl CatchUp {
             slot = membership.slot.0,
             duration_ms = now_ms - self.started_ms,
             received_bytes = self.received_bytes,
+            horizon_ms = io.store.get_horizon_ms(),
             "caught up"
         );
         Ok(())
@@ -110,7 +164,7 @@ impl CatchUp {
         } else if !io.store.is_stale() {
             return true;
         }
-        let is_intact = |slot: &SlotId| self.copies[*slot].is_intact;
+        let is_intact = |slot: &SlotId| self.holds_seals(*slot, io.store.get_horizon_ms());
         let intact_slots = (self.complete_slots - lossy_slots).iter().filter(is_intact);
         if fence.was_lifted() {
             // A member that has lifted its fence does not count as intact, so no second one does.
@@ -119,18 +173,26 @@ impl CatchUp {
             let peer_count = membership.list_peer_slots().filter(is_staying).count();
             return intact_slots.filter(is_staying).count() >= peer_count.max(quorum_size);
         }
-        let is_joining = |recovery: &&Recovery| {
-            !io.store.has_served()
-                && (recovery.changes.iter())
-                    .any(|change| change.station == membership.get_own_station())
-        };
-        let copied_slots = self.complete_slots.with(membership.slot);
-        let is_copied = |station| {
-            (membership.find_slot(station)).is_none_or(|slot| copied_slots.contains(slot))
-        };
         intact_slots.count() >= quorum_size
-            || (registry.list_recoveries(membership.cell).filter(is_joining))
-                .any(|recovery| recovery.survivors.iter().copied().all(is_copied))
+            || (!io.store.has_served() && find_copied_survivors(io, self.complete_slots).is_some())
             || self.restoration.is_complete(io.store)
     }
+}
+
+/// Returns the survivors of a recovery that made this station a member, if `copied_slots` are `q - 1`
+/// and include them all.
+fn find_copied_survivors(io: &SlotIo<'_>, copied_slots: SlotSet) -> Option<SlotSet> {
+    let (membership, registry) = (&io.context.membership, io.context.registry);
+    let is_joining = |recovery: &&Recovery| {
+        (recovery.changes.iter()).any(|change| change.station == membership.get_own_station())
+    };
+    let list_survivors = |recovery: &Recovery| {
+        let stations = recovery.survivors.iter();
+        SlotSet::from_iter(stations.filter_map(|station| membership.find_slot(*station)))
+    };
+    let copied_slots = copied_slots.with(membership.slot);
+    let recoveries = registry.list_recoveries(membership.cell).filter(is_joining);
+    (recoveries.map(list_survivors))
+        .find(|survivors| (*survivors - copied_slots).is_empty())
+        .filter(|_| copied_slots.len() >= io.context.quorum().size())
 }

@@ -25,6 +25,8 @@ pub enum SetKind {
     Statements,
     Windows,
     Records,
+    Floors,
+    History,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,7 +66,8 @@ pub enum SyncBody {
 
 impl SyncMessage {
     pub(crate) fn get_class(&self) -> TrafficClass {
-        match self.is_long_answer() && self.set != SetKind::Testimony {
+        let is_old_seal = self.set == SetKind::History && matches!(self.body, SyncBody::Items(_));
+        match is_old_seal || (self.is_long_answer() && self.set != SetKind::Testimony) {
             true => TrafficClass::Bulk,
             false => TrafficClass::Repair,
         }

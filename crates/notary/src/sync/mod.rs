@@ -4,6 +4,8 @@
 
 mod blocks;
 mod catch_up;
+mod floors;
+mod history;
 mod message;
 mod reconciler;
 mod records;
@@ -20,6 +22,8 @@ use pastnet_protocol::TrafficClass;
 pub use self::blocks::encode_blocks;
 use self::blocks::{BlockSet, ReadingSet, WindowSet};
 use self::catch_up::{CatchUp, Stage};
+use self::floors::FloorSet;
+use self::history::HistoryCopy;
 pub use self::message::{SetKind, SyncBody, SyncMessage};
 pub(crate) use self::reconciler::SyncIo;
 use self::reconciler::{Peer, Reconciler, get_slot};
@@ -35,6 +39,8 @@ use crate::testimony::Missing;
 
 /// How long an announced seal may take to complete locally, besides the transit of its signatures.
 const ANNOUNCEMENT_DELAY_MS: u64 = 1000;
+/// The maintenance runs between two requests for the floors that a peer has not proved.
+const FLOOR_RETRY_RUNS: usize = 10;
 
 impl SyncIo for SlotIo<'_> {
     fn get_now_ms(&self) -> u64 {
@@ -68,6 +74,8 @@ pub struct Synchronizer {
     pub testimony: Reconciler<TestimonySet>,
     certificates: Reconciler<CertificateSet>,
     blocks: Reconciler<BlockSet>,
+    floors: Reconciler<FloorSet>,
+    history: HistoryCopy,
     pub segments: Reconciler<SegmentSet>,
     statements: Reconciler<StatementSet>,
     windows: Reconciler<WindowSet>,
@@ -83,17 +91,25 @@ pub struct Synchronizer {
 
 impl Synchronizer {
     /// Begins the catch-up of the store, whose log has been replayed.
-    pub fn start(&mut self, io: &SlotIo<'_>) {
+    pub fn start(&mut self, io: &mut SlotIo<'_>) {
         (self.catch_up.started_ms, self.was_stale) = (io.get_now_ms(), io.store.is_stale());
+        if self.was_stale {
+            self.catch_up.begin_refill(io);
+        }
         self.blocks.set.replayed_vouch_ms = io.store.ledger().get_last_vouched_ms();
         self.testimony.set.start_announcements(io);
         self.readings.start_backfill(io);
     }
 
+    pub fn get_next_timeout(&self) -> u64 {
+        (self.catch_up.rebuild.get_next_timeout()).min(self.history.get_next_timeout())
+    }
+
+    /// `horizon_ms` is `None` unless the sender's disk is intact.
     pub fn handle_heartbeat(
         &mut self,
         io: &mut SlotIo<'_>,
-        is_intact: bool,
+        horizon_ms: Option<u64>,
         inventory: &Inventory,
         wait_ms: u64,
     ) -> Result<()> {
@@ -101,9 +117,13 @@ impl Synchronizer {
         // A peer with a new `incarnation` has dropped the requests that arrived while it was closed.
         if self.testimony.set.followers[slot].incarnation != Some(inventory.incarnation) {
             self.handle_unreachable(slot);
+            // It may also have lost and refilled its disk unnoticed.
+            if self.catch_up.is_complete {
+                self.catch_up.restart_copy(slot, io.get_now_ms());
+            }
         }
         self.reachable_slots.insert(slot);
-        self.catch_up.set_intact(slot, is_intact, io.get_now_ms());
+        self.catch_up.set_peer_horizon(io, slot, horizon_ms);
         (self.testimony).handle_inventory(io, inventory, wait_ms);
         self.advance(io)
     }
@@ -115,6 +135,8 @@ impl Synchronizer {
         self.testimony.fail_requests(slot.into());
         self.certificates.fail_requests(slot.into());
         self.blocks.fail_requests(slot.into());
+        self.floors.fail_requests(slot.into());
+        self.history.segments.fail_requests(slot.into());
         self.segments.fail_requests(slot.into());
         self.statements.fail_requests(slot.into());
         self.windows.fail_requests(slot.into());
@@ -132,10 +154,16 @@ impl Synchronizer {
                 Missing::Blocks(range) => self.windows.queue_item(slot.into(), range, 0, true),
             };
         }
-        match missing.is_empty() && io.get_now_ms() < self.catch_up.rebuild.get_next_timeout() {
+        match missing.is_empty() && io.get_now_ms() < self.get_next_timeout() {
             true => Ok(()),
             false => self.advance(io),
         }
+    }
+
+    /// Records that the catalog lists `id`.
+    pub fn handle_stored_segment(&mut self, id: &SegmentId) {
+        self.segments.set.handle_stored_segment(id);
+        self.history.segments.set.handle_stored_segment(id);
     }
 
     /// `delay_ms` is the further time that the proposal of the seal `id` may need here.
@@ -156,6 +184,8 @@ impl Synchronizer {
             SetKind::Segments => self.segments.handle_message(io, peer, message)?,
             SetKind::Statements => self.statements.handle_message(io, peer, message)?,
             SetKind::Windows => self.windows.handle_message(io, peer, message)?,
+            SetKind::Floors => self.floors.handle_message(io, peer, message)?,
+            SetKind::History => self.history.handle_message(io, message)?,
             SetKind::Records => io.reject_message(),
         }
         self.advance(io)
@@ -168,6 +198,8 @@ impl Synchronizer {
             self.testimony.find_stalled_peers(io.get_now_ms()),
             self.certificates.find_stalled_peers(io.get_now_ms()),
             self.blocks.find_stalled_peers(io.get_now_ms()),
+            self.floors.find_stalled_peers(io.get_now_ms()),
+            self.history.segments.find_stalled_peers(io.get_now_ms()),
             self.segments.find_stalled_peers(io.get_now_ms()),
             self.statements.find_stalled_peers(io.get_now_ms()),
             self.windows.find_stalled_peers(io.get_now_ms()),
@@ -182,6 +214,15 @@ impl Synchronizer {
             self.windows
                 .queue_repairs(io, self.list_peers(io), has_backlog);
         }
+        if io.store.is_stale() && self.rotation.is_multiple_of(FLOOR_RETRY_RUNS) {
+            for peer in self.catch_up.complete_slots.iter().map(Peer::from) {
+                if self.floors.is_synchronized(peer)
+                    && self.floors.set.has_unproven_claims(io.store, peer)
+                {
+                    self.floors.start_pass(peer, &io.store.get_horizon_ms());
+                }
+            }
+        }
         self.segments.run_maintenance(io)?;
         self.advance(io)
     }
@@ -193,7 +234,7 @@ impl Synchronizer {
         // The copies have skipped what only a stale disk needs, so the next heartbeats restart them.
         if io.store.is_stale() && !std::mem::replace(&mut self.was_stale, true) {
             self.testimony.set.followers = Default::default();
-            self.catch_up.copies = Default::default();
+            self.catch_up.begin_refill(io);
         }
         // A rebuild verifies seals, so it needs the records of `q - 1` peers.
         if !self.catch_up.is_rebuilt(io.store) && self.informed_slots.len() >= quorum.size() - 1 {
@@ -209,14 +250,27 @@ impl Synchronizer {
         }
         (peers.iter()).for_each(|peer| self.testimony.start_due_pass(io, *peer));
         self.send_requests(io, &peers)?;
-        if !self.catch_up.is_complete && !self.readings.is_running() {
+        if self.is_copying(io) && !self.readings.is_running() {
             (peers.iter()).try_for_each(|peer| self.advance_copy(io, *peer))?;
             self.send_requests(io, &peers)?;
-            let is_lossy = |slot: &SlotId| self.segments.has_lost_segments((*slot).into());
-            let lossy_slots = membership.list_peer_slots().filter(is_lossy).collect();
-            self.catch_up.finish_if_sufficient(io, lossy_slots)?;
+            if !self.catch_up.is_complete {
+                let is_lossy = |slot: &SlotId| {
+                    self.segments.has_lost_segments((*slot).into())
+                        || (self.floors.set).has_unproven_claims(io.store, (*slot).into())
+                };
+                let lossy_slots = membership.list_peer_slots().filter(is_lossy).collect();
+                (self.catch_up).finish_if_sufficient(io, lossy_slots, &self.floors.set)?;
+            }
+        }
+        if self.catch_up.is_complete {
+            self.history.advance(io, &self.catch_up, &peers)?;
         }
         Ok(())
+    }
+
+    /// Returns true while a further peer's copy can count: for the catch-up, or for the old seals.
+    fn is_copying(&self, io: &SlotIo<'_>) -> bool {
+        !self.catch_up.is_complete || io.store.is_refilling()
     }
 
     fn send_requests(&mut self, io: &mut SlotIo<'_>, peers: &[Peer]) -> Result<()> {
@@ -225,10 +279,17 @@ impl Synchronizer {
             self.testimony.request_items(io, peers)?;
         }
         self.testimony.request_ids(io, peers)?;
-        if !self.catch_up.is_complete {
+        if self.is_copying(io) {
             self.certificates.send_requests(io, peers)?;
             self.blocks.send_requests(io, peers)?;
+            self.floors.request_ids(io, peers)?;
+        }
+        if !self.catch_up.is_complete {
             self.statements.send_requests(io, peers)?;
+            // The claims of that many peers prove nearly every floor.
+            if self.catch_up.complete_slots.len() >= io.context.quorum().size() - 1 {
+                self.floors.request_items(io, peers)?;
+            }
         }
         if self.catch_up.is_rebuilt(io.store) {
             let mut peers = peers.to_vec();
@@ -240,8 +301,8 @@ impl Synchronizer {
         self.windows.send_requests(io, peers)
     }
 
-    /// Starts the next stages of the copy from `peer`. Segments follow the unsealed data, because a
-    /// peer may seal and prune anything that the earlier stages have not copied yet.
+    /// Starts the next stages of the copy from `peer`. Floors and segments follow the unsealed data,
+    /// because a peer may seal and prune anything that the earlier stages have not copied yet.
     fn advance_copy(&mut self, io: &SlotIo<'_>, peer: Peer) -> Result<()> {
         let (stations, is_stale) = (io.context.membership.stations(), io.store.is_stale());
         let is_rebuilt = self.catch_up.is_rebuilt(io.store);
@@ -250,7 +311,7 @@ impl Synchronizer {
             copy.stage = match copy.stage {
                 Stage::Testimony if self.testimony.is_followed(peer) => {
                     self.certificates.remove_peer(peer);
-                    if is_stale && !CertificateSet::list_ranges(io, &[]).is_empty() {
+                    if io.store.is_refilling() && !CertificateSet::list_ranges(io, &[]).is_empty() {
                         self.certificates.queue_item(peer, peer, 0, true);
                     }
                     Stage::Certificates
@@ -261,12 +322,18 @@ impl Synchronizer {
                     self.blocks.start_pass(peer, &filter);
                     Stage::Blocks
                 }
-                Stage::Blocks if self.blocks.is_synchronized(peer) && is_rebuilt => {
+                Stage::Blocks if self.blocks.is_synchronized(peer) => {
+                    if is_stale && io.store.get_horizon_ms() > 0 {
+                        self.floors.start_pass(peer, &io.store.get_horizon_ms());
+                    }
+                    Stage::Floors
+                }
+                Stage::Floors if !(is_stale && self.floors.is_listing(peer)) && is_rebuilt => {
                     self.segments.start_segment_pass(io, peer, true)?;
                     Stage::Segments
                 }
                 Stage::Segments if self.segments.is_synchronized(peer) => Stage::Statements(0),
-                Stage::Statements(count) if self.statements.is_synchronized(peer) => {
+                Stage::Statements(count) if !is_stale || self.statements.is_synchronized(peer) => {
                     if !is_stale || count == stations.len() {
                         self.catch_up.complete_slots.insert(get_slot(peer));
                         return Ok(());

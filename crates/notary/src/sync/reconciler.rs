@@ -81,6 +81,9 @@ pub trait ItemSet: Default {
         true
     }
 
+    /// Sees each `id` that a peer lists, before [`Self::is_needed`] does.
+    fn record_listed_id(&mut self, _io: &Self::Io<'_>, _id: Self::Id) {}
+
     fn is_needed(&self, io: &Self::Io<'_>, id: Self::Id) -> Result<bool>;
 
     /// Filters and orders the needed `ids` of a peer's list, and returns the time from which they are fetched.
@@ -205,6 +208,12 @@ impl<S: ItemSet> Reconciler<S> {
 
     pub fn is_listing(&self, peer: Peer) -> bool {
         (self.peers.get(&peer)).is_some_and(|state| state.pass.is_some())
+    }
+
+    /// Returns when the open request `token` was sent to `peer`.
+    pub fn find_request_ms(&self, peer: Peer, token: u32) -> Option<u64> {
+        let mut requests = self.peers.get(&peer)?.requests.iter();
+        Some(requests.find(|request| request.token == token)?.sent_ms)
     }
 
     /// Iterates over the queued and the requested items of `peer`.
@@ -400,6 +409,7 @@ impl<S: ItemSet> Reconciler<S> {
             }
             let mut needed_ids = Vec::new();
             for id in iterate_items(ids).filter_map(decode_value) {
+                self.set.record_listed_id(io, id);
                 needed_ids.extend(self.set.is_needed(io, id)?.then_some(id));
             }
             let due_ms = S::schedule_ids(io, &mut needed_ids);

@@ -1,9 +1,10 @@
 //! The segments of a cell: for a catch-up, after a missed seal, and for what the scrub finds.
 //!
-//! The key of an id is its `first_ms`. The filter is the earliest timestamp of
-//! interest. A hint is an offset, and an item is the file's size and one chunk from that offset.
+//! The key of an id is its `first_ms`. The filter is a range of
+//! timestamps. A hint is an offset, and an item is the file's size and one chunk from that offset.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use pastnet_evidence::read::SegmentId;
 use pastnet_protocol::MAX_SLOTS;
@@ -39,21 +40,31 @@ pub struct SegmentPeer {
     is_rechecking: bool,
 }
 
+/// `IS_HISTORY` selects the set of the seals before the horizon, which has its own queues.
 #[derive(Default)]
-pub struct SegmentSet {
+pub struct SegmentSet<const IS_HISTORY: bool = false> {
     pub peers: [SegmentPeer; MAX_SLOTS],
     /// Monotonic times at which periodic work is due.
     scrub_ms: u64,
     repair_ms: u64,
 }
 
-impl Reconciler<SegmentSet> {
+impl<const IS_HISTORY: bool> Reconciler<SegmentSet<IS_HISTORY>> {
     /// Returns true if `peer` lists a segment that this notary has neither got nor put in its catalog.
     pub fn has_lost_segments(&self, peer: Peer) -> bool {
         let state = &self.set.peers[usize::from(peer)];
         !state.lost_ids.is_empty() || (state.is_rechecking && !self.is_synchronized(peer))
     }
 
+    /// Starts a pass over the segments that overlap `range_ms`.
+    pub fn start_range_pass(&mut self, peer: Peer, range_ms: Range<u64>) {
+        self.start_pass(peer, &range_ms);
+        let state = &mut self.set.peers[usize::from(peer)];
+        state.is_rechecking = !std::mem::take(&mut state.lost_ids).is_empty();
+    }
+}
+
+impl Reconciler<SegmentSet> {
     /// An intact disk with a recent seal can only have missed seals of readings that were within
     /// retention then, so its catch-up does not list the whole history. Background passes do.
     pub fn start_segment_pass(
@@ -64,16 +75,15 @@ impl Reconciler<SegmentSet> {
     ) -> Result<()> {
         let (now, parameters) = (io.context.now, io.context.parameters());
         let recent_ms = now.wall_ms.saturating_sub(parameters.witness_retention_ms);
-        let is_partial = is_catch_up && !io.store.is_stale() && {
+        let is_partial = is_catch_up && !io.store.is_refilling() && {
             let recent_ids = io.store.segments().list(recent_ms, now.wall_ms, None, 16)?;
             recent_ids.iter().any(|id| id.is_signed)
         };
         let from_ms = recent_ms.saturating_sub(parameters.witness_retention_ms + DAY_MS);
-        self.start_pass(peer, &(from_ms * u64::from(is_partial)));
-        let state = &mut self.set.peers[usize::from(peer)];
-        state.next_pass_ms = now.monotonic_ms
+        let from_ms = (from_ms * u64::from(is_partial)).max(io.store.get_horizon_ms());
+        self.start_range_pass(peer, from_ms..u64::MAX);
+        self.set.peers[usize::from(peer)].next_pass_ms = now.monotonic_ms
             + (parameters.seal_interval_ms).clamp(MIN_PASS_INTERVAL_MS, MAX_PASS_INTERVAL_MS);
-        state.is_rechecking = !std::mem::take(&mut state.lost_ids).is_empty();
         Ok(())
     }
 
@@ -90,6 +100,7 @@ impl Reconciler<SegmentSet> {
             true => io.store.segments().list_damaged(),
             false => Vec::new(),
         };
+        repair_ids.retain(|id| id.last_ms >= io.store.get_horizon_ms());
         if !repair_ids.is_empty() {
             self.set.repair_ms = now_ms + REPAIR_INTERVAL_MS;
             // `offset` rotates, so that segments which no peer has cannot starve the other `repair_ids`.
@@ -121,7 +132,7 @@ impl Reconciler<SegmentSet> {
     }
 }
 
-impl SegmentSet {
+impl<const IS_HISTORY: bool> SegmentSet<IS_HISTORY> {
     /// Records that the catalog lists `id`.
     pub fn handle_stored_segment(&mut self, id: &SegmentId) {
         for state in &mut self.peers {
@@ -144,17 +155,27 @@ impl SegmentSet {
     }
 }
 
-impl ItemSet for SegmentSet {
+impl<const IS_HISTORY: bool> ItemSet for SegmentSet<IS_HISTORY> {
     type Io<'a> = SlotIo<'a>;
     type Id = SegmentId;
-    const KIND: SetKind = SetKind::Segments;
+    const KIND: SetKind = if IS_HISTORY {
+        SetKind::History
+    } else {
+        SetKind::Segments
+    };
     const BUCKET_IDS: usize = 1024;
-    const ITEM_BYTES: usize = CHUNK_BYTES / 2;
+    const OPEN_REQUESTS: usize = if IS_HISTORY { 1 } else { 2 };
+    /// The claim of an old seal also lasts for the pause after each part.
+    const ITEM_BYTES: usize = if IS_HISTORY {
+        3 * CHUNK_BYTES
+    } else {
+        CHUNK_BYTES / 2
+    };
 
     /// A notary compares its intact copies with all that its peer knows of.
     fn list_ids(&mut self, io: &SlotIo<'_>, query: &Query) -> Result<Listing<Self>> {
         let segments = io.store.segments();
-        let from_ms = decode_value(&query.filter).unwrap_or(0);
+        let Range { start, end } = decode_value(&query.filter).unwrap_or(0..u64::MAX);
         let after = query.from_key.checked_sub(1).map(|first_ms| SegmentId {
             first_ms,
             last_ms: u64::MAX,
@@ -162,8 +183,8 @@ impl ItemSet for SegmentSet {
             is_signed: true,
         });
         let ids = match query.peer {
-            Some(_) => segments.list_intact(from_ms, u64::MAX, after, PAGE_IDS + 1)?,
-            None => segments.list(from_ms, u64::MAX, after, PAGE_IDS + 1)?,
+            Some(_) => segments.list_intact(start, end, after, PAGE_IDS + 1)?,
+            None => segments.list(start, end, after, PAGE_IDS + 1)?,
         };
         Ok(ids.into_iter().map(|id| (id.first_ms, id)).collect())
     }

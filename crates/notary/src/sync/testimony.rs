@@ -164,7 +164,8 @@ fn limit_foreign_excerpts(io: &SlotIo<'_>, ids: &mut Vec<EvidenceId>) {
     let membership = io.context.membership;
     let signers = [membership.slot, io.context.sender].map(|slot| membership.get_station(slot));
     let is_foreign = |id: &EvidenceId| id.leaf_index.is_some() && !signers.contains(&id.signer);
-    if !io.store.is_stale() && ids.iter().copied().filter(is_foreign).count() > MAX_FOREIGN_EXCERPTS
+    if !io.store.is_refilling()
+        && ids.iter().copied().filter(is_foreign).count() > MAX_FOREIGN_EXCERPTS
     {
         ids.retain(|id| !is_foreign(id));
     }

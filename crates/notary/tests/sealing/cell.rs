@@ -32,6 +32,9 @@ const STEP_MS: u64 = 100;
 /// Returns false to drop a message, which resets the connection if a request then stays open, given the indices of its sender and its receiver.
 pub type Filter = Box<dyn FnMut(usize, usize, &CellMessage<'_>) -> bool>;
 
+/// Returns true to take a message that the test answers itself, given the index of its receiver.
+pub type Interceptor = Box<dyn FnMut(usize, &CellMessage<'_>) -> bool>;
+
 /// Each stored copy of a reading's `received_s`, by sensor and index.
 pub type StoredReadings = BTreeMap<(SensorId, u32), Vec<u32>>;
 
@@ -49,6 +52,7 @@ pub struct TestCell {
     pub stations: Vec<Station>,
     pub now_ms: u64,
     pub filter: Filter,
+    pub interceptor: Interceptor,
     /// Applies from a station's next restart.
     pub tuning: Tuning,
     /// Whether each sensor takes a reading every second.
@@ -113,6 +117,7 @@ impl TestCell {
             provisioned,
             now_ms: START_MS,
             filter: Box::new(|_, _, _| true),
+            interceptor: Box::new(|_, _| false),
             tuning: Tuning::default(),
             is_sampling: true,
             sends_corrupt_copies: false,
@@ -456,6 +461,9 @@ impl TestCell {
                         .insert((sender, receiver), heartbeat.clone()),
                 ),
                 _ => {}
+            }
+            if (self.interceptor)(receiver, &message) {
+                return;
             }
             if !(self.filter)(sender, receiver, &message) {
                 use SealMessage::{Certificates, GetCertificates, GetLeaves, Leaves};

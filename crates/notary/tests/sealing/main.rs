@@ -9,6 +9,7 @@ mod clock;
 mod conflicts;
 mod custody;
 mod golden;
+mod history;
 mod inheritance;
 mod known_issues;
 mod lora;

@@ -337,8 +337,10 @@ fn copy_of_an_overdue_seal_without_its_testimony_is_replaced_by_a_peers() {
         (cell.open_store(0)).read_segment(&id, |reader| Ok(reader.has_testimony()))
     };
     // The captured station 1 delivers its copy first.
-    cell.filter =
-        Box::new(|sender, _, message| sender == 1 || !has_items(message, SetKind::Segments));
+    cell.filter = Box::new(|sender, _, message| {
+        sender == 1
+            || !(has_items(message, SetKind::Segments) || has_items(message, SetKind::History))
+    });
     cell.stations[0].data.erase();
     cell.restart(0);
     cell.run_for(2 * INTERVAL_MS);

@@ -4,8 +4,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstream::println;
-use anyhow::ensure;
-use pastnet_deployment::{Deployment, DeploymentEditor};
+use anyhow::{Context, ensure};
+use indicatif::ProgressBar;
+use pastnet_admin::SealExport;
+use pastnet_deployment::{Deployment, DeploymentEditor, StationDirectory};
 use pastnet_supervisor::Service;
 
 use crate::arguments::DeploymentArgument;
@@ -13,6 +15,7 @@ use crate::arguments::DeploymentArgument;
 const EXAMPLES: &str = "\
 Examples:
   pastnet export-station --id station-3 --output /media/usb/station-3
+  pastnet export-station --id station-7 --output /media/card --archive s3://basin/archive
   pastnet station --directory /media/usb/station-3";
 
 /// Move a station's bundle out of the deployment, for installation on its host
@@ -30,6 +33,10 @@ pub struct Arguments {
     /// A new or empty directory
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
+    /// Add the seals of the station's cells from this directory or s3://BUCKET/PREFIX, so that it need not
+    /// fetch them from its peers
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<String>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -42,11 +49,28 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         "station {} is running; stop it first",
         station.name
     );
+    let open_export = |location| SealExport::open(&deployment, &station, location);
+    let seal_export = arguments.archive.as_deref().map(open_export).transpose()?;
     editor.export_station(&station, &arguments.output)?;
     println!(
         "Moved station {} to {}.",
         station.name,
         arguments.output.display()
     );
+    drop(editor);
+    if let Some(seal_export) = seal_export {
+        let seal_count = seal_export.count_seals();
+        let progress = ProgressBar::new(seal_count as u64);
+        let exported = StationDirectory::open(&arguments.output)?;
+        let result = seal_export.write_seals(&exported, || progress.inc(1));
+        progress.finish_and_clear();
+        let unreadable_count = result.context(
+            "cannot write the seals; the bundle is usable, and the station fetches the rest from its peers",
+        )?;
+        println!(
+            "Added {} of {seal_count} archived seals.",
+            seal_count - unreadable_count
+        );
+    }
     Ok(ExitCode::SUCCESS)
 }

@@ -263,6 +263,17 @@ fn format_report(report: &StatusReport<'_>) -> String {
             format!("{quorate_count} of {} with a quorum", report.cells.len()),
         ),
         (
+            "Fewest copies",
+            (cells.clone().min_by_key(|cell| cell.copy_count)).map_or("none".to_owned(), |cell| {
+                format!(
+                    "{} of {}, in cell {}",
+                    cell.copy_count,
+                    cell.stations.len(),
+                    cell.id
+                )
+            }),
+        ),
+        (
             "Sensors",
             format!(
                 "{} of {} silent{unknown_sensors}",

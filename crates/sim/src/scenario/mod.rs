@@ -79,6 +79,10 @@ pub struct DeploymentShape {
     pub batch_window: Option<Interval>,
     /// Limits the spool of each station.
     pub max_spool_bytes: Option<u64>,
+    /// Overrides the recent time whose seals a stale disk copies before it votes.
+    pub recent_history: Option<Interval>,
+    /// The least pause of a station after each answer about its old seals.
+    pub history_pause: Option<Interval>,
 }
 
 /// One `[[sensors]]` table.

@@ -20,6 +20,7 @@ impl SegmentStore {
         self.release_lookup_cache();
         let times_ms = ids
             .iter()
+            .filter(|id| id.last_ms >= self.horizon_ms)
             .map(|id| id.first_ms)
             .chain(self.earliest_added_ms.get());
         self.earliest_added_ms.set(times_ms.min());
@@ -43,7 +44,8 @@ impl SegmentStore {
         self.quarantine(id)
     }
 
-    /// Returns the earliest timestamp of the segments that were added since the last call.
+    /// Returns the earliest timestamp of the segments that were added since the last call, without
+    /// those before the horizon, which no lookup has needed.
     pub fn take_earliest_added_time_ms(&self) -> Option<u64> {
         self.earliest_added_ms.take()
     }

@@ -39,6 +39,8 @@ pub struct SegmentStore {
     lookup_cache: RefCell<Option<ScanCache>>,
     /// See [`Self::take_earliest_added_time_ms`].
     earliest_added_ms: std::cell::Cell<Option<u64>>,
+    /// See [`Self::set_horizon_ms`].
+    horizon_ms: u64,
     /// The segment that the scrub checked last.
     scrub_cursor: Option<SegmentId>,
     /// The partition that was compared with the catalog last.
@@ -55,9 +57,15 @@ impl SegmentStore {
             damaged: RefCell::default(),
             lookup_cache: RefCell::default(),
             earliest_added_ms: Default::default(),
+            horizon_ms: 0,
             scrub_cursor: None,
             audit_cursor: None,
         }
+    }
+
+    /// Makes every lookup fail that starts before `horizon_ms`, because segments may be missing there.
+    pub fn set_horizon_ms(&mut self, horizon_ms: u64) {
+        self.horizon_ms = horizon_ms;
     }
 
     /// Atomically and durably stores `segment`, replacing any file with the same identifier.
@@ -68,6 +76,12 @@ impl SegmentStore {
             .replace_file(&self.get_path(&id), &segment.to_bytes())?;
         self.damaged.borrow_mut().remove(&id);
         self.add_to_catalog(&[id])
+    }
+
+    /// Atomically and durably stores `bytes` as the file of `id`. The catalog does not list it, so a
+    /// station with an empty log verifies it.
+    pub fn insert_unverified(&self, id: &SegmentId, bytes: &[u8]) -> io::Result<()> {
+        self.file_system.replace_file(&self.get_path(id), bytes)
     }
 
     /// Returns whether there is a file for `id`, damaged or not.

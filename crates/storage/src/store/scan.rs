@@ -174,6 +174,12 @@ impl<'a> SegmentScan<'a> {
         to_ms: u64,
         mut look_up: impl FnMut(&mut SegmentReader<'static>) -> io::Result<Option<Match<T>>>,
     ) -> io::Result<(Vec<T>, u64)> {
+        let horizon_ms = self.store.horizon_ms;
+        if from_ms < horizon_ms.min(to_ms) {
+            return Err(io::Error::other(format!(
+                "the seals from before {horizon_ms} ms are still being copied"
+            )));
+        }
         let mut partitions = self.cache.partitions.clone();
         partitions.retain(|partition| partition.overlaps(from_ms, to_ms));
         let mut page = PageBuilder::new(from_ms, to_ms, self.budget_bytes);

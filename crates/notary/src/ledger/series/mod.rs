@@ -5,6 +5,7 @@ mod anomalies;
 mod changes;
 pub mod compact;
 pub mod forks;
+pub mod horizon;
 pub mod inheritance;
 mod key_proof;
 pub mod observations;

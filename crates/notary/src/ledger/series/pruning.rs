@@ -86,9 +86,16 @@ impl Series {
     /// One that would be earlier without a declaration stays until that is withdrawn.
     fn mark_sealed(&mut self, state: &mut CellState, leaf: &LeafRef<'_>) {
         let quorum = state.rules.quorum;
-        let had_packed_rows = self.unpack_rows(0, u32::MAX);
-        let previously_closed = self.closed.clone();
         let entries: Vec<_> = leaf.iter().collect();
+        // An old seal arrives every few seconds during a refill, and has none of the packed rows.
+        let last_entry = entries.last();
+        let last_index = match last_entry.filter(|last| last.0.timestamp_ms < state.horizon.from_ms)
+        {
+            Some((reading, _)) => reading.index,
+            None => u32::MAX,
+        };
+        let had_packed_rows = self.unpack_rows(0, last_index);
+        let previously_closed = self.closed.clone();
         for run in
             entries.chunk_by(|left, right| left.0.index.checked_add(1) == Some(right.0.index))
         {
@@ -114,7 +121,10 @@ impl Series {
                         row_offset
                     }
                     Err(_) => {
-                        if previously_closed.find(reading.index).is_none() {
+                        // No listing of this slot has covered a time before its horizon.
+                        if previously_closed.find(reading.index).is_none()
+                            && reading.timestamp_ms >= state.horizon.from_ms
+                        {
                             self.log_added_reading(state, reading.timestamp_ms);
                         }
                         continue;

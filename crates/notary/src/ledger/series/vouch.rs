@@ -30,7 +30,7 @@ pub(super) enum VouchOutcome {
     Closed,
     /// Only another block can change the result.
     AwaitingBlocks,
-    /// The witness is valid, but a reading needs the testimony of other slots first.
+    /// The witness is valid, but a reading needs the testimony of other slots first, or the old seals.
     AwaitingTestimony,
     /// The window's last timestamp has not passed on this station's clock, or too many earlier
     /// vouches await their certificates.
@@ -237,6 +237,9 @@ impl Series {
                 continue;
             }
             let permission = match valid.secret_numbers.get(offset) {
+                _ if !self.is_above_horizon(row, &state.horizon) => {
+                    Err(VouchOutcome::AwaitingTestimony)
+                }
                 Some(&number @ 1..) => self.check_inherited_vouch(state, (row, number), wall_ms),
                 _ if self.key_proof.allows_vouch(row, rules) => Ok(0),
                 _ => Err(VouchOutcome::AwaitingTestimony),

@@ -91,6 +91,8 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             seal_interval: Some(Interval::from_seconds(seal_interval_s)),
             batch_window: None,
             max_spool_bytes: None,
+            recent_history: None,
+            history_pause: None,
             max_delivery_delay: (seed % 6 == 5).then(|| Interval::from_seconds(40)),
             witness_retention: has_short_retention
                 .then(|| Interval::from_seconds(if is_long { 3600 } else { 100 })),
@@ -146,8 +148,21 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     }
     links::add_field_conditions(&mut generator.scenario);
     generator.add_retirement();
+    add_history(&mut generator.scenario);
     generator.scenario.faults.sort_by_key(|fault| fault.at.ms);
     generator.scenario
+}
+
+/// Makes all but the last seconds of a run old history, which a refill copies after it votes. A pause
+/// of a second then keeps the member without its old seals for as long as many faults last.
+fn add_history(scenario: &mut Scenario) {
+    let random = &mut crate::create_random(scenario.seed, "history", 0);
+    if random.random_ratio(3, 4) {
+        let [recent_ms, pause_ms] = [[0, 10_000, 30_000], [0, 1000, 3000]]
+            .map(|values_ms| values_ms[random.random_range(0..values_ms.len())]);
+        scenario.deployment.recent_history = Some(Interval { ms: recent_ms });
+        scenario.deployment.history_pause = Some(Interval { ms: pause_ms });
+    }
 }
 
 fn generate_radio(random: &mut ChaCha8Rng, max_rate: f64, max_delay_ms: u64) -> RadioConditions {
