@@ -53,7 +53,7 @@ measure_group() {
     measure_command verify "$directory/exhibit" --root "$root"
     cmp "$directory/exhibit/totals.csv" "$directory/$1-month.csv"
     [ -z "${SECOND_VERIFIER:-}" ] || $SECOND_VERIFIER "$directory/exhibit" --root "$root" | tail -n 1
-    (cd "$directory/exhibit" && du -h readings.csv evidence.jsonl report.html | xargs)
+    (cd "$directory/exhibit" && du -h readings.csv evidence.bin report.html | xargs)
     rm -r "$directory/exhibit"
 }
 

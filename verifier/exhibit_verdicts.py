@@ -157,7 +157,7 @@ class Quorum:
 
 
 class Page(Quorum):
-    """One line of evidence.jsonl, with valid summaries and excerpts."""
+    """One page of evidence, with valid summaries and excerpts."""
 
     def __init__(self, page: Json, registry: Registry) -> None:
         super().__init__(page, registry)

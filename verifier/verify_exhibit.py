@@ -44,6 +44,7 @@ from exhibit_encoding import (
     require,
 )
 from exhibit_frozen_verdicts import FrozenEvaluation
+from exhibit_pages import decode_pages
 from exhibit_registry import (
     Record,
     Registry,
@@ -68,7 +69,8 @@ from exhibit_voided import VoidedDevices, create_whole_totals
 
 MAX_BYTES = 256 << 20  # Of a line of evidence, and of any other file but readings.csv.
 MAX_PAGE_LAG_MS = 2 * HOUR_MS
-FILES = ["evidence.jsonl", "exhibit.json", "readings.csv", "registry.txt", "report.html"]
+EVIDENCE_FILES = ["evidence.jsonl", "evidence.bin"]  # Before version 6, and from it on.
+FILES = ["exhibit.json", "readings.csv", "registry.txt", "report.html"]
 VERSION_2_FILES = ["report.template", "verify_exhibit.py", "exhibit-format.md"]
 VERSION_2_FILES += ["evidence-format.md", "verdicts.md"]
 VERSION_3_MODULES = "encoding", "registry", "verdicts", "frozen_verdicts", "totals"
@@ -82,9 +84,9 @@ VERSION_6_FILES = [
     "exhibit_units.py",
 ]
 VERSION_6_FILES += ["exhibit_report.py", "exhibit_tokens.py", "exhibit_voided.py"]
-VERSION_6_FILES += ["report-format.md"]
+VERSION_6_FILES += ["report-format.md", "exhibit_pages.py"]
 ALL_FILES = FILES + VERSION_2_FILES + VERSION_3_FILES + VERSION_4_FILES + VERSION_5_FILES
-ALL_FILES += [*VERSION_6_FILES, "totals.csv", "SHA256SUMS"]
+ALL_FILES += [*VERSION_6_FILES, *EVIDENCE_FILES, "totals.csv", "SHA256SUMS"]
 COUNTER_EFFECT_NAMES = {"max_flow": "maximum flow", "reset_schedule": "reset schedule"}
 COUNTER_EFFECT_NAMES |= {"accept": "acceptance", "drop": "drop", "estimate": "estimate"}
 SHORT_NAME = r"[^~]{0,6}~[0-9].{0,4}"  # Windows gives each file such a second name.
@@ -209,13 +211,21 @@ class ExhibitFiles:
         return content
 
     def compute_hash(self, name: str) -> bytes:
-        if name not in ("evidence.jsonl", "readings.csv"):
+        if name not in (*EVIDENCE_FILES, "readings.csv"):
             return hash_parts(self.read_file(name))
         hasher = sha256()
         with self.open_file(name) as file:
             while chunk := file.read(1 << 20):
                 hasher.update(chunk)
         return hasher.digest()
+
+
+def parse_page_lines(file: BufferedReader) -> Iterator[Json]:
+    """Yields the pages of evidence.jsonl, unverified."""
+    while line := file.readline(MAX_BYTES + 1):
+        require(len(line) <= MAX_BYTES, f"a line exceeds {MAX_BYTES} bytes")
+        check_text_form("evidence.jsonl", line[-2:])
+        yield convert_value(parse_json(line), PAGE)
 
 
 def intersect_ranges(left: range, right: range) -> range:
@@ -233,6 +243,7 @@ class Exhibit:
         if self.version not in range(1, 7):
             raise UnreadableError(f"exhibit version {self.version} is not supported")
         claim = convert_value(claim, CLAIM)
+        self.evidence_file = EVIDENCE_FILES[self.version > 5]
         self.ranges = {get_integer(item["sensor"]): get_range(item) for item in claim["ranges"]}
         require(0 < len(self.ranges) == len(claim["ranges"]), "ranges is empty or repeats a sensor")
         self.records = list(parse_records(self.files.read_file("registry.txt"), fingerprint))
@@ -343,24 +354,24 @@ class Exhibit:
 
     def read_pages(self) -> Iterator[Page]:
         """Yields the verified pages, which must tile the ranges."""
-        with self.files.open_file("evidence.jsonl") as lines:
+        with self.files.open_file(self.evidence_file) as file:
+            pages = decode_pages(file) if self.version > 5 else parse_page_lines(file)
             for sensor, times_ms in self.ranges.items():
                 from_ms, to_ms = times_ms.start, times_ms.stop
                 require(from_ms < to_ms, f"the range of sensor {sensor} is empty")
                 name = self.registry.find_sensor(sensor).name
                 print(f"sensor {name!r} from {format_time(from_ms)} to {format_time(to_ms)}")
                 while from_ms < to_ms:
-                    line = lines.readline(MAX_BYTES + 1)
-                    require(len(line) <= MAX_BYTES, f"a line exceeds {MAX_BYTES} bytes")
-                    check_text_form("evidence.jsonl", line[-2:])
-                    page = Page(convert_value(parse_json(line), PAGE), self.registry)
+                    fields = next(pages, {})
+                    require(fields, f"{self.evidence_file} lacks a page")
+                    page = Page(fields, self.registry)
                     is_next = (page.sensor, page.range.start) == (sensor, from_ms)
                     require(is_next and from_ms < page.range.stop <= to_ms, "pages do not tile")
                     if page.as_of_ms < page.range.stop:
                         print(f"  not complete from {format_time(max(page.as_of_ms, from_ms))} on")
                     yield page
                     from_ms = page.range.stop
-            require(not lines.read(1), "evidence.jsonl has a page outside the ranges")
+            require(not any(pages), f"{self.evidence_file} has a page outside the ranges")
 
     def update_completeness(self, page: Page, verdicts: dict[Reading, Verdict]) -> None:
         """Warns if an earlier page may lack a reading only because it was signed too early."""
@@ -461,13 +472,14 @@ class Exhibit:
     def verify_manifest(self) -> str:
         """Returns the exhibit id."""
         names = FILES + VERSION_2_FILES * (self.version > 1) + ["totals.csv"] * bool(self.totals)
+        names.append(self.evidence_file)
         names += VERSION_3_FILES * (self.version > 2) + VERSION_4_FILES * (self.version > 3)
         names += VERSION_5_FILES * (self.version > 4) + VERSION_6_FILES * (self.version > 5)
         hashes = {name: self.files.compute_hash(name) for name in names}
         expected = [f"{digest.hex()}  {name}\n".encode() for name, digest in hashes.items()]
         lines = BytesIO(self.files.read_file("SHA256SUMS")).readlines()
         require(sorted(lines) == sorted(expected), "SHA256SUMS does not match the files")
-        parts = (hashes[name] for name in ("exhibit.json", "registry.txt", "evidence.jsonl"))
+        parts = (hashes[name] for name in ("exhibit.json", "registry.txt", self.evidence_file))
         return hash_parts(b"pastnet/exhibit-id/v1", *parts)[:16].hex("-", 4)
 
 

@@ -11,7 +11,7 @@ use pastnet_evidence::{
     Registry, SignatureVerifier, SlotListing, decode_records, evaluate_sensor, verify_excerpts,
 };
 use pastnet_verify::RecordsFile;
-use pastnet_verify::format::EvidencePage;
+use pastnet_verify::format::{EvidenceDecoder, EvidenceEncoder, EvidencePage};
 
 static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
     let fingerprint = include_str!("../../crates/exhibit/tests/golden/root.txt")
@@ -47,12 +47,27 @@ fn evaluate_page(page: EvidencePage) {
     evaluate_sensor(&REGISTRY, page.range, &listings, &excerpts);
 }
 
+/// Asserts that encoding `pages` again keeps them, and evaluates them.
+fn check_decoded_pages(pages: Vec<EvidencePage>) {
+    let mut encoder = EvidenceEncoder::new(Vec::new()).unwrap();
+    for page in &pages {
+        encoder.write_page(page.clone()).unwrap();
+    }
+    let bytes = encoder.finish().unwrap();
+    let decoded = EvidenceDecoder::new(&bytes[..]).unwrap();
+    assert_eq!(Vec::from_iter(decoded.map(Result::unwrap)), pages);
+    pages.into_iter().for_each(evaluate_page);
+}
+
 fuzz_target!(|data: &[u8]| {
     if let Ok(records) = decode_records(data) {
         assert!(REGISTRY.clone().insert_valid(records).0.is_empty());
     }
     if let Ok(page) = EvidencePage::from_line(data) {
         evaluate_page(page);
+    }
+    if let Ok(decoder) = EvidenceDecoder::new(data) {
+        check_decoded_pages(decoder.take(8).map_while(Result::ok).collect());
     }
     if let Ok(token) = Token::parse(data) {
         let _ = (token.verify(&ROOTS), token.authority(), token.time_ms());

@@ -11,7 +11,7 @@ command -v cargo-fuzz > /dev/null ||
 cargo fmt --manifest-path fuzz/Cargo.toml --check
 mkdir -p fuzz/corpus/{exhibit,secret_state}
 cp -r fuzz/seeds/* fuzz/corpus
-cp crates/exhibit/tests/golden/v1/{evidence.jsonl,registry.txt} fuzz/corpus/exhibit
+cp crates/exhibit/tests/golden/{v1/{evidence.jsonl,registry.txt},evidence-v1.bin} fuzz/corpus/exhibit
 cp crates/evidence/tests/golden/signer-v1.bin crates/sensor/tests/state_machine/state-v1.bin \
     fuzz/corpus/secret_state
 openssl ts -reply -in crates/anchor/tests/data/ecdsa.tsr -token_out -out fuzz/corpus/exhibit/token 2> /dev/null

@@ -98,7 +98,8 @@ for number in 0 1 2 3; do echo "sensor-$number,site-$number,flow,cfs,200ms"; don
 "$PASTNET" fleet --duration 3s
 for _ in $(seq 180); do
     "$PASTNET" exhibit --sensor sensor-0 --output sealed-cluster > /dev/null
-    grep -q '"seal"' sealed-cluster/evidence.jsonl && break
+    (cd sealed-cluster && python -B -c 'from exhibit_pages import decode_pages
+print(*decode_pages(open("evidence.bin", "rb")))' | grep "'kind': 'seal'" > /dev/null) && break
     rm -r sealed-cluster
     sleep 1
 done

@@ -18,6 +18,7 @@ mod receive_time;
 mod record;
 mod registry;
 mod signature;
+mod signature_table;
 mod signer;
 mod signing_history;
 mod slots;
@@ -56,6 +57,7 @@ pub use signature::{
     KEY_PERIOD_MS, KEY_PROOF_BYTES, Signature, SignatureVerifier, get_key_period,
     get_period_start_ms,
 };
+pub use signature_table::SignatureTable;
 pub use signer::Signer;
 pub use signing_history::{SigningHistory, get_exposure_limit, list_station_cells};
 pub use slots::{SlotId, SlotSet};

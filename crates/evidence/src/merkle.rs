@@ -7,7 +7,7 @@ pub fn hash_leaf(leaf: &[u8]) -> Hash {
     hash_parts(&[&[0], leaf])
 }
 
-fn hash_node(left: &Hash, right: &Hash) -> Hash {
+pub(crate) fn hash_node(left: &Hash, right: &Hash) -> Hash {
     hash_parts(&[&[1], left, right])
 }
 

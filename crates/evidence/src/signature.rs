@@ -21,7 +21,7 @@ pub const KEY_PERIOD_MS: u64 = 3_600_000;
 /// The length of [`Signature::key_proof`].
 pub const KEY_PROOF_BYTES: usize = 2 * (1 + TREE_HEIGHT) * 32 + 64;
 
-const TREE_HEIGHT: usize = 9;
+pub(crate) const TREE_HEIGHT: usize = 9;
 /// The number of periods in an epoch, and of epochs under one signing root.
 pub(crate) const TREE_WIDTH: u32 = 1 << TREE_HEIGHT;
 /// The verifier empties its cache at this many entries, about 1 MiB.
@@ -90,7 +90,7 @@ impl Check {
 }
 
 /// Returns the root that a public key followed by its audit path implies for `number`.
-fn compute_key_root(number: u32, key_and_path: &[Hash]) -> Option<Hash> {
+pub(crate) fn compute_key_root(number: u32, key_and_path: &[Hash]) -> Option<Hash> {
     let (public_key, path) = key_and_path.split_first()?;
     compute_proof_root(
         hash_key_leaf(number, public_key),

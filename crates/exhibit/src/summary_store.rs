@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
 use pastnet_evidence::read::SummaryExcerpt;
 use pastnet_protocol::StationId;
-use pastnet_verify::format::{EVIDENCE_FILE, EvidencePage};
+use pastnet_verify::format::{EVIDENCE_FILE, EvidenceDecoder};
 use pastnet_verify::read_header;
 
 use crate::ExhibitList;
@@ -40,17 +40,14 @@ fn is_needed(period: u32, latest_period: u32) -> bool {
 
 fn collect_summaries(exhibit_directory: &Path) -> Result<BTreeMap<StationId, PeriodSummaries>> {
     let header = read_header(exhibit_directory)?;
-    let lines = BufReader::new(File::open(exhibit_directory.join(EVIDENCE_FILE))?).split(b'\n');
+    let evidence = BufReader::new(File::open(exhibit_directory.join(EVIDENCE_FILE))?);
     let other_pages = header
         .record_pages
         .into_iter()
         .chain(header.voided_pages)
         .map(Ok);
     let mut by_station = BTreeMap::<_, PeriodSummaries>::new();
-    for page in lines
-        .map(|line| EvidencePage::from_line(&line?))
-        .chain(other_pages)
-    {
+    for page in EvidenceDecoder::new(evidence)?.chain(other_pages) {
         for summary in page?.summaries {
             let (signature, period) = (&summary.signature, summary.signature.period);
             let periods = by_station.entry(signature.station).or_default();

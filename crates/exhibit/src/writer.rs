@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::fs::{self, File};
-use std::io::{self, BufWriter, ErrorKind, Seek, Write};
+use std::io::{BufReader, BufWriter, ErrorKind, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -40,16 +40,19 @@ const ENCLOSED_TEXTS: [&str; ENCLOSED_FILES.len()] = [
     include_str!("../../../verifier/exhibit_tokens.py"),
     include_str!("../../../verifier/exhibit_voided.py"),
     include_str!("../../../docs/report-format.md"),
+    include_str!("../../../verifier/exhibit_pages.py"),
 ];
+
+type FileEncoder = EvidenceEncoder<BufWriter<File>>;
 
 /// Builds an exhibit in a temporary directory beside the output directory, which appears only
 /// once the exhibit is complete. Dropping the writer removes everything.
 pub struct ExhibitWriter {
     output_directory: PathBuf,
     temporary_directory: TempDir,
-    evidence: File,
-    /// The sensors whose pages are being written, each to a file of its own.
-    open_sensors: BTreeMap<SensorId, (SensorRange, BufWriter<File>)>,
+    evidence: FileEncoder,
+    /// The sensors whose pages are being written. Interleaved pages wait in a file for each sensor.
+    open_sensors: BTreeMap<SensorId, (SensorRange, Option<FileEncoder>)>,
     ranges: Vec<SensorRange>,
     listed_record_ids: BTreeSet<Hash>,
     /// For each sensor, the record ids that all summaries of its last page name.
@@ -85,7 +88,7 @@ impl ExhibitWriter {
         Ok(Self {
             output_directory,
             temporary_directory,
-            evidence,
+            evidence: EvidenceEncoder::new(BufWriter::new(evidence))?,
             open_sensors: BTreeMap::new(),
             ranges: Vec::new(),
             listed_record_ids: BTreeSet::new(),
@@ -99,21 +102,30 @@ impl ExhibitWriter {
         if !self.open_sensors.contains_key(&page.range.sensor) {
             self.end_sensors()?;
         }
-        self.write_interleaved_page(page)
+        self.add_page(page, false)
     }
 
     /// Like [`Self::write_page`], but the pages of several sensors may alternate until
     /// [`Self::end_sensors`].
     pub fn write_interleaved_page(&mut self, page: EvidencePage) -> Result<()> {
-        let (range, file) = match self.open_sensors.entry(page.range.sensor) {
+        self.add_page(page, true)
+    }
+
+    fn add_page(&mut self, page: EvidencePage, is_interleaved: bool) -> Result<()> {
+        let (range, spool) = match self.open_sensors.entry(page.range.sensor) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let file = tempfile::tempfile_in(self.temporary_directory.path())?;
+                let create_spool = || {
+                    let file = tempfile::tempfile_in(self.temporary_directory.path())?;
+                    let mut spool = EvidenceEncoder::new(BufWriter::new(file))?;
+                    spool.limit_table_size(0);
+                    anyhow::Ok(spool)
+                };
                 let range = SensorRange {
                     to_ms: page.range.from_ms,
                     ..page.range
                 };
-                entry.insert((range, BufWriter::new(file)))
+                entry.insert((range, is_interleaved.then(create_spool).transpose()?))
             }
         };
         ensure!(
@@ -133,7 +145,11 @@ impl ExhibitWriter {
             }
         }
         self.common_record_ids.insert(page.range.sensor, common_ids);
-        (file.write_all(&page.into_line())).with_context(|| format!("cannot write {EVIDENCE_FILE}"))
+        (spool
+            .as_mut()
+            .unwrap_or(&mut self.evidence)
+            .write_page(page))
+        .with_context(|| format!("cannot write {EVIDENCE_FILE}"))
     }
 
     /// Returns, ascending, the sensors of the pages and the devices of `sites` that have a record in
@@ -163,13 +179,15 @@ impl ExhibitWriter {
 
     /// Appends the pages that were written since the last call to the evidence, by sensor.
     pub fn end_sensors(&mut self) -> Result<()> {
-        for (range, file) in std::mem::take(&mut self.open_sensors).into_values() {
-            let append_file = || {
-                let mut file = file.into_inner()?;
+        for (range, spool) in std::mem::take(&mut self.open_sensors).into_values() {
+            let append_spool = |spool: FileEncoder| {
+                let mut file = spool.finish()?.into_inner()?;
                 file.rewind()?;
-                io::copy(&mut file, &mut self.evidence)
+                EvidenceDecoder::new(BufReader::new(file))?
+                    .try_for_each(|page| self.evidence.write_page(page?))
             };
-            append_file().with_context(|| format!("cannot write {EVIDENCE_FILE}"))?;
+            (spool.map(append_spool).transpose())
+                .with_context(|| format!("cannot write {EVIDENCE_FILE}"))?;
             self.ranges.push(range);
         }
         Ok(())
@@ -184,6 +202,7 @@ impl ExhibitWriter {
             !self.ranges.is_empty(),
             "there is no evidence for the requested sensors and range"
         );
+        (self.evidence.finish()).with_context(|| format!("cannot write {EVIDENCE_FILE}"))?;
         let directory = self.temporary_directory.path();
         let header = Header {
             version: VERSION,

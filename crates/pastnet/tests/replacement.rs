@@ -11,7 +11,7 @@ use pastnet_evidence::{
     StatementKind, get_key_period, hash_leaf,
 };
 use pastnet_protocol::{CellId, ClockError, Payload, ReadingRef, SensorId, StationId};
-use pastnet_verify::format::EvidencePage;
+use pastnet_verify::format::EvidenceDecoder;
 use rustix::process::{Pid, Signal, kill_process};
 
 const FAST_PARAMETERS: [&str; 8] = [
@@ -409,8 +409,10 @@ fn replacement_lists_the_summaries_of_an_exhibit() {
     let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
     cluster.run_fleet("1s");
     cluster.run_ok(&["exhibit", "--sensor", "sensor-0", "--output", "exhibit"]);
-    let evidence = std::fs::read_to_string(cluster.get_path("exhibit/evidence.jsonl")).unwrap();
-    let page = EvidencePage::from_line(evidence.lines().next().unwrap().as_bytes()).unwrap();
+    let evidence = std::fs::read(cluster.get_path("exhibit/evidence.bin")).unwrap();
+    let page = (EvidenceDecoder::new(&evidence[..]).unwrap().next())
+        .unwrap()
+        .unwrap();
     let summary = &page.summaries[0];
     let name = format!("station-{}", summary.signature.station.0);
     cluster.run_ok(&[

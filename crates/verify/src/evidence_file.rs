@@ -1,5 +1,4 @@
-//! Streams the pages of `evidence.jsonl` through their checks. Memory is bounded by two batches of
-//! pages.
+//! Streams the pages of the evidence through their checks, in parallel and in bounded memory.
 
 use std::io::{self, BufRead, Read, Write};
 use std::sync::{Mutex, PoisonError, mpsc};
@@ -10,32 +9,61 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Registry, SignatureVerifier, Verdict};
 use pastnet_protocol::SensorId;
 use pastnet_rows::{Format, RowWriter, SensorSeries};
-use rayon::prelude::*;
 
 use crate::Header;
 use crate::files::{ExhibitFiles, Unreadable};
-use crate::format::{EVIDENCE_FILE, EvidencePage, VERSION};
+use crate::format::{EVIDENCE_FILE, EvidenceDecoder, EvidencePage, VERSION, get_evidence_file};
 use crate::page_check::{CheckedPage, PageChecker};
 
 const MAX_LINE_BYTES: u64 = 256 << 20;
-/// Lines are checked in parallel, in batches of about this size.
-const BATCH_BYTES: usize = 8 << 20;
+/// One task checks consecutive pages that need about this much memory.
+const BATCH_BYTES: usize = 4 << 20;
+/// No further batch starts while those that await the consumer need this much memory.
+const MAX_PENDING_BYTES: usize = 192 << 20;
+/// The memory of the readings and rows that one byte of a leaf gives.
+const LEAF_EXPANSION_FACTOR: usize = 32;
+const MAX_SPARE_BUFFER_COUNT: usize = 2;
 
 /// The header of the rows followed by some rows, and their number.
 type EncodedRows = (Vec<u8>, u64);
+type CheckedBatch = Result<Vec<(EncodedRows, CheckedPage)>>;
 
-/// The row buffers of the last consumed batch. New ones would cost a page fault for every 4 KiB.
+/// The row buffers of the last consumed pages. New ones would cost a page fault for every 4 KiB.
 #[derive(Default)]
 struct SpareBuffers(Mutex<Vec<Vec<u8>>>);
 
 impl SpareBuffers {
-    fn replace_buffers(&self, buffers: Vec<Vec<u8>>) {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = buffers;
+    fn add_buffers(&self, added: impl Iterator<Item = Vec<u8>>) {
+        let mut buffers = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        buffers.extend(added);
+        buffers.truncate(MAX_SPARE_BUFFER_COUNT);
     }
 
     fn take_buffer(&self) -> Vec<u8> {
         let mut buffers = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         buffers.pop().unwrap_or_default()
+    }
+}
+
+/// A page as it was read. Parsing JSON is slow, so the task that checks a line also parses it.
+enum UncheckedPage {
+    Line(Vec<u8>),
+    Decoded(EvidencePage),
+}
+
+impl UncheckedPage {
+    /// Returns the approximate memory of the page, its readings and its rows.
+    fn estimate_memory_bytes(&self) -> usize {
+        size_of::<CheckedPage>()
+            + match self {
+                Self::Line(line) => LEAF_EXPANSION_FACTOR / 2 * line.len(),
+                Self::Decoded(page) => {
+                    let sealed = page.excerpts.iter().map(|it| it.excerpt.leaf.len());
+                    let listed = page.summaries.iter().map(|it| it.listing.unsealed.len());
+                    let leaf_bytes = sealed.chain(listed.max()).sum::<usize>();
+                    page.get_size_bytes() + LEAF_EXPANSION_FACTOR * leaf_bytes
+                }
+            }
     }
 }
 
@@ -80,16 +108,38 @@ pub(crate) fn check_pages(
     let (column_names, _) = encode_rows(checker.registry, header.version, None, Vec::new())?;
     let spare_buffers = &SpareBuffers::default();
     output.write_all(&column_names)?;
+    let (name, verifier) = (
+        get_evidence_file(header.version),
+        &SignatureVerifier::with_shared_cache(),
+    );
+    let check_batch = |pages: Vec<(usize, UncheckedPage)>| -> CheckedBatch {
+        let mut verifier = verifier.clone();
+        let check_numbered = |(number, page)| {
+            check_page(checker, &mut verifier, page, spare_buffers)
+                .with_context(|| format!("page {number} of {name}"))
+        };
+        pages.into_iter().map(check_numbered).collect()
+    };
     thread::scope(|scope| {
-        let (sender, batches) = mpsc::sync_channel::<Vec<(EncodedRows, CheckedPage)>>(0);
+        let ((sender, batches), (release_sender, releases)) = (mpsc::channel(), mpsc::channel());
         let reader = scope.spawn(move || {
-            files.stream_file(EVIDENCE_FILE, |input| {
-                check_batches(input, checker, header.version, spare_buffers, |batch| {
-                    sender.send(batch).is_ok()
-                })
+            files.stream_file(name, |input| {
+                let start_batches = |pages: &mut dyn Iterator<Item = _>| {
+                    start_batches(pages, &check_batch, &sender, &releases)
+                };
+                match name {
+                    EVIDENCE_FILE => EvidenceDecoder::new(input).and_then(|pages| {
+                        start_batches(&mut pages.map(|it| it.map(UncheckedPage::Decoded)))
+                    }),
+                    _ => start_batches(&mut std::iter::from_fn(|| read_line(input).transpose())),
+                }
+                .context(name)
             })
         });
-        for batch in batches {
+        for (memory_bytes, result) in batches {
+            // A task that panics drops its sender, and the reader passes the panic on.
+            let Ok(batch) = result.recv() else { break };
+            let batch = batch?;
             let mut consumer_result = Ok(());
             let output_result = rayon::in_place_scope(|scope| {
                 scope.spawn(|_| {
@@ -107,8 +157,11 @@ pub(crate) fn check_pages(
             // A missing page also causes a row mismatch, so its error takes precedence.
             consumer_result?;
             output_result?;
-            spare_buffers.replace_buffers(batch.into_iter().map(|((rows, _), _)| rows).collect());
+            spare_buffers.add_buffers(batch.into_iter().map(|((rows, _), _)| rows));
+            // This fails only after the reader has ended.
+            let _ = release_sender.send(memory_bytes);
         }
+        drop(release_sender);
         reader
             .join()
             .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
@@ -117,41 +170,62 @@ pub(crate) fn check_pages(
     Ok(row_count)
 }
 
-/// Passes batches of checked pages to `emit_batch` until `input` ends or it returns false.
-fn check_batches(
-    input: &mut dyn BufRead,
-    checker: PageChecker<'_>,
-    exhibit_version: u32,
-    spare_buffers: &SpareBuffers,
-    emit_batch: impl Fn(Vec<(EncodedRows, CheckedPage)>) -> bool,
+/// Runs `check_batch` in parallel on batches of the numbered `pages`, and sends the memory and the future
+/// result of each to `batches`. `releases` gives that memory back. Ends early once either is closed.
+fn start_batches(
+    pages: &mut dyn Iterator<Item = Result<UncheckedPage>>,
+    check_batch: &(impl Fn(Vec<(usize, UncheckedPage)>) -> CheckedBatch + Sync),
+    batches: &mpsc::Sender<(usize, mpsc::Receiver<CheckedBatch>)>,
+    releases: &mpsc::Receiver<usize>,
 ) -> Result<()> {
-    let (verifier, mut line_count) = (SignatureVerifier::with_shared_cache(), 0);
-    loop {
-        let lines = read_batch(input).context(EVIDENCE_FILE)?;
-        let check_line = |verifier: &mut SignatureVerifier, (offset, line): (usize, Vec<u8>)| {
-            let page = EvidencePage::from_line(&line);
-            drop(line);
-            page.and_then(|page| checker.check_page(verifier, page))
-                .and_then(|mut page| {
-                    let (registry, buffer) = (checker.registry, spare_buffers.take_buffer());
-                    let rows = encode_rows(registry, exhibit_version, Some(&page), buffer)?;
-                    page.has_corrected_rows = exhibit_version == 4
-                        && SensorSeries::new(registry, page.range.sensor)
-                            .has_bounded_rating_or_shift()
-                        && rows != encode_rows(registry, VERSION, Some(&page), Vec::new())?;
-                    Ok((rows, page))
-                })
-                .with_context(|| format!("{EVIDENCE_FILE} line {}", line_count + offset + 1))
-        };
-        let numbered = lines.into_par_iter().enumerate();
-        // Collecting the results first makes the reported error the earliest one.
-        let results: Vec<_> = numbered.map_with(verifier.clone(), check_line).collect();
-        let batch: Vec<(EncodedRows, CheckedPage)> = results.into_iter().collect::<Result<_>>()?;
-        line_count += batch.len();
-        if batch.is_empty() || !emit_batch(batch) {
-            return Ok(());
+    let (mut pages, mut pending_bytes) = ((1..).zip(pages), 0);
+    rayon::in_place_scope(|scope| {
+        loop {
+            let (mut batch, mut memory_bytes) = (Vec::new(), 0);
+            while memory_bytes < BATCH_BYTES
+                && let Some((number, page)) = pages.next()
+            {
+                let page = page.with_context(|| format!("cannot decode page {number}"))?;
+                memory_bytes += page.estimate_memory_bytes();
+                batch.push((number, page));
+            }
+            while pending_bytes > 0 && pending_bytes + memory_bytes > MAX_PENDING_BYTES {
+                let Ok(released_bytes) = releases.recv() else {
+                    return Ok(());
+                };
+                pending_bytes -= released_bytes;
+            }
+            let (sender, result) = mpsc::channel();
+            if batch.is_empty() || batches.send((memory_bytes, result)).is_err() {
+                return Ok(());
+            }
+            pending_bytes += memory_bytes;
+            scope.spawn(move |_| drop(sender.send(check_batch(batch))));
         }
-    }
+    })
+}
+
+fn check_page(
+    checker: PageChecker<'_>,
+    verifier: &mut SignatureVerifier,
+    page: UncheckedPage,
+    spare_buffers: &SpareBuffers,
+) -> Result<(EncodedRows, CheckedPage)> {
+    let page = match page {
+        UncheckedPage::Line(line) => EvidencePage::from_line(&line)?,
+        UncheckedPage::Decoded(page) => page,
+    };
+    let (mut page, registry) = (checker.check_page(verifier, page)?, checker.registry);
+    let rows = encode_rows(
+        registry,
+        checker.version,
+        Some(&page),
+        spare_buffers.take_buffer(),
+    )?;
+    page.has_corrected_rows = checker.version == 4
+        && SensorSeries::new(registry, page.range.sensor).has_bounded_rating_or_shift()
+        && rows != encode_rows(registry, VERSION, Some(&page), Vec::new())?;
+    Ok((rows, page))
 }
 
 /// Checks that the verified readings of `page` follow `last_verified`, a sensor and an index, and
@@ -175,29 +249,18 @@ fn check_index_order(
     Ok(())
 }
 
-fn read_batch(input: &mut dyn BufRead) -> Result<Vec<Vec<u8>>> {
-    let (mut lines, mut batch_bytes) = (Vec::new(), 0);
-    while batch_bytes < BATCH_BYTES {
-        let mut line = Vec::new();
-        if (&mut *input)
-            .take(MAX_LINE_BYTES + 1)
-            .read_until(b'\n', &mut line)?
-            == 0
-        {
-            break;
-        }
-        ensure!(
-            line.len() as u64 <= MAX_LINE_BYTES,
-            "a line exceeds {MAX_LINE_BYTES} bytes"
-        );
-        ensure!(
-            !line.ends_with(b"\r\n"),
-            Unreadable("its line endings were converted".to_owned())
-        );
-        batch_bytes += line.len() + size_of::<Result<CheckedPage>>();
-        lines.push(line);
-    }
-    Ok(lines)
+fn read_line(input: &mut dyn BufRead) -> Result<Option<UncheckedPage>> {
+    let mut line = Vec::new();
+    (input.take(MAX_LINE_BYTES + 1)).read_until(b'\n', &mut line)?;
+    ensure!(
+        line.len() as u64 <= MAX_LINE_BYTES,
+        "a line exceeds {MAX_LINE_BYTES} bytes"
+    );
+    ensure!(
+        !line.ends_with(b"\r\n"),
+        Unreadable("its line endings were converted".to_owned())
+    );
+    Ok((!line.is_empty()).then_some(UncheckedPage::Line(line)))
 }
 
 /// Checks that the pages cover the claimed ranges in order, without a hole or an overlap.

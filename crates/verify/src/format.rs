@@ -1,5 +1,7 @@
 //! The file names and JSON types of an exhibit.
 
+mod evidence_encoding;
+
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::read::{Listing, SensorRange, SummaryExcerpt};
 use pastnet_evidence::{
@@ -8,11 +10,15 @@ use pastnet_evidence::{
 use pastnet_protocol::{SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
+pub use self::evidence_encoding::{EvidenceDecoder, EvidenceEncoder};
+
 /// The version that is written. Every earlier one is still read.
 pub const VERSION: u32 = 6;
 
 pub const HEADER_FILE: &str = "exhibit.json";
-pub const EVIDENCE_FILE: &str = "evidence.jsonl";
+pub const EVIDENCE_FILE: &str = "evidence.bin";
+/// Replaces [`EVIDENCE_FILE`] before version 6.
+pub const JSON_EVIDENCE_FILE: &str = "evidence.jsonl";
 pub const REGISTRY_FILE: &str = "registry.txt";
 pub const READINGS_FILE: &str = "readings.csv";
 pub const TOTALS_FILE: &str = "totals.csv";
@@ -21,7 +27,7 @@ pub const REPORT_FILE: &str = "report.html";
 pub const TEMPLATE_FILE: &str = "report.template";
 pub const MANIFEST_FILE: &str = "SHA256SUMS";
 /// The second verifier and the format description. Only their hashes are checked.
-pub const ENCLOSED_FILES: [&str; 22] = [
+pub const ENCLOSED_FILES: [&str; 23] = [
     "verify_exhibit.py",
     "exhibit-format.md",
     "evidence-format.md",
@@ -44,6 +50,7 @@ pub const ENCLOSED_FILES: [&str; 22] = [
     "exhibit_tokens.py",
     "exhibit_voided.py",
     "report-format.md",
+    "exhibit_pages.py",
 ];
 
 /// Returns those of [`ENCLOSED_FILES`] that an exhibit of `version` has.
@@ -55,6 +62,14 @@ pub(crate) fn list_enclosed_files(version: u32) -> &'static [&'static str] {
         4 => &ENCLOSED_FILES[..11],
         5 => &ENCLOSED_FILES[..14],
         _ => &ENCLOSED_FILES,
+    }
+}
+
+/// Returns the name of the file with the pages of an exhibit of `version`.
+pub fn get_evidence_file(version: u32) -> &'static str {
+    match version {
+        ..6 => JSON_EVIDENCE_FILE,
+        _ => EVIDENCE_FILE,
     }
 }
 
@@ -84,6 +99,21 @@ pub struct EvidencePage {
 }
 
 impl EvidencePage {
+    /// Returns the approximate size in memory.
+    pub fn get_size_bytes(&self) -> usize {
+        let excerpts = self.excerpts.iter().map(|anchored| {
+            let tokens = anchored.timestamp_tokens.iter();
+            anchored.excerpt.get_size_bytes() + tokens.map(Vec::len).sum::<usize>()
+        });
+        let summaries = self.summaries.iter().map(|summary| {
+            size_of_val(summary)
+                + summary.signature.key_proof.len()
+                + summary.listing.get_size_bytes()
+                + size_of::<Hash>() * (summary.record_ids.len() + summary.proof.len())
+        });
+        size_of_val(self) + excerpts.chain(summaries).sum::<usize>()
+    }
+
     /// Returns the page as a line of `evidence.jsonl`, with its line feed.
     pub fn into_line(self) -> Vec<u8> {
         let mut line = serde_json::to_vec(&PageJson::from(self))
@@ -318,45 +348,47 @@ impl From<AnchoredExcerpt> for ExcerptJson {
 
 impl ExcerptJson {
     fn decode(self, sensor: SensorId) -> Result<AnchoredExcerpt> {
-        let Self {
-            kind,
-            leaf: Base64(leaf),
-            leaf_index,
-            leaf_count,
-            ..
-        } = self;
-        let proof = self.proof.into_hashes("proof")?;
-        let root = compute_proof_root(hash_leaf(&leaf), leaf_index, leaf_count, &proof)
-            .context("an excerpt's proof does not fit its leaf_index and leaf_count")?;
-        let excerpt = Excerpt {
-            statement: Statement {
-                kind,
-                cell: sensor.cell(),
-                leaf_count,
-                root,
-            },
-            signatures: self
-                .signatures
-                .into_iter()
-                .map(SignatureJson::decode)
-                .collect::<Result<_>>()?,
-            leaf_index,
-            leaf,
-            proof,
-        };
-        ensure!(
-            excerpt.get_sensor() == Some(sensor),
-            "an excerpt's leaf is not of sensor {}",
-            sensor.0
+        let path = (
+            self.leaf_index,
+            self.leaf_count,
+            self.proof.into_hashes("proof")?,
         );
-        let timestamp_tokens = self
-            .timestamp_tokens
-            .into_iter()
-            .map(|token| token.0)
-            .collect();
+        let signatures =
+            (self.signatures.into_iter().map(SignatureJson::decode)).collect::<Result<_>>()?;
         Ok(AnchoredExcerpt {
-            excerpt,
-            timestamp_tokens,
+            excerpt: create_excerpt((sensor, self.kind), self.leaf.0, path, signatures)?,
+            timestamp_tokens: Vec::from_iter(
+                self.timestamp_tokens.into_iter().map(|token| token.0),
+            ),
         })
     }
+}
+
+/// Returns the excerpt of a page of `sensor`, with the root that its audit path implies.
+pub(crate) fn create_excerpt(
+    (sensor, kind): (SensorId, StatementKind),
+    leaf: Vec<u8>,
+    (leaf_index, leaf_count, proof): (u32, u32, Vec<Hash>),
+    signatures: Vec<Signature>,
+) -> Result<Excerpt> {
+    let root = compute_proof_root(hash_leaf(&leaf), leaf_index, leaf_count, &proof)
+        .context("an excerpt's proof does not fit its leaf_index and leaf_count")?;
+    let excerpt = Excerpt {
+        statement: Statement {
+            kind,
+            cell: sensor.cell(),
+            leaf_count,
+            root,
+        },
+        signatures,
+        leaf_index,
+        leaf,
+        proof,
+    };
+    ensure!(
+        excerpt.get_sensor() == Some(sensor),
+        "an excerpt's leaf is not of sensor {}",
+        sensor.0
+    );
+    Ok(excerpt)
 }

@@ -14,7 +14,7 @@ use crate::format::*;
 /// Returns the names of an exhibit's files, apart from the manifest.
 fn list_files(header: &Header) -> Vec<&'static str> {
     let mut names = vec![
-        EVIDENCE_FILE,
+        get_evidence_file(header.version),
         HEADER_FILE,
         READINGS_FILE,
         REGISTRY_FILE,

@@ -357,7 +357,11 @@ impl Exhibit {
 
     fn compute_id(&self) -> Result<String> {
         let mut hasher = Sha256::new_with_prefix(b"pastnet/exhibit-id/v1");
-        for name in [HEADER_FILE, REGISTRY_FILE, EVIDENCE_FILE] {
+        for name in [
+            HEADER_FILE,
+            REGISTRY_FILE,
+            get_evidence_file(self.header.version),
+        ] {
             hasher.update(self.files.get_hash(name)?);
         }
         let groups: Vec<String> = hasher.finalize()[..16].chunks(4).map(hex::encode).collect();

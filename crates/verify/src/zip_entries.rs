@@ -16,6 +16,7 @@ fn list_file_names() -> impl Iterator<Item = &'static str> {
     ENCLOSED_FILES.into_iter().chain([
         HEADER_FILE,
         EVIDENCE_FILE,
+        JSON_EVIDENCE_FILE,
         REGISTRY_FILE,
         READINGS_FILE,
         TOTALS_FILE,

@@ -45,10 +45,10 @@ def main():
         cluster.run_command("records", name, "--output", name + ".json")
         options = ["--root", cluster.fingerprint, "--records", name + ".json"]
         result = cluster.run_command("verify", name, *options, check=False)
-        with open(cluster.get_path(name, "evidence.jsonl")) as file:
-            pages = list(map(json.loads, file))
-        as_of_ms = min(summary["as_of_ms"] for page in pages for summary in page["summaries"])
-        end_ms = min(as_of_ms, pages[-1]["to_ms"])
+        output = cluster.run_command("verify", name, *options[:2], "--json", check=False).stdout
+        findings = json.loads(output)
+        as_of_ms = findings["as_of_ms"]
+        end_ms = min(as_of_ms, findings["sensors"][-1]["to_ms"])
         with open(cluster.get_path(name, "readings.csv")) as file:
             indices = {row["index"] for row in csv.DictReader(file)}
         later_rows = [

@@ -15,7 +15,9 @@ use pastnet_evidence::{
 };
 use pastnet_exhibit::ExhibitWriter;
 use pastnet_protocol::SensorId;
-use pastnet_verify::format::EvidencePage;
+use pastnet_verify::format::{
+    EVIDENCE_FILE, EvidenceDecoder, EvidenceEncoder, EvidencePage, JSON_EVIDENCE_FILE,
+};
 use pastnet_verify::{Findings, Header, RecordsFile, write_manifest};
 use rand::Rng;
 use sha2::{Digest, Sha256};
@@ -351,6 +353,17 @@ pub fn convert_to_version_4(directory: &Path, root: RootFingerprint) {
     rederive_exhibit(directory, root).unwrap();
 }
 
+/// Makes the exhibit one of version 5, whose evidence is JSON.
+pub fn convert_to_version_5(directory: &Path, root: RootFingerprint) {
+    replace_text(
+        directory,
+        "exhibit.json",
+        r#""version": 6"#,
+        r#""version": 5"#,
+    );
+    rederive_exhibit(directory, root).unwrap();
+}
+
 /// Changes the lines of the file `name` and redoes the manifest.
 pub fn edit_lines(directory: &Path, name: &str, edit: impl FnOnce(&mut Vec<String>)) {
     let path = directory.join(name);
@@ -360,8 +373,21 @@ pub fn edit_lines(directory: &Path, name: &str, edit: impl FnOnce(&mut Vec<Strin
     let edited: String = lines.iter().flat_map(|line| [line, "\n"]).collect();
     assert_ne!(edited, original, "the edit of {name} changed nothing");
     fs::write(path, edited).unwrap();
-    let header = serde_json::from_slice(&fs::read(directory.join("exhibit.json")).unwrap());
-    write_manifest(directory, &header.unwrap()).unwrap();
+    rewrite_manifest(directory);
+}
+
+/// Redoes the manifest. An exhibit whose version was lowered first gets that version's encoding of the evidence.
+pub fn rewrite_manifest(directory: &Path) {
+    let header: Header =
+        serde_json::from_slice(&fs::read(directory.join("exhibit.json")).unwrap()).unwrap();
+    if header.version < 6 && directory.join(EVIDENCE_FILE).exists() {
+        let lines = read_pages(directory)
+            .into_iter()
+            .flat_map(EvidencePage::into_line);
+        fs::write(directory.join(JSON_EVIDENCE_FILE), Vec::from_iter(lines)).unwrap();
+        fs::remove_file(directory.join(EVIDENCE_FILE)).unwrap();
+    }
+    write_manifest(directory, &header).unwrap();
 }
 
 /// Replaces every `old` in the file `name` and redoes the manifest.
@@ -373,22 +399,35 @@ pub fn replace_text(directory: &Path, name: &str, old: &str, new: &str) {
     });
 }
 
+pub fn read_pages(directory: &Path) -> Vec<EvidencePage> {
+    let bytes = fs::read(directory.join(EVIDENCE_FILE)).unwrap();
+    (EvidenceDecoder::new(&bytes[..])
+        .unwrap()
+        .map(Result::unwrap))
+    .collect()
+}
+
+pub fn encode_pages(pages: Vec<EvidencePage>) -> Vec<u8> {
+    let mut encoder = EvidenceEncoder::new(Vec::new()).unwrap();
+    pages
+        .into_iter()
+        .for_each(|page| encoder.write_page(page).unwrap());
+    encoder.finish().unwrap()
+}
+
+/// Changes the bytes of the evidence and redoes the manifest.
+pub fn edit_evidence(directory: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+    let original = fs::read(directory.join(EVIDENCE_FILE)).unwrap();
+    let mut edited = original.clone();
+    edit(&mut edited);
+    assert_ne!(edited, original, "the edit of the evidence changed nothing");
+    fs::write(directory.join(EVIDENCE_FILE), edited).unwrap();
+    rewrite_manifest(directory);
+}
+
 /// Changes the pages of evidence and redoes the manifest.
 pub fn edit_pages(directory: &Path, edit: impl FnOnce(&mut Vec<EvidencePage>)) {
-    edit_lines(directory, "evidence.jsonl", |lines| {
-        let mut pages = lines
-            .iter()
-            .map(|line| EvidencePage::from_line(line.as_bytes()).unwrap())
-            .collect();
-        edit(&mut pages);
-        *lines = pages
-            .into_iter()
-            .map(|page| {
-                String::from_utf8(page.into_line())
-                    .unwrap()
-                    .trim_end()
-                    .to_owned()
-            })
-            .collect();
-    });
+    let mut pages = read_pages(directory);
+    edit(&mut pages);
+    edit_evidence(directory, |bytes| *bytes = encode_pages(pages));
 }

@@ -139,7 +139,7 @@ impl Gauge {
         write_gauge_exhibit(directory, claimed);
         let read_totals = |path: &Path| fs::read(path.join("totals.csv")).unwrap();
         assert_ne!(read_totals(genuine.path()), read_totals(directory));
-        let name = "evidence.jsonl";
+        let name = "evidence.bin";
         fs::copy(genuine.path().join(name), directory.join(name)).unwrap();
         let header = serde_json::from_slice(&fs::read(directory.join("exhibit.json")).unwrap());
         write_manifest(directory, &header.unwrap()).unwrap();

@@ -8,6 +8,7 @@ mod colliding_ids;
 mod corrected_rules;
 pub mod counters;
 mod dispute;
+mod encodings;
 mod forged_series;
 mod frozen_counters;
 pub mod gauge;
@@ -167,6 +168,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     );
     mutated::add_cases(&mut writer);
     mutated_json::add_cases(&mut writer);
+    encodings::add_cases(&mut writer);
     random::add_cases(&mut writer);
     random_totals::add_cases(&mut writer);
     forged_series::add_cases(&mut writer);

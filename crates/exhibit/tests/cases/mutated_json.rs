@@ -162,6 +162,10 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
     let original = tempfile::tempdir().unwrap();
     gauge.write(original.path());
     let true_results = read_results(original.path());
+    let version_5 = tempfile::tempdir().unwrap();
+    gauge.write(version_5.path());
+    convert_to_version_5(version_5.path(), gauge.cell.registry.fingerprint());
+    let version_5_results = read_results(version_5.path());
     for seed in 0..CASE_COUNT {
         let name = format!("mutated-json-{seed}");
         let (directory, random) = (
@@ -182,13 +186,15 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
             }
             let line = sign_record(&gauge.cell, kind, "0", &header, &entries);
             edit_lines(directory, "registry.txt", |lines| lines.push(line));
+            add_mutated_case(cases, &name, &true_results);
         } else {
+            convert_to_version_5(directory, gauge.cell.registry.fingerprint());
             edit_lines(directory, "evidence.jsonl", |lines| {
                 let mut page = serde_json::from_str(&lines[0]).unwrap();
                 mutate_json(&mut page, random);
                 lines[0] = format!("{page} ");
             });
+            add_mutated_case(cases, &name, &version_5_results);
         }
-        add_mutated_case(cases, &name, &true_results);
     }
 }

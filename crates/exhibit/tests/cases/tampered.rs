@@ -36,7 +36,7 @@ impl CaseWriter<'_> {
     }
 
     /// Adds the genuine exhibit after `tamper` has changed it.
-    fn add_tampered(
+    pub(super) fn add_tampered(
         &mut self,
         name: &'static str,
         error: &'static str,
@@ -195,12 +195,13 @@ fn add_evidence_cases(cases: &mut CaseWriter<'_>) {
             let last_part = tempfile::tempdir().unwrap();
             write_exhibit(last_part.path(), &history.cell, pages.split_off(2));
             write_exhibit(directory, &history.cell, pages);
-            for (name, header_line_count) in [(CSV, 1), ("evidence.jsonl", 0)] {
-                let text = fs::read_to_string(last_part.path().join(name)).unwrap();
-                edit_lines(directory, name, |lines| {
-                    lines.extend(text.lines().skip(header_line_count).map(str::to_owned))
-                });
-            }
+            let text = fs::read_to_string(last_part.path().join(CSV)).unwrap();
+            edit_lines(directory, CSV, |lines| {
+                lines.extend(text.lines().skip(1).map(str::to_owned))
+            });
+            edit_pages(directory, |pages| {
+                pages.extend(read_pages(last_part.path()))
+            });
             replace_text(
                 directory,
                 "exhibit.json",
@@ -444,7 +445,7 @@ fn add_registry_cases(cases: &mut CaseWriter<'_>) {
 fn add_file_cases(cases: &mut CaseWriter<'_>) {
     cases.add_tampered("emptied", "covers no sensor", |directory, _| {
         edit_lines(directory, CSV, |lines| lines.truncate(1));
-        edit_lines(directory, "evidence.jsonl", Vec::clear);
+        edit_pages(directory, Vec::clear);
         edit_lines(directory, "exhibit.json", |lines| {
             *lines = vec![r#"{"version":2,"ranges":[]}"#.to_owned()]
         });
@@ -454,12 +455,12 @@ fn add_file_cases(cases: &mut CaseWriter<'_>) {
         MISSING_EVIDENCE,
         |directory, _| {
             edit_lines(directory, CSV, |lines| lines.truncate(1));
-            edit_lines(directory, "evidence.jsonl", Vec::clear);
+            edit_pages(directory, Vec::clear);
         },
     );
     cases.add_tampered("emptied-range", MISSING_EVIDENCE, |directory, _| {
         edit_lines(directory, CSV, |lines| lines.truncate(1));
-        edit_lines(directory, "evidence.jsonl", Vec::clear);
+        edit_pages(directory, Vec::clear);
         replace_text(
             directory,
             "exhibit.json",
@@ -469,7 +470,11 @@ fn add_file_cases(cases: &mut CaseWriter<'_>) {
     });
     for (name, file_name, error) in [
         ("oversized-rows", CSV, ROW_MISMATCH),
-        ("oversized-evidence", "evidence.jsonl", "a line exceeds"),
+        (
+            "oversized-evidence",
+            "evidence.bin",
+            "a reset follows no signature",
+        ),
         ("oversized-enclosure", "verify_exhibit.py", "exceeds"),
     ] {
         cases.add_tampered(name, error, |directory, _| {
@@ -479,7 +484,19 @@ fn add_file_cases(cases: &mut CaseWriter<'_>) {
             file.unwrap().set_len(1 << 40).unwrap();
         });
     }
-    cases.add_tampered("repeated-key", "duplicate field", |directory, _| {
+    cases.add_tampered(
+        "oversized-json-evidence",
+        "a line exceeds",
+        |directory, history| {
+            convert_to_version_5(directory, history.cell.registry.fingerprint());
+            let file = fs::File::options()
+                .write(true)
+                .open(directory.join("evidence.jsonl"));
+            file.unwrap().set_len(1 << 40).unwrap();
+        },
+    );
+    cases.add_tampered("repeated-key", "duplicate field", |directory, history| {
+        convert_to_version_5(directory, history.cell.registry.fingerprint());
         replace_text(
             directory,
             "evidence.jsonl",
@@ -520,6 +537,7 @@ fn add_unsupported_totals_cases(cases: &mut CaseWriter<'_>) {
 
 /// Exhibits that are neither accepted nor called tampered.
 fn add_unreadable_cases(cases: &mut CaseWriter<'_>) {
+    let root = cases.history.cell.registry.fingerprint();
     let mut add_case = |name: &str, error, convert: &dyn Fn(&Path)| {
         cases.add_case(name, (4, error), |directory, history| {
             history.write(directory);
@@ -538,9 +556,17 @@ fn add_unreadable_cases(cases: &mut CaseWriter<'_>) {
         "report.html",
     ] {
         add_case(&format!("crlf-in-{name}"), "line endings", &|directory| {
+            if name == "evidence.jsonl" {
+                convert_to_version_5(directory, root);
+            }
             convert_file(&directory.join(name), |text| text.replace('\n', "\r\n"))
         });
     }
+    add_case("crlf-in-evidence.bin", "line endings", &|directory| {
+        let bytes = fs::read(directory.join("evidence.bin")).unwrap();
+        let lines = Vec::from_iter(bytes.split(|byte| *byte == b'\n'));
+        fs::write(directory.join("evidence.bin"), lines.join(&b"\r\n"[..])).unwrap()
+    });
     add_case("byte-order-mark", "byte order mark", &|directory| {
         convert_file(&directory.join(CSV), |text| format!("\u{feff}{text}"))
     });

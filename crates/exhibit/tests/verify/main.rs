@@ -4,6 +4,7 @@
 mod cases;
 mod counters;
 mod earlier_versions;
+mod evidence_encoding;
 mod report;
 mod totals;
 
@@ -336,8 +337,7 @@ fn exhibit_holds_no_value_of_another_sensor() {
     let has_value = |leaf: &[u8]| leaf.windows(6).any(|bytes| bytes == neighbour_value);
     let full_summary = TestCell::new(1).sign_summary(0, 0..1, 0, &create_listing(&[], &[]));
     assert!(has_value(&full_summary.body.listings[1].unsealed));
-    for line in read_text(directory.path(), "evidence.jsonl").lines() {
-        let page = EvidencePage::from_line(line.as_bytes()).unwrap();
+    for page in read_pages(directory.path()) {
         assert!(
             !page
                 .summaries
