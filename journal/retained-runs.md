@@ -38,12 +38,35 @@ The slow values are synthetic. A 51-byte radio gets runs of four fragments, beca
 - Spending three quarters of the runs on a 20-minute jam left a 1 s sensor gaps of 70 minutes. Spending nothing made one with three channels thin 2 s into an outage, before its first receipt,
   where 0.5.0 skipped no sample. It now spends half.
 
+## Blocks that no station has heard
+
+A retained reading first evicted the oldest block, whatever it was. After spooling had outlasted the full rate, a day of silence thus evicted the ten unretained readings that no station had heard,
+and with them the witnesses of two spooled ones. On a 51-byte radio with 30% loss, the same happened to single readings.
+
+| Option | Result |
+|---|---|
+| Take no unretained reading until the previous one has a receipt | Rejected on paper: the first unheard block already holds witnesses of heard ones |
+| Stop the queue until it has drained | Rejected on paper: a tamper reading must still enter it |
+| **Leave the retained reading out of the queue** | A gap takes 12 bytes, however many readings it stands for. The run delivers them |
+
+Retention still comes first, so it depends on no receipt. If the runs grow into the unheard blocks, the newest of those go, and a jam would not have taken them. The runs never claim a sixth of the buffer,
+which is 19 blocks of one channel.
+
+Two wrong guesses, both found by `scenarios/idle-holes.toml`:
+
+- Taking an unretained reading only if all unheard blocks fit in that sixth lost nothing, but skipped 107 of 29,917 samples of eight-channel sensors at 40% loss.
+- A gap after streamed blocks left them without the request that covers them, so the sensor sent nothing more.
+
 ## At the notary
 
 A side table of runs would have needed its own log record, checkpoint, repair and catch-up. A run is instead the witnesses of one of its readings, the carrier, and all of those treat it as a block.
 They drop a block once its reading is certified, and the last readings of a run usually also arrive as blocks. The carrier is therefore the first uncertified reading, and it moves.
 
 A run of junk with distant indices costs up to 500,000 hashes for one new row, so each source has a budget per second. A substitute origin drops runs, which their sensor still has.
+
+A captured origin could get a genuine run acked behind hours of its own forgeries. No order of the queue prevents that, because the forger can match any key of the order. A slot therefore checks a run before
+it returns a share, within the budget of that frame's origin. Without the budget the sensor gets no ack, and tries another origin. A slot's repairs have their own budget and their own limit of detached runs, because an honest
+slot passes on forgeries only as repairs. A dropped repair is requested again.
 
 ## Receipts
 
@@ -61,6 +84,9 @@ without a proof, because its values may still be of use.
 
 ## What stays
 
+- With large blocks or a saturated radio, the runs can still evict the newest unheard blocks, which strands the `L - 1` readings before them. At the time of a sample, the sensor cannot tell a few lost
+  frames from the start of a day's silence. Taking the sample risks this, and refusing it skips samples beside honest relays, as measured above. With `L = 1` nothing is stranded.
+- An index can be reported as acked twice, if its block lay between two gaps.
 - A reading that is not retained can be acked as a block after its predecessor was evicted for a forged receipt. It then has no proof. A jam would not have taken it.
 - A state of earlier firmware with unacked blocks evicts nothing until they are acked, so an outage during that upgrade skips samples.
 - No block reports which indices were dropped. They show as missing indices between verified readings.

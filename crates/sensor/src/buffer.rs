@@ -1,9 +1,11 @@
-//! The queue of the unacked blocks, which have consecutive indices.
+//! The queue of the unacked blocks, in index order.
 //!
 //! An entry is a header byte, the fields that differ from the previous entry's (the timestamp
 //! interval and the payload's first byte), the rest of the payload, and the witnesses. A regular
 //! reading with a 2-byte value therefore takes 3 bytes plus its witnesses. Only the state of
 //! firmware up to release 0.5 has deferred witnesses, which are not stored.
+//!
+//! An entry can end with a *gap*, which stands for the following readings that only a run holds.
 
 use pastnet_protocol::bytes::{ByteReader, ByteWriter, get_varint_length};
 use pastnet_protocol::{
@@ -21,14 +23,17 @@ const FLAG_FIRST_BYTE: u8 = 0x10;
 const LONG_LENGTH: u8 = 0x0f;
 /// Precedes the length byte of an entry from which on [`Context::is_deferring`] is inverted.
 const DEFERRAL_MARK: u8 = 0xff;
-const _: () = assert!(MAX_PAYLOAD_BYTES < DEFERRAL_MARK as usize);
+/// Starts a gap, as no entry can. The next index (4) and the last omitted timestamp (6) follow.
+const GAP_PREFIX: [u8; 2] = [LONG_LENGTH, 0xfe];
+pub(crate) const GAP_BYTES: usize = GAP_PREFIX.len() + 4 + size_of::<U48>();
+const _: () = assert!(MAX_PAYLOAD_BYTES < GAP_PREFIX[1] as usize);
 static DEFERRED_WITNESSES: [u8; MAX_SLOTS * MAX_WITNESS_LENGTH] = [0; _];
 
-/// A timestamp or an interval in 48 bits, because the sensor's state is at its size limit.
+/// A timestamp, an interval or a counter in 48 bits, because the sensor's state is at its size limit.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Milliseconds([u8; 6]);
+pub(crate) struct U48([u8; 6]);
 
-impl Milliseconds {
+impl U48 {
     /// Limits `value` to 2^48 - 1, which is above every valid timestamp.
     pub const fn new(value: u64) -> Self {
         let [a, b, c, d, e, f, ..] =
@@ -47,8 +52,8 @@ impl Milliseconds {
 #[repr(Rust, packed)]
 pub(crate) struct Context {
     pub next_index: u32,
-    pub timestamp_ms: Milliseconds,
-    pub interval_ms: Milliseconds,
+    pub timestamp_ms: U48,
+    pub interval_ms: U48,
     pub first_byte: u8,
     /// Whether witnesses are deferred wherever [`WindowLayout::can_defer`].
     pub is_deferring: bool,
@@ -59,8 +64,8 @@ impl Context {
     pub const fn new(next_index: u32) -> Self {
         Self {
             next_index,
-            timestamp_ms: Milliseconds::new(0),
-            interval_ms: Milliseconds::new(0),
+            timestamp_ms: U48::new(0),
+            interval_ms: U48::new(0),
             first_byte: 0,
             is_deferring: false,
         }
@@ -124,8 +129,17 @@ impl<'a> BufferEntry<'a> {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Eviction {
     Never,
-    InCustody,
-    Any,
+    /// Those in custody, and any from this index on.
+    InCustodyOrFrom(u32),
+}
+
+impl Eviction {
+    pub const IN_CUSTODY: Self = Self::InCustodyOrFrom(u32::MAX);
+
+    fn allows(self, entry: &BufferEntry<'_>) -> bool {
+        matches!(self, Self::InCustodyOrFrom(index)
+            if entry.has_flag(FLAG_IN_CUSTODY) || entry.index >= index)
+    }
 }
 
 /// An offset between two entries.
@@ -148,7 +162,7 @@ impl Cursor {
         let mut context = self.context;
         let flags = reader.read_u8().ok()?;
         if flags & FLAG_INTERVAL != 0 {
-            context.interval_ms = Milliseconds::new(reader.read_varint().ok()?);
+            context.interval_ms = U48::new(reader.read_varint().ok()?);
         }
         if flags & FLAG_FIRST_BYTE != 0 {
             context.first_byte = reader.read_u8().ok()?;
@@ -168,8 +182,7 @@ impl Cursor {
         }
         let index = context.next_index;
         context.next_index = index.checked_add(1)?;
-        context.timestamp_ms =
-            Milliseconds::new(context.timestamp_ms.get() + context.interval_ms.get());
+        context.timestamp_ms = U48::new(context.timestamp_ms.get() + context.interval_ms.get());
         let witness_bytes = layout.get_witness_bytes(index);
         let is_deferred = context.is_deferring && layout.can_defer(index);
         let entry = BufferEntry {
@@ -185,6 +198,12 @@ impl Cursor {
                 false => reader.read_bytes(witness_bytes).ok()?,
             },
         };
+        if reader.remaining().starts_with(&GAP_PREFIX) {
+            reader.read_bytes(GAP_PREFIX.len()).ok()?;
+            context.next_index = (reader.read_u32().ok()).filter(|next| *next > index + 1)?;
+            context.timestamp_ms = Some(U48(reader.read_array().ok()?))
+                .filter(|omitted| omitted.get() >= entry.timestamp_ms)?;
+        }
         self.context = context;
         self.offset = bytes.len() - reader.remaining().len();
         Some(entry)
@@ -211,6 +230,7 @@ impl Buffer {
         })
     }
 
+    /// The number of indices from the oldest entry on, with those in gaps.
     pub fn block_count(&self) -> u32 {
         self.back.next_index - self.front.next_index
     }
@@ -251,10 +271,8 @@ impl Buffer {
         let payload_tail = &block.reading.payload[1..];
         let context = Context {
             next_index: block.reading.index + 1,
-            timestamp_ms: Milliseconds::new(block.reading.timestamp_ms),
-            interval_ms: Milliseconds::new(
-                block.reading.timestamp_ms - self.back.timestamp_ms.get(),
-            ),
+            timestamp_ms: U48::new(block.reading.timestamp_ms),
+            interval_ms: U48::new(block.reading.timestamp_ms - self.back.timestamp_ms.get()),
             first_byte: block.reading.payload[0],
             is_deferring: false,
         };
@@ -285,6 +303,41 @@ impl Buffer {
         writer.write_bytes(block.witnesses);
         self.used_bytes += writer.offset() as u16;
         self.back = context;
+    }
+
+    /// Like [`Self::push`], but stores only that `reading` has been taken. Evicts the newest entries until the
+    /// queue has at most `max_bytes`, and returns the first index of its final gap.
+    pub fn omit(
+        &mut self,
+        memory: &mut [u8],
+        layout: &WindowLayout,
+        (reading, max_bytes): (&ReadingRef<'_>, usize),
+    ) -> u32 {
+        let used_bytes = usize::from(self.used_bytes);
+        let mut cursor = self.get_front_cursor();
+        let (mut kept, mut gap_index) = (cursor, self.front.next_index);
+        while let Some(entry) = cursor.read_entry(&memory[..used_bytes], layout) {
+            let has_gap = entry.index + 1 < cursor.context.next_index;
+            let offset = cursor.offset + GAP_BYTES * usize::from(!has_gap);
+            if offset > max_bytes {
+                break;
+            }
+            (kept, gap_index) = (Cursor { offset, ..cursor }, entry.index + 1);
+        }
+        memory[kept.offset.min(used_bytes)..used_bytes].fill(0);
+        (self.back, self.used_bytes) = (kept.context, kept.offset as u16);
+        self.back.next_index = reading.index + 1;
+        self.back.timestamp_ms = U48::new(reading.timestamp_ms);
+        match kept.offset.checked_sub(GAP_BYTES) {
+            Some(gap_offset) => {
+                let mut writer = ByteWriter::new(&mut memory[gap_offset..]);
+                writer.write_bytes(&GAP_PREFIX);
+                writer.write_bytes(&{ self.back.next_index }.to_le_bytes());
+                writer.write_bytes(&self.back.timestamp_ms.0);
+            }
+            None => self.front = self.back,
+        }
+        gap_index
     }
 
     /// Sets `flag` on the entries in `indices`, and calls `on_change` for each that lacked it.
@@ -323,11 +376,7 @@ impl Buffer {
         let (mut new_front, mut evicted_indices) = (cursor, self.front.next_index..0);
         while let Some(entry) = cursor.read_entry(&memory[..used_bytes], layout) {
             if !entry.has_flag(FLAG_ACKED) {
-                let is_allowed = match eviction {
-                    Eviction::InCustody => entry.has_flag(FLAG_IN_CUSTODY),
-                    _ => eviction == Eviction::Any,
-                };
-                if !is_allowed || new_front.offset >= missing_bytes {
+                if !eviction.allows(&entry) || new_front.offset >= missing_bytes {
                     break;
                 }
                 evicted_indices.end = entry.index + 1;

@@ -5,8 +5,8 @@
 //! block, and pauses until that is acked. The unproved slots are stored, so a restart repeats it.
 
 use crate::Sensor;
+use crate::allocation::Storage;
 use crate::runs::StoredRun;
-use crate::sampling::Storage;
 use crate::stream::IS_PAUSED;
 
 /// The time from the ack of a key proof until the successors' recorded second has passed on the

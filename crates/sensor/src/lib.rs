@@ -15,6 +15,7 @@
 //!    [`Sensor::get_next_sample_time`].
 #![no_std]
 
+mod allocation;
 mod buffer;
 mod clock;
 mod config;

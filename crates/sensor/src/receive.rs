@@ -35,7 +35,7 @@ pub enum ReplyOutcome {
 impl Sensor {
     /// Processes one datagram from the radio, which may be anything. Calls `on_acked` with the
     /// index of each reading with values that is now saved. Acks are not persisted by themselves,
-    /// so after a restart an index can be reported again.
+    /// so after a restart an index can be reported again. So can one that is acked as a block and in a run.
     pub fn handle_datagram(
         &mut self,
         now: u64,

@@ -34,6 +34,8 @@ pub(crate) struct Runs {
     pub unproven_end_index: u32,
     /// The first block that was evicted without an ack, or `u32::MAX`. It is not stored.
     pub first_evicted_index: u32,
+    /// The blocks from this index on hold no unretained reading, and no witness of one.
+    pub best_effort_end_index: u32,
 }
 
 impl Runs {
@@ -41,6 +43,7 @@ impl Runs {
         used_bytes: 0,
         unproven_end_index: 0,
         first_evicted_index: u32::MAX,
+        best_effort_end_index: 0,
     };
 }
 

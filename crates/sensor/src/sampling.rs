@@ -6,7 +6,8 @@ use pastnet_protocol::{
     ReadingRef, TAMPER_MARK, compute_slot_tags, get_time_period,
 };
 
-use crate::buffer::{Eviction, MAX_ENTRY_HEADER_BYTES};
+use crate::allocation::Storage;
+use crate::buffer::MAX_ENTRY_HEADER_BYTES;
 use crate::stream::{HAS_RECENT_ACK, IS_THINNING};
 use crate::thinning::SampleRate;
 use crate::{Error, Result, Sensor};
@@ -21,17 +22,6 @@ const LAST_VALUE_INDEX: u32 = u32::MAX - 2 * MAX_WINDOW_LENGTH as u32;
 pub struct TakenReading {
     pub index: u32,
     pub timestamp_ms: u64,
-}
-
-/// Where a new block is kept.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Storage {
-    /// In a run and in the queue. Without space in the runs, as [`Self::BestEffort`].
-    Retained,
-    /// In the queue, and only while stations answer. It displaces only blocks in custody.
-    BestEffort,
-    /// In the free space of the queue.
-    Queued,
 }
 
 impl Sensor {
@@ -251,7 +241,7 @@ impl Sensor {
         };
         self.advance_time_chains(timestamp_ms);
 
-        let run_offset = self.allocate_block(&reading, storage)?;
+        let allocation = self.allocate_block(&reading, storage)?;
 
         let layout = self.config.layout();
         let regions = self.memory.split_mut(&layout);
@@ -261,7 +251,7 @@ impl Sensor {
             if unproven_slots >> slot & 1 != 0 {
                 return;
             }
-            let run_witnesses = run_offset.map(|offset| &mut regions.buffer[offset..]);
+            let run_witnesses = (allocation.run_offset).map(|offset| &mut regions.buffer[offset..]);
             for witnesses in [Some(&mut *regions.accumulators), run_witnesses]
                 .into_iter()
                 .flatten()
@@ -284,54 +274,16 @@ impl Sensor {
         let due_slots = layout.get_due_slots(index);
         let witnesses = &mut regions.accumulators[usize::from(due_slots.start) * witness_length..]
             [..due_slots.len() * witness_length];
-        self.buffer.push(
-            &mut regions.buffer[self.runs.used_bytes.into()..],
-            BlockRef { reading, witnesses },
-        );
+        if allocation.is_queued {
+            let queue = &mut regions.buffer[self.runs.used_bytes.into()..];
+            self.buffer.push(queue, BlockRef { reading, witnesses });
+        }
         witnesses.fill(0);
         self.is_dirty = true;
         Ok(TakenReading {
             index,
             timestamp_ms,
         })
-    }
-
-    /// Makes space in the queue for the block of `reading`. If that is retained, adds it to a run and
-    /// returns the offset of the run's witnesses in the buffer.
-    fn allocate_block(
-        &mut self,
-        reading: &ReadingRef<'_>,
-        storage: Storage,
-    ) -> Result<Option<usize>> {
-        let retention = (storage == Storage::Retained)
-            .then(|| self.prepare_retention(reading))
-            .filter(|retention| retention.get_used_bytes() <= self.get_run_capacity());
-        let is_answered = self.stream.has_recent_receipt() || self.stream.has_flag(HAS_RECENT_ACK);
-        let eviction = match retention {
-            // The witnesses of the largest layouts can leave no space for any run.
-            None if storage == Storage::Queued || self.runs.used_bytes == 0 => Eviction::Never,
-            None if !(is_answered && reading.has_values()) => return Err(Error::BufferFull),
-            _ if self.has_unretained_blocks => Eviction::Never,
-            None => Eviction::InCustody,
-            Some(_) => Eviction::Any,
-        };
-        let layout = self.config.layout();
-        let run_bytes = (retention.as_ref()).map_or(self.runs.used_bytes.into(), |retention| {
-            retention.get_used_bytes()
-        });
-        let queue_bytes =
-            usize::from(self.buffer.used_bytes) + self.buffer.get_entry_bytes(reading, &layout);
-        let missing_bytes = (run_bytes + queue_bytes).saturating_sub(self.get_buffer_capacity());
-        if missing_bytes > 0 {
-            let (buffer, bytes) = self.split_queue();
-            let evicted = (buffer.release(bytes, &layout, (missing_bytes, eviction)))
-                .ok_or(Error::BufferFull)?;
-            if !evicted.is_empty() {
-                self.runs.first_evicted_index = evicted.start.min(self.runs.first_evicted_index);
-                self.distrust_windows(evicted.end);
-            }
-        }
-        Ok(retention.map(|retention| self.store_retention(&retention)))
     }
 
     fn advance_time_chains(&mut self, timestamp_ms: u64) {

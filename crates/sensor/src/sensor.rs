@@ -6,7 +6,7 @@ use pastnet_protocol::{
     SensorId, SlotKeys, SlotSecret, get_time_period,
 };
 
-use crate::buffer::{Buffer, BufferEntry, Context};
+use crate::buffer::{Buffer, BufferEntry, Context, U48};
 use crate::clock::Clock;
 use crate::link::Link;
 use crate::memory::{MEMORY_BYTES, Memory, REASSEMBLY_BYTES, get_secret_bytes};
@@ -46,7 +46,7 @@ pub struct Sensor {
     pub(crate) skipped_count: u32,
     /// The number of further blocks after which every reading with values has all its witnesses.
     pub(crate) open_block_count: u8,
-    pub(crate) save_count: u64,
+    pub(crate) save_count: U48,
     /// The last attempt counter value used.
     pub(crate) attempt: u64,
     /// The tamper input is ignored before this key period.
@@ -122,7 +122,7 @@ impl Sensor {
         time_period: 0,
         skipped_count: 0,
         open_block_count: 0,
-        save_count: 0,
+        save_count: U48::new(0),
         attempt: 0,
         service_end_period: 0,
         tamper_state: TamperState::Intact,
@@ -296,14 +296,18 @@ impl Sensor {
 
     /// Calls `use_reading` once for each reading of a run or a buffered block, oldest first. A later ack can report any of them.
     pub fn for_each_stored_reading(&self, mut use_reading: impl FnMut(ReadingRef<'_>)) {
+        let mut entries = self.iter_buffer().peekable();
+        let mut scratch = [0; MAX_PAYLOAD_BYTES];
         for stored in self.iter_runs() {
             stored.run.for_each_reading(|reading| {
-                if reading.index < self.buffer.front.next_index {
-                    use_reading(reading);
+                while let Some(entry) = entries.next_if(|entry| entry.index < reading.index) {
+                    use_reading(entry.to_block(&mut scratch).reading);
                 }
+                entries.next_if(|entry| entry.index == reading.index);
+                use_reading(reading);
             });
         }
-        self.for_each_buffered_block(|block| use_reading(block.reading));
+        entries.for_each(|entry| use_reading(entry.to_block(&mut scratch).reading));
     }
 
     /// The bytes of the runs and the block queue.
@@ -331,9 +335,12 @@ impl Sensor {
         self.config.has_small_radio() && self.get_used_bytes() <= self.get_buffer_capacity()
     }
 
+    /// The memory from the start of the block queue.
+    pub(crate) fn get_queue(&self) -> &[u8] {
+        &self.memory.split(&self.config.layout()).buffer[self.runs.used_bytes.into()..]
+    }
+
     pub(crate) fn iter_buffer(&self) -> impl Iterator<Item = BufferEntry<'_>> + Clone {
-        let layout = self.config.layout();
-        let bytes = &self.memory.split(&layout).buffer[self.runs.used_bytes.into()..];
-        self.buffer.iter(bytes, layout)
+        self.buffer.iter(self.get_queue(), self.config.layout())
     }
 }

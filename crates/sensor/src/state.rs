@@ -5,7 +5,7 @@ use crc::{CRC_32_ISCSI, Crc};
 use pastnet_protocol::bytes::{ByteReader, ByteWriter};
 use pastnet_protocol::{MAX_TIMESTAMP_MS, Quorum, RekeyChain, SensorId};
 
-use crate::buffer::{Buffer, Context, Milliseconds};
+use crate::buffer::{Buffer, Context, U48};
 use crate::memory::{MEMORY_BYTES, get_secret_bytes};
 use crate::runs::{Runs, validate_runs};
 use crate::tamper::TamperState;
@@ -21,8 +21,8 @@ const VERSION: u8 = 5;
 const RELEASED_VERSION: u8 = 3;
 /// Version 3 in [`TamperState::RelativeService`].
 const RELATIVE_SERVICE_VERSION: u8 = 4;
-const FIELD_COUNT: usize = 35;
-const RUN_FIELD_COUNT: usize = 5;
+const FIELD_COUNT: usize = 36;
+const RUN_FIELD_COUNT: usize = 6;
 const CHECKSUM_BYTES: usize = 4;
 const _: () = assert!(1 + FIELD_COUNT * 10 + 16 + MEMORY_BYTES + CHECKSUM_BYTES <= MAX_STATE_BYTES);
 /// Each stored state reserves this many attempt counter values, so a retransmission needs no write.
@@ -39,7 +39,7 @@ impl Sensor {
     /// The number of times that this state has been saved. Of two stored copies the one with the
     /// larger count is the newer.
     pub fn save_count(&self) -> u64 {
-        self.save_count
+        self.save_count.get()
     }
 
     /// Clears [`Self::needs_persist`] without saving, for a sensor that is never restarted.
@@ -60,7 +60,7 @@ impl Sensor {
     /// Like [`Self::save_state`] without a buffer: passes the state to `write_bytes` in pieces.
     pub fn stream_state(&mut self, mut write_bytes: impl FnMut(&[u8])) {
         self.skip_persist();
-        self.save_count += 1;
+        self.save_count = U48::new(self.save_count() + 1);
         let (config, front) = (&self.config, &self.buffer.front);
         let fields: [u64; FIELD_COUNT] = [
             config.sensor.0.into(),
@@ -87,7 +87,7 @@ impl Sensor {
             self.time_period.into(),
             self.skipped_count.into(),
             self.open_block_count.into(),
-            self.save_count,
+            self.save_count(),
             self.attempt + u64::from(ATTEMPT_RESERVATION),
             self.rekey_chain.key_epoch.into(),
             self.service_end_period.into(),
@@ -96,6 +96,7 @@ impl Sensor {
             (self.tamper_state == TamperState::RelativeService).into(),
             self.runs.used_bytes.into(),
             self.runs.unproven_end_index.into(),
+            self.runs.best_effort_end_index.into(),
             self.has_unretained_blocks.into(),
             self.unproved_key_slots.into(),
         ];
@@ -149,8 +150,8 @@ impl Sensor {
         let config = read_config(&mut reader, version)?;
         let mut front = Context {
             next_index: reader.read_varint()?,
-            timestamp_ms: Milliseconds::new(reader.read_varint()?),
-            interval_ms: Milliseconds::new(reader.read_varint()?),
+            timestamp_ms: U48::new(reader.read_varint()?),
+            interval_ms: U48::new(reader.read_varint()?),
             first_byte: reader.read_varint()?,
             is_deferring: false,
         };
@@ -175,6 +176,7 @@ impl Sensor {
             is_service_relative = reader.read_u8()? != 0;
             runs.used_bytes = reader.read_varint()?;
             runs.unproven_end_index = reader.read_varint()?;
+            runs.best_effort_end_index = reader.read_varint()?;
             added_fields = Some((reader.read_u8()? != 0, reader.read_varint()?));
         }
         let rekey_chain = RekeyChain {
@@ -196,7 +198,7 @@ impl Sensor {
         self.time_period = time_period;
         self.skipped_count = skipped_count;
         self.open_block_count = open_block_count;
-        self.save_count = save_count;
+        self.save_count = U48::new(save_count);
         self.attempt = attempt;
         self.service_end_period = service_end_period;
         self.tamper_state = match (is_tampered, is_service_relative) {

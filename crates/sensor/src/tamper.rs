@@ -3,8 +3,8 @@
 use pastnet_protocol::{KEY_PERIOD_MS, MAX_CHANNELS, TAMPER_MARK, WindowLayout};
 use zeroize::Zeroize;
 
+use crate::allocation::Storage;
 use crate::buffer::FLAG_ACKED;
-use crate::sampling::Storage;
 use crate::{Error, Result, Sensor};
 
 const SERVICE_MS: u64 = 3_600_000;

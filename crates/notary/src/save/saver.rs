@@ -149,7 +149,11 @@ impl Saver {
             }
             let range = (frame.ack_request().range)
                 .map(|range| self.streamed_blocks.find_range(&frame, range));
-            if gives_share(&frame) && self.rekeys.has_own_keys(&frame) && range != Some(None) {
+            if gives_share(&frame)
+                && self.rekeys.has_own_keys(&frame)
+                && range != Some(None)
+                && store.ledger_mut().check_frame_run(&frame, wall_ms)
+            {
                 ranges.extend(range.flatten().map(|digest| (confirmed.len(), digest)));
                 confirmed.push(frame);
             } else {

@@ -218,19 +218,19 @@ impl MockCell {
                 first = layout.get_double_window(last).unwrap().0;
             }
             let window = first.max(first_index)..=last;
-            let xor = self
-                .blocks
-                .range(window.clone())
-                .fold(0, |xor, (&index, block)| {
+            let xor = self.readings.range(window.clone()).fold(
+                0,
+                |xor, (&index, (timestamp_ms, payload))| {
                     let reading = ReadingRef {
                         index,
-                        timestamp_ms: block.timestamp_ms,
-                        payload: &block.payload,
+                        timestamp_ms: *timestamp_ms,
+                        payload,
                     };
                     xor ^ cursor
                         .compute_tag(slot, sensor, &reading)
                         .expect("timestamps do not decrease")
-                });
+                },
+            );
             if layout.truncate_tag(xor) == layout.read_witness(witness) {
                 let complete_ms = self
                     .stored_at_ms

@@ -1,5 +1,7 @@
 //! What a sensor retains in runs through an outage, whatever receipts it gets.
 
+use std::collections::BTreeSet;
+
 use pastnet_protocol::{Decimal, Quorum, Run, encode_custody_receipt};
 use pastnet_sensor::SensorConfig;
 
@@ -225,9 +227,48 @@ fn spooled_readings_are_proved_after_the_relays_are_off_for_an_hour() {
 }
 
 #[test]
-#[should_panic(expected = "a spooled reading has no proof")]
 fn spooled_readings_are_proved_after_the_relays_are_off_for_a_day() {
     assert_spooled_readings_are_proved(24 * HOUR_MS);
+}
+
+/// Relays spool for 8 hours of each of three days, and are otherwise off. Asserts that every reading that
+/// they heard is proved, and returns the number of other readings that are not.
+fn count_unproved_after_nights(window_length: u8, max_frame_bytes: u16, loss: f64) -> usize {
+    let config = SensorConfig {
+        window_length,
+        max_frame_bytes,
+        ..create_config()
+    };
+    let mut harness = create_harness(config, read_gauge, 0);
+    for _ in 0..3 {
+        (harness.cell.is_spooling, harness.loss) = (true, loss);
+        harness.run_for(8 * HOUR_MS);
+        harness.loss = 1.0;
+        harness.run_for(8 * HOUR_MS);
+        harness.restart(60_000);
+        harness.run_for(8 * HOUR_MS);
+    }
+    let heard = harness.cell.readings.clone();
+    (harness.cell.is_spooling, harness.loss) = (false, 0.0);
+    harness.run_for(600_000);
+    harness.shut_down();
+    let proved_ms = BTreeSet::from_iter(list_proved_timestamps(&harness));
+    assert!(heard.values().all(|(ms, _)| proved_ms.contains(ms)));
+    harness.taken.len() - proved_ms.len()
+}
+
+#[test]
+fn heard_readings_are_proved_after_relays_that_are_off_each_night_and_restarts() {
+    assert_eq!(count_unproved_after_nights(3, 1200, 0.1), 0);
+    count_unproved_after_nights(1, 51, 0.3);
+    count_unproved_after_nights(2, 51, 0.3);
+}
+
+#[test]
+#[should_panic(expected = "unheard blocks were evicted")]
+fn unheard_readings_of_a_lossy_small_radio_are_proved_after_three_nights() {
+    let unproved_count = count_unproved_after_nights(2, 51, 0.3);
+    assert_eq!(unproved_count, 0, "unheard blocks were evicted");
 }
 
 #[test]

@@ -3,22 +3,25 @@
 //! Each reading of a run becomes a row without witnesses. One of them, the *carrier*, holds the whole
 //! run as its witnesses, so that the log, checkpoints, repair and catch-up treat it as a block. They
 //! keep a block only until its own reading is certified, so the run then moves to another carrier.
+//!
+//! A slot checks a run before it returns a share for it, so no queue of forgeries delays an acked run.
 
-use pastnet_protocol::{KEY_PERIOD_MS, MAX_SLOTS, MAX_WINDOW_LENGTH, Run, SlotSecret};
+use pastnet_evidence::SlotId;
+use pastnet_protocol::{Frame, KEY_PERIOD_MS, MAX_SLOTS, MAX_WINDOW_LENGTH, Run, SlotSecret};
 
 use super::Series;
 use super::admission::{Form, is_from_origin};
 use super::vouch::VouchOutcome;
 use super::witness::ValidWindow;
 use crate::ledger::row::{Row, Source};
-use crate::ledger::{CellState, Rules};
+use crate::ledger::{CellState, Ledger, Rules};
 
-/// The chain steps per second for the runs from one slot, about 40 ms of hashing. A day of thinned
+/// The chain steps per second for the runs from one source, about 40 ms of hashing. A day of thinned
 /// samples takes 17,000.
 const MAX_STEPS_PER_SECOND: u64 = 500_000;
 /// The steps of one chain from one reading to the next, whatever their distance.
 const MAX_SEEK_STEPS: u64 = 1024;
-/// The detached runs of one sensor from one slot, which no quota of rows counts. A sensor's buffer holds fewer runs.
+/// The detached runs of one sensor from one source, which no quota of rows counts. A sensor's buffer holds fewer runs.
 const MAX_DETACHED_RUNS: usize = 64;
 
 /// A run with a reading that has no certificate.
@@ -27,6 +30,8 @@ pub(super) struct StoredRun {
     /// A copy of the carrier, which outlasts the packing or pruning of its row.
     carrier: Row,
     progress: Progress,
+    /// The chain steps of a check with one secret.
+    step_count: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -45,30 +50,77 @@ enum Progress {
     },
 }
 
-/// The hashing that each slot's runs have caused in the present second.
+impl Progress {
+    fn is_checked(self) -> bool {
+        !matches!(self, Self::Unchecked | Self::Detached)
+    }
+}
+
+/// One value for each slot's repairs, and one for the frames that it has authenticated as their origin.
+/// An honest slot passes on forgeries only as repairs.
+#[derive(Default)]
+struct BySource<T>([[T; 2]; MAX_SLOTS]);
+
+impl<T> BySource<T> {
+    fn get_mut(&mut self, source: Source) -> &mut T {
+        &mut self.0[source.get_slot()][usize::from(matches!(source, Source::Origin(_)))]
+    }
+}
+
+/// The hashing that each source's runs have caused in the present second.
 #[derive(Default)]
 pub struct RunBudget {
     second: u64,
-    spent_steps: [u64; MAX_SLOTS],
+    spent_steps: BySource<u64>,
 }
 
 impl RunBudget {
-    /// Charges the check of `rows` with `secret_count` secrets, unless the budget of their source is spent.
-    fn charge_check(&mut self, rows: &[Row], secret_count: usize, wall_ms: u64) -> bool {
+    /// Charges `step_count` to `source`, unless its budget is spent.
+    fn charge_check(&mut self, source: Source, step_count: u64, wall_ms: u64) -> bool {
         if std::mem::replace(&mut self.second, wall_ms / 1000) != wall_ms / 1000 {
             self.spent_steps = Default::default();
         }
-        let spent_steps = &mut self.spent_steps[rows[0].source.get_slot()];
+        let spent_steps = self.spent_steps.get_mut(source);
         let has_budget = *spent_steps < MAX_STEPS_PER_SECOND;
-        let count_steps = |pair: &[Row]| {
-            let periods = (pair[1].timestamp_ms - pair[0].timestamp_ms) / KEY_PERIOD_MS;
-            u64::from(pair[1].index - pair[0].index).min(MAX_SEEK_STEPS)
-                + periods.min(MAX_SEEK_STEPS)
-                + 1
-        };
-        let steps = MAX_SEEK_STEPS + rows.windows(2).map(count_steps).sum::<u64>();
-        *spent_steps += steps * secret_count as u64 * u64::from(has_budget);
+        *spent_steps += step_count * u64::from(has_budget);
         has_budget
+    }
+}
+
+/// Returns the chain steps that a check of `run` with one secret takes at most.
+fn count_steps(run: &Run<'_>) -> u64 {
+    let (mut step_count, first) = (MAX_SEEK_STEPS, run.first_reading());
+    let mut previous = (first.index, first.timestamp_ms);
+    run.for_each_reading(|reading| {
+        let period_count = (reading.timestamp_ms - previous.1) / KEY_PERIOD_MS;
+        step_count += u64::from(reading.index - previous.0).min(MAX_SEEK_STEPS)
+            + period_count.min(MAX_SEEK_STEPS)
+            + 1;
+        previous = (reading.index, reading.timestamp_ms);
+    });
+    step_count
+}
+
+impl Ledger {
+    /// Checks the run of the stored `frame` within the budget of its origin. Returns false if the run is
+    /// still unchecked. The frame must then get no share, so that its sensor tries another origin.
+    pub fn check_frame_run(&mut self, frame: &Frame<'_>, wall_ms: u64) -> bool {
+        let Some(bytes) = frame.run_bytes() else {
+            return true;
+        };
+        let source = Source::Origin(SlotId(frame.origin()));
+        let is_checked = self.update_series(frame.sensor(), |series, state| {
+            let is_sent = |stored: &StoredRun| stored.carrier.witnesses() == Some(bytes);
+            let offset = series.runs.iter().position(is_sent);
+            offset.is_none_or(|offset| {
+                let stored = series.runs[offset].clone();
+                let progress = series.check_stored_run(state, &stored, source, wall_ms);
+                series.runs[offset].progress = progress;
+                series.enqueue(state);
+                progress.is_checked()
+            })
+        });
+        is_checked == Some(true)
     }
 }
 
@@ -128,9 +180,13 @@ impl Series {
     #[cold]
     pub(super) fn add_run(&mut self, state: &mut CellState, carrier: &Row) {
         let run = Run::parse(carrier.witnesses().unwrap_or_default(), &self.layout);
-        if run.is_ok_and(|run| !self.has_run(&run)) {
-            let (carrier, progress) = (carrier.clone(), Progress::Unchecked);
-            self.runs.push(StoredRun { carrier, progress });
+        if let Some(run) = run.ok().filter(|run| !self.has_run(run)) {
+            let stored = StoredRun {
+                carrier: carrier.clone(),
+                progress: Progress::Unchecked,
+                step_count: count_steps(&run),
+            };
+            self.runs.push(stored);
             self.enqueue(state);
         }
     }
@@ -153,9 +209,9 @@ impl Series {
             }
             has_carrier || stored.progress == Progress::Detached
         });
-        let mut detached_counts = [0; MAX_SLOTS];
+        let mut detached_counts = BySource::<usize>::default();
         runs.retain(|stored| {
-            let count = &mut detached_counts[stored.carrier.source.get_slot()];
+            let count = detached_counts.get_mut(stored.carrier.source);
             *count += usize::from(stored.progress == Progress::Detached);
             stored.progress != Progress::Detached || *count <= MAX_DETACHED_RUNS
         });
@@ -214,15 +270,47 @@ impl Series {
     #[cold]
     pub(super) fn vouch_runs(&mut self, state: &mut CellState, wall_ms: u64) {
         let mut runs = std::mem::take(&mut self.runs);
-        for stored in runs
-            .iter_mut()
-            .filter(|stored| !matches!(stored.progress, Progress::Finished { .. }))
-        {
+        let mut unchecked_runs =
+            Vec::from_iter((runs.iter_mut()).filter(|stored| !stored.progress.is_checked()));
+        // A cheap run then never waits for costly forgeries.
+        unchecked_runs.sort_by_key(|stored| stored.step_count);
+        for stored in unchecked_runs {
+            stored.progress = self.check_stored_run(state, stored, stored.carrier.source, wall_ms);
+        }
+        for stored in &mut runs {
             stored.progress = self
                 .advance_run(state, stored, wall_ms)
                 .unwrap_or(Progress::Finished { is_valid: true });
         }
         self.runs = runs;
+    }
+
+    /// Returns the progress of `stored` after its check, if that is due and within the budget of `source`.
+    fn check_stored_run(
+        &mut self,
+        state: &mut CellState,
+        stored: &StoredRun,
+        source: Source,
+        wall_ms: u64,
+    ) -> Progress {
+        let step_count = stored.step_count * state.list_secrets().count() as u64;
+        if stored.progress.is_checked()
+            || !(state.run_budget).charge_check(source, step_count, wall_ms)
+        {
+            return stored.progress;
+        }
+        let run = Run::parse_header(stored.carrier.witnesses().unwrap_or_default(), &self.layout);
+        let number = run.ok().and_then(|run| {
+            (state.list_secrets()).position(|secret| self.check_run(secret, &run, &state.rules))
+        });
+        (self.guesses).record_search(1, number.is_some());
+        match number {
+            Some(secret_number) => Progress::Valid {
+                secret_number,
+                is_deferred: true,
+            },
+            None => Progress::Finished { is_valid: false },
+        }
     }
 
     /// Returns `None` if the run is valid and needs no further work.
@@ -232,26 +320,11 @@ impl Series {
         stored: &mut StoredRun,
         wall_ms: u64,
     ) -> Option<Progress> {
+        let Progress::Valid { secret_number, .. } = stored.progress else {
+            return Some(stored.progress);
+        };
         let run = Run::parse_header(stored.carrier.witnesses()?, &self.layout).ok()?;
         let rows = list_run_rows(&run, stored.carrier.source, 0);
-        let secret_number = match stored.progress {
-            Progress::Valid { secret_number, .. } => secret_number,
-            _ if (state.run_budget).charge_check(
-                &rows,
-                1 + state.inherited.secrets.len(),
-                wall_ms,
-            ) =>
-            {
-                let number = (state.list_secrets())
-                    .position(|secret| self.check_run(secret, &run, &state.rules));
-                (self.guesses).record_search(1, number.is_some());
-                let Some(number) = number else {
-                    return Some(Progress::Finished { is_valid: false });
-                };
-                number
-            }
-            progress => return Some(progress),
-        };
         let witness = self.renew_carrier(state, &mut stored.carrier, true)?;
         state.list_secrets().nth(secret_number)?;
         let outcome = self.vouch_run_rows(state, &rows, (witness, secret_number), wall_ms);

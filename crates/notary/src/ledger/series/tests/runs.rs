@@ -1,6 +1,9 @@
 //! Runs, in which one witness covers many readings.
 
-use pastnet_protocol::{Run, RunExtension};
+use pastnet_protocol::{
+    AckRequest, Frame, FrameHeader, FrameMode, FrameWriter, LinkKey, MAX_FRAME_BYTES, Run,
+    RunExtension,
+};
 
 use super::*;
 use crate::ledger::list_run_rows;
@@ -140,17 +143,19 @@ fn run_moves_to_an_open_reading_and_is_dropped_with_the_last() {
     }
 }
 
-/// Delivers a forged run from slot 2 that starts at `first_index` and takes about 250,000 hashes.
-fn deliver_costly_run(ledger: &mut Ledger, first_index: u32) -> Admission {
+/// Returns a forged run that starts at `first_index` and takes about 250,000 hashes.
+fn encode_costly_run(first_index: u32) -> Vec<u8> {
     let later_indices = (1..250).map(|step| 2_000 * step);
     let indices = std::iter::once(first_index).chain(later_indices);
     let samples = Vec::from_iter(indices.map(|index| (index, START_MS, 0)));
-    deliver_run(ledger, &encode_run(&samples, [9; 32]), 2, WALL_MS)
+    encode_run(&samples, [9; 32])
 }
 
-/// An expected failure: a run waits for all earlier ones from its origin.
+fn deliver_costly_run(ledger: &mut Ledger, first_index: u32) -> Admission {
+    deliver_run(ledger, &encode_costly_run(first_index), 2, WALL_MS)
+}
+
 #[test]
-#[should_panic(expected = "no vouch after 5 s")]
 fn run_is_checked_within_5_s_behind_forged_runs_of_its_origin() {
     let mut ledger = create_ledger();
     for first_index in 100..130 {
@@ -169,6 +174,75 @@ fn run_is_checked_within_5_s_behind_forged_runs_of_its_origin() {
         ledger.vouch_changed_windows(WALL_MS + 1_000 * second);
     }
     assert_eq!(take_indices(&mut ledger), [4], "no vouch after 5 s");
+}
+
+/// Returns whether the stored run `bytes` may get a share for a frame of `origin`.
+fn check_frame_run(ledger: &mut Ledger, bytes: &[u8], origin: u8) -> bool {
+    let header = FrameHeader {
+        sensor: SENSOR,
+        origin,
+        mode: FrameMode::Request(AckRequest::default()),
+        ..FrameHeader::default()
+    };
+    let (mut frame, run) = ([0; MAX_FRAME_BYTES], Run::parse(bytes, &LAYOUT).unwrap());
+    let length = FrameWriter::write_run(&mut frame, header, &run, &LinkKey::default()).length;
+    ledger.check_frame_run(&Frame::parse(&frame[..length]).unwrap(), WALL_MS)
+}
+
+#[test]
+fn run_behind_forgeries_gets_its_share_and_its_vouch_only_through_another_origin() {
+    let mut ledger = create_ledger();
+    for first_index in 100..130 {
+        deliver_costly_run(&mut ledger, first_index);
+    }
+    let bytes = encode_run(&[(4, START_MS, 0)], SECRET);
+    deliver_run(&mut ledger, &bytes, 2, WALL_MS);
+    assert!(!check_frame_run(&mut ledger, &bytes, 2));
+    assert!(take_indices(&mut ledger).is_empty());
+    assert!(check_frame_run(&mut ledger, &bytes, 1));
+    ledger.vouch_changed_windows(WALL_MS);
+    assert_eq!(take_indices(&mut ledger), [4]);
+}
+
+/// Slot 2 passes on forgeries as repairs, and is the origin of a genuine run. All lose their carriers
+/// before their check.
+#[test]
+fn detached_run_of_an_origin_outlasts_the_forgeries_that_it_passes_on() {
+    let mut ledger = create_ledger();
+    let repair_run = |ledger: &mut Ledger, bytes: &[u8]| {
+        let run = Run::parse(bytes, &LAYOUT).unwrap();
+        let mut rows = list_run_rows(&run, Source::Repair(SlotId(2)), (WALL_MS / 1000) as u32);
+        ledger.series[0].attach_run(&run, &mut rows, ledger.rules());
+        ledger.admit_blocks(SENSOR, &mut rows, Some(3), 0);
+        ledger.vouch_changed_windows(WALL_MS);
+    };
+    // These spend both budgets of hashes.
+    for first_index in [1500, 1502] {
+        deliver_costly_run(&mut ledger, first_index);
+        repair_run(&mut ledger, &encode_costly_run(first_index + 1));
+    }
+    for index in 0..=100 {
+        let samples = [index, 101].map(get_sample);
+        match index {
+            100 => drop(deliver_run(
+                &mut ledger,
+                &encode_run(&samples, SECRET),
+                2,
+                WALL_MS,
+            )),
+            _ => repair_run(&mut ledger, &encode_run(&samples, [9; 32])),
+        }
+        let blocks = create_window(&samples[..1], SlotId(1));
+        (1..=5).for_each(|signer| add_peer_testimony(&mut ledger, &blocks, signer, WALL_MS));
+    }
+    // This second candidate of the origin keeps its run from moving.
+    let competitor = [(101, get_sample(101).1, 7)];
+    let mut blocks = create_window(&competitor, SlotId(2));
+    ledger.admit_blocks(SENSOR, &mut blocks, None, 0);
+    ledger.collect_repairs(0, 1000, (0, &mut RepairBudget::default()));
+    assert!(take_indices(&mut ledger).is_empty());
+    ledger.vouch_changed_windows(WALL_MS + 1_000);
+    assert!(take_indices(&mut ledger).contains(&101));
 }
 
 /// An unchecked run uses no quota of rows once its readings are certified.

@@ -1,0 +1,138 @@
+//! Finds space for a new reading in the runs and in the block queue.
+//!
+//! A reading that no run retains, and the `L - 1` blocks with its witnesses, stay in the queue until a
+//! station has them. A retained reading that would displace them stays out of the queue. If the runs need
+//! their space too, the newest go first, because the oldest hold the witnesses of spooled readings.
+//! See `journal/retained-runs.md`.
+
+use pastnet_protocol::ReadingRef;
+
+use crate::buffer::{Eviction, GAP_BYTES};
+use crate::runs::Retention;
+use crate::stream::HAS_RECENT_ACK;
+use crate::{Error, Result, Sensor};
+
+/// Where a new block is kept.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Storage {
+    /// In a run, and in the queue if it fits. Without space in the runs, as [`Self::BestEffort`].
+    Retained,
+    /// In the queue, and only while stations answer. It displaces only blocks in custody.
+    BestEffort,
+    /// In the free space of the queue.
+    Queued,
+}
+
+/// The space of a new reading.
+pub(crate) struct Allocation {
+    /// The offset in the buffer of the witnesses of the reading's run, if it is retained.
+    pub run_offset: Option<usize>,
+    /// Whether the queue has space for its block. Otherwise it already ends with a gap for the reading.
+    pub is_queued: bool,
+}
+
+impl Sensor {
+    /// Makes space for `reading`, and adds it to a run if it is retained.
+    pub(crate) fn allocate_block(
+        &mut self,
+        reading: &ReadingRef<'_>,
+        storage: Storage,
+    ) -> Result<Allocation> {
+        let entry_bytes = self.buffer.get_entry_bytes(reading, &self.config.layout());
+        let retention = (storage == Storage::Retained)
+            .then(|| self.prepare_retention(reading))
+            .filter(|retention| retention.get_used_bytes() <= self.get_run_capacity());
+        if let Some(retention) = retention {
+            return self.allocate_retained(reading, &retention, entry_bytes);
+        }
+        // The witnesses of the largest layouts can leave no space for any run.
+        let is_best_effort = storage != Storage::Queued && self.runs.used_bytes > 0;
+        let is_answered = self.stream.has_recent_receipt() || self.stream.has_flag(HAS_RECENT_ACK);
+        let needed_bytes = usize::from(self.runs.used_bytes) + entry_bytes;
+        if !is_best_effort {
+            self.make_space(needed_bytes, Eviction::Never)?;
+        } else if is_answered && reading.has_values() {
+            let spare_bytes = self.get_spare_bytes(entry_bytes);
+            self.make_space(needed_bytes + spare_bytes, Eviction::IN_CUSTODY)?;
+            self.runs.best_effort_end_index =
+                (reading.index).saturating_add(self.config.window_length.into());
+        } else {
+            return Err(Error::BufferFull);
+        }
+        Ok(Allocation {
+            run_offset: None,
+            is_queued: true,
+        })
+    }
+
+    /// The bytes that an unretained reading leaves for the retained ones of the next hours: for the block
+    /// of the first, which has its witnesses, and for the growth of the runs.
+    fn get_spare_bytes(&self, entry_bytes: usize) -> usize {
+        let free_bytes = (self.get_run_capacity()).saturating_sub(self.runs.used_bytes.into());
+        let growth_bytes = free_bytes.min(self.get_run_overhead_bytes() as usize + free_bytes / 6);
+        // The largest blocks leave no such space even in an empty queue.
+        let queue_bytes = (self.get_buffer_capacity()).saturating_sub(self.runs.used_bytes.into());
+        (entry_bytes + GAP_BYTES + growth_bytes).min(queue_bytes.saturating_sub(entry_bytes) / 2)
+    }
+
+    /// Retention comes first, so that it depends on no receipt.
+    fn allocate_retained(
+        &mut self,
+        reading: &ReadingRef<'_>,
+        retention: &Retention,
+        entry_bytes: usize,
+    ) -> Result<Allocation> {
+        let eviction = Eviction::InCustodyOrFrom(self.runs.best_effort_end_index);
+        let run_bytes = retention.get_used_bytes();
+        let is_queued = self.make_space(run_bytes + entry_bytes, eviction).is_ok();
+        if !is_queued {
+            if self.has_unretained_blocks {
+                return Err(Error::BufferFull);
+            }
+            // The blocks that may go are too few for the entry, but they go before any other.
+            while self.evict_blocks(1, eviction).is_ok() {}
+            let (layout, max_bytes) =
+                (self.config.layout(), self.get_buffer_capacity() - run_bytes);
+            let (buffer, bytes) = self.split_queue();
+            let gap_index = buffer.omit(bytes, &layout, (reading, max_bytes));
+            self.record_eviction(gap_index..reading.index + 1);
+            // No block follows the streamed ones, whose request would cover them.
+            self.stream.truncate(0);
+        }
+        Ok(Allocation {
+            run_offset: Some(self.store_retention(retention)),
+            is_queued,
+        })
+    }
+
+    /// Evicts blocks until `other_bytes` fit beside the queue. On `Err` nothing has changed.
+    fn make_space(&mut self, other_bytes: usize, eviction: Eviction) -> Result<()> {
+        let needed_bytes = other_bytes + usize::from(self.buffer.used_bytes);
+        let missing_bytes = needed_bytes.saturating_sub(self.get_buffer_capacity());
+        if missing_bytes == 0 {
+            return Ok(());
+        }
+        let eviction = match self.has_unretained_blocks {
+            true => Eviction::Never,
+            false => eviction,
+        };
+        self.evict_blocks(missing_bytes, eviction)
+    }
+
+    fn evict_blocks(&mut self, missing_bytes: usize, eviction: Eviction) -> Result<()> {
+        let layout = self.config.layout();
+        let (buffer, bytes) = self.split_queue();
+        let evicted_indices =
+            (buffer.release(bytes, &layout, (missing_bytes, eviction))).ok_or(Error::BufferFull)?;
+        if !evicted_indices.is_empty() {
+            self.record_eviction(evicted_indices);
+        }
+        Ok(())
+    }
+
+    /// Makes the runs around `indices`, which no ack of blocks will cover, need acks of their own.
+    fn record_eviction(&mut self, indices: core::ops::Range<u32>) {
+        self.runs.first_evicted_index = indices.start.min(self.runs.first_evicted_index);
+        self.distrust_windows(indices.end);
+    }
+}
