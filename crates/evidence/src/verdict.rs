@@ -171,7 +171,7 @@ impl VerdictContext {
 
     /// Returns the least receive time of the proofs with `k + 1` undeclared signers.
     #[inline]
-    pub(crate) fn get_trusted_s(&self, facts: &ReadingFacts) -> Option<u32> {
+    pub fn get_trusted_s(&self, facts: &ReadingFacts) -> Option<u32> {
         if !self.needs_proofs() {
             return facts.proven_s;
         }
@@ -209,7 +209,12 @@ impl VerdictContext {
     /// Returns the reading with the verdict that it has for a reader with a fresh quorum.
     #[inline]
     pub fn evaluate(&self, facts: &ReadingFacts) -> Reading {
-        let trusted_s = self.get_trusted_s(facts);
+        self.evaluate_trusted(facts, self.get_trusted_s(facts))
+    }
+
+    /// Like [`Self::evaluate`], for a caller that has kept the result of [`Self::get_trusted_s`] instead of the proofs.
+    #[inline]
+    pub fn evaluate_trusted(&self, facts: &ReadingFacts, trusted_s: Option<u32>) -> Reading {
         let proven_s = trusted_s.or(facts.proven_s);
         let stable_s =
             (proven_s.zip(facts.listed_s)).map(|(proven_s, listed_s)| proven_s.max(listed_s));

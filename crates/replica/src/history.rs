@@ -13,8 +13,7 @@ use crate::basis::{Basis, get_latest_time_ms};
 use crate::database::{Database, StoredValue};
 use crate::run::Run;
 use crate::series::needs_reopening;
-use crate::statistics::Statistics;
-use crate::verdict_set::VerdictSet;
+use crate::{Statistics, VerdictSet};
 
 pub const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: u64 = 24 * HOUR_MS;

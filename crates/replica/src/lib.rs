@@ -13,7 +13,6 @@ mod chunks;
 mod database;
 mod detached;
 mod error;
-mod evaluation;
 mod feed;
 mod history;
 mod import;
@@ -24,9 +23,7 @@ mod scan;
 mod segment_transfer;
 mod series;
 mod snapshot;
-mod statistics;
 mod tasks;
-mod verdict_set;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -51,21 +48,19 @@ pub use crate::cell::Cell;
 pub use crate::change_history::ChangedRange;
 pub use crate::detached::DetachedCell;
 pub use crate::error::{ReplicaError, ReplicaResult};
-pub use crate::evaluation::{RowValues, SpanEvaluator};
 pub use crate::feed::Mark;
 pub use crate::history::{HOUR_MS, ROLLUP_LENGTHS_MS};
 pub use crate::read::Detail;
 #[cfg(feature = "test-support")]
 pub use crate::scan::create_test_reading;
-pub use crate::scan::{
-    LimitedScan, ReadingKey, count_expected_readings, get_channel_value, get_proof_rank,
-    split_claimed_value,
-};
+pub use crate::scan::{LimitedScan, ReadingKey, count_expected_readings, get_proof_rank};
 pub use crate::segment_transfer::{download_segment_file, list_station_segments};
 pub use crate::series::has_verified_row;
 pub use crate::snapshot::Snapshot;
-pub use crate::statistics::Statistics;
-pub use crate::verdict_set::{VerdictSet, get_verdict_index};
+pub use pastnet_client::rows::{
+    RowValues, SpanEvaluator, Statistics, VerdictSet, get_channel_value, get_verdict_index,
+    split_claimed_value,
+};
 
 /// The file with the key that authenticates the replica, beside its directory.
 const KEY_FILE_NAME: &str = "replica.key";

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{Reading, Sensor, Verdict, hash_leaf};
-use pastnet_protocol::{Decimal, Payload, SensorId};
+use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 
 use crate::attestation::Attestation;
@@ -55,23 +55,6 @@ pub fn get_proof_rank(reading: &Reading) -> (bool, bool, bool) {
         reading.is_certified(),
         !reading.is_omitted,
     )
-}
-
-/// Returns `None` if `reading` has no row for `channel`, and `Some(None)` if the value is missing.
-pub fn get_channel_value(reading: &Reading, channel: usize) -> Option<Option<Decimal>> {
-    Payload::decode(&reading.payload)
-        .ok()?
-        .values()
-        .nth(channel)
-}
-
-/// Returns the `value` and the `claimed_value` of a row that holds `value`.
-pub fn split_claimed_value<T>(reading: &Reading, value: Option<T>) -> (Option<T>, Option<T>) {
-    if reading.is_certified() {
-        (value, None)
-    } else {
-        (None, value)
-    }
 }
 
 /// Returns the part of `range_ms` in which `sensor` is expected to have sampled.
@@ -217,7 +200,9 @@ pub fn create_test_reading(
     verdict: pastnet_evidence::Verdict,
 ) -> Reading {
     let value = value.map(|text| text.parse().unwrap());
-    let payload = Payload::encode(pastnet_protocol::ClockError::from_ms(0), 0, &[value]).unwrap();
+    let payload =
+        pastnet_protocol::Payload::encode(pastnet_protocol::ClockError::from_ms(0), 0, &[value])
+            .unwrap();
     Reading {
         index,
         timestamp_ms,

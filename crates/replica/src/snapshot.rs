@@ -12,11 +12,11 @@ use pastnet_protocol::SensorId;
 use rangemap::RangeSet;
 use tokio::time::Instant;
 
+use crate::Statistics;
 use crate::attestation::Attestation;
 use crate::basis::Basis;
 use crate::history::{Coverage, History, load_hours};
 use crate::series::{Content, has_verified_row, is_overlapping, needs_reopening};
-use crate::statistics::Statistics;
 use crate::{Cell, Proof};
 
 /// A reopened range that the follower has not delivered for this long is no longer served as `pending`.

@@ -8,11 +8,14 @@ mod interval;
 #[cfg(feature = "parquet")]
 mod parquet;
 mod rating;
+mod row_values;
 mod sensor_series;
 mod series;
+mod statistics;
 mod text;
 mod timestamp;
 mod units;
+mod verdict_set;
 
 use std::borrow::Cow;
 use std::io::{self, Write};
@@ -30,13 +33,16 @@ pub use rating::{
     RatingSide, Segment, are_stage_units_compatible, are_units_equal, compute_discharge,
     explain_discharge, get_unit_sizes,
 };
+pub use row_values::{RowValues, SpanEvaluator, get_channel_value, split_claimed_value};
 pub use sensor_series::{EffectiveEntry, SensorSeries};
 pub use series::{
     ChannelSpan, SeriesFilter, intersect_ranges, list_channel_spans, list_descriptions,
 };
+pub use statistics::Statistics;
 pub use text::escape_csv;
 pub use timestamp::format_timestamp;
 pub use units::{DAY_MS, VolumeUnit, normalize_rate_unit, parse_rate};
+pub use verdict_set::{VerdictSet, get_verdict_index};
 
 /// The CSV header, the JSON keys and the Parquet columns other than `exact_value`.
 pub const COLUMN_NAMES: [&str; 15] = [

@@ -40,7 +40,7 @@ pub use gaps::Gap;
 pub use header::Header;
 pub use manifest::write_manifest;
 pub use other_rating::OtherRatingTotals;
-pub use page_check::evaluate_page;
+pub use page_check::{check_summaries, evaluate_page};
 pub use pastnet_totals::{self as totals, UtcOffsets, list_devices};
 pub use record_status::{InactiveCause, RecordStatus};
 pub use records_file::RecordsFile;

@@ -244,7 +244,7 @@ fn precedes_recovery(registry: &Registry, recovery: &Recovery, summary: &Summary
 }
 
 /// Checks each of `summaries`, and that they are of distinct slots.
-pub(crate) fn check_summaries<'a>(
+pub fn check_summaries<'a>(
     registry: &Registry,
     verifier: &mut SignatureVerifier,
     range: SensorRange,

@@ -1,12 +1,10 @@
 //! Statistics of one channel's readings, which can be computed in parts and appended in time order.
 
-use pastnet_client::rows::{Outcome, convert_to_f64};
 use pastnet_evidence::Reading;
 use pastnet_protocol::{Decimal, Payload};
 use serde::{Deserialize, Serialize};
 
-use crate::evaluation::SpanEvaluator;
-use crate::verdict_set::{VerdictSet, get_verdict_index};
+use crate::{Outcome, SpanEvaluator, VerdictSet, convert_to_f64, get_verdict_index};
 
 /// The least weight, so that the readings of one millisecond have a mean.
 const MIN_WEIGHT_MS: f64 = 1e-6;
@@ -216,16 +214,30 @@ mod tests {
     use pastnet_evidence::Verdict;
 
     use super::*;
-    use crate::scan::create_test_reading;
 
     const PERIOD_MS: u64 = 10_000;
+
+    fn create_reading(timestamp_ms: u64, value: Option<&str>, verdict: Verdict) -> Reading {
+        let values = [value.map(|text| text.parse().unwrap())];
+        let payload = Payload::encode(pastnet_protocol::ClockError::from_ms(0), 0, &values);
+        Reading {
+            index: 0,
+            timestamp_ms,
+            payload: payload.unwrap()[..].into(),
+            verdict,
+            received_at_s: (verdict != Verdict::AwaitingWitnesses).then_some(2),
+            is_omitted: false,
+            is_anchored: true,
+            facts: None,
+        }
+    }
 
     fn compute_statistics(parts: &[&[(u64, Option<&str>, Verdict)]]) -> Statistics {
         let mut total = Statistics::default();
         for part in parts {
             let readings: Vec<_> = (part.iter())
                 .map(|(timestamp_ms, value, verdict)| {
-                    create_test_reading(0, *timestamp_ms, *value, *verdict)
+                    create_reading(*timestamp_ms, *value, *verdict)
                 })
                 .collect();
             for statistics in Statistics::compute(&readings, VerdictSet::VERIFIED, PERIOD_MS) {

@@ -1,10 +1,9 @@
 //! The values of a reading's row under the series records in force.
 
-use pastnet_client::rows::{ChannelEvaluator, ChannelSpan, Evaluation, SensorSeries};
 use pastnet_evidence::{Hash, Reading};
-use pastnet_protocol::Decimal;
+use pastnet_protocol::{Decimal, Payload};
 
-use crate::scan::{get_channel_value, split_claimed_value};
+use crate::{ChannelEvaluator, ChannelSpan, Evaluation, SensorSeries};
 
 /// The columns of a row that depend on its variable.
 #[derive(Clone, Debug, Default)]
@@ -58,5 +57,22 @@ impl<'a> SpanEvaluator<'a> {
             qualifier: Some(qualifier).filter(|qualifier| !qualifier.is_empty()),
             rating: adjustments.rating.map(|(id, _)| id),
         })
+    }
+}
+
+/// Returns `None` if `reading` has no row for `channel`, and `Some(None)` if the value is missing.
+pub fn get_channel_value(reading: &Reading, channel: usize) -> Option<Option<Decimal>> {
+    Payload::decode(&reading.payload)
+        .ok()?
+        .values()
+        .nth(channel)
+}
+
+/// Returns the `value` and the `claimed_value` of a row that holds `value`.
+pub fn split_claimed_value<T>(reading: &Reading, value: Option<T>) -> (Option<T>, Option<T>) {
+    if reading.is_certified() {
+        (value, None)
+    } else {
+        (None, value)
     }
 }
