@@ -1,5 +1,7 @@
 //! Whole-object reads, writes and listings over `object_store`.
 
+mod objects;
+
 use std::sync::Arc;
 use std::time::Duration;
 

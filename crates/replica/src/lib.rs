@@ -38,6 +38,7 @@ use pastnet_archive::Archive;
 use pastnet_client::Client;
 use pastnet_deployment::{Seed, read_key_file, write_key_file};
 use pastnet_evidence::read::SensorRange;
+use pastnet_history::ManifestKey;
 use pastnet_protocol::{CellId, SensorId};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -166,6 +167,11 @@ impl Replica {
         };
         replica.list_cells()?;
         Ok(replica)
+    }
+
+    /// Returns the key of the history table's manifest, which follows from the replica's.
+    pub fn create_manifest_key(&self) -> ManifestKey {
+        ManifestKey::new(&self.key[..], &self.client.get_registry().fingerprint())
     }
 
     pub fn is_served(&self, id: CellId) -> bool {

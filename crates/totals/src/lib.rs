@@ -45,6 +45,7 @@ pub use pastnet_rows::VolumeUnit;
 pub use site::SiteIntegrator;
 pub use sums::OverlappingMeters;
 pub use time_zone::{MAX_TIME_MS, UtcOffsets};
+pub use volume::ExactSums;
 
 use self::volume::Volume;
 
@@ -159,7 +160,7 @@ impl TotalsRequest {
 }
 
 /// The time in which a device and the one that it replaced both had a value.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Overlap {
     pub counted_sensor: String,
     pub ignored_sensor: String,
@@ -198,6 +199,8 @@ pub struct Total {
     /// A counter's readings that are below the previous one, although no signed fact explains that.
     pub decrease_count: u64,
     pub overlaps: Vec<Overlap>,
+    #[serde(skip)]
+    pub exact: ExactSums,
 }
 
 /// The totals of one site.

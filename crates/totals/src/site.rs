@@ -24,7 +24,7 @@ use super::ranges::{
 };
 use super::sums::Coverage;
 use super::track::{CurrentDevice, Track};
-use super::volume::{Volume, format_ratio};
+use super::volume::{ExactSums, Volume, format_ratio};
 use super::{Overlap, SiteTotals, Total, TotalKind, TotalsRequest};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -628,21 +628,23 @@ impl<'a> SiteIntegrator<'a> {
         let covered_ms = measure_ms(&coverage.covered_ms);
         let has_total = |coverage: &Coverage| measure_ms(&coverage.counted_ms) > 0;
         let total = has_total(&coverage.annotated).then(|| format_volume(&sum.volume));
-        let total_without_annotations = match &self.unannotated {
-            None => total.clone(),
-            Some(track) => (coverage.unannotated.as_ref())
+        let unannotated = self.unannotated.as_ref().map(|track| {
+            (coverage.unannotated.as_ref())
                 .filter(|coverage| has_total(coverage))
-                .map(|_| format_volume(&track.sums.compute_sum(&range_ms).volume)),
+                .map(|_| track.sums.compute_sum(&range_ms).volume)
+        });
+        let total_without_annotations = match &unannotated {
+            None => total.clone(),
+            Some(volume) => volume.as_ref().map(format_volume),
         };
+        let estimated = Estimate::compute_share(&counter.estimates, &range_ms);
         let overlaps_range = |exception: &&CounterException| {
             exception.from.timestamp_ms < range_ms.end && range_ms.start < exception.to.timestamp_ms
         };
         Total {
             total_max: (total.is_some() && !sum.is_unbounded)
                 .then(|| Volume::format_sum([&sum.volume, &sum.excess], self.request.unit)),
-            estimated: Estimate::compute_share(&counter.estimates, &range_ms)
-                .as_ref()
-                .map(format_volume),
+            estimated: estimated.as_ref().map(format_volume),
             exception_count: counter.exceptions.iter().filter(overlaps_range).count(),
             peak_flow: sum
                 .peak
@@ -658,6 +660,14 @@ impl<'a> SiteIntegrator<'a> {
             outside_rating_ms: measure_ms(&coverage.outside_rating_ms),
             decrease_count: sum.decrease_count,
             overlaps: overlaps.collect(),
+            exact: ExactSums {
+                volume: has_total(&coverage.annotated).then_some(sum.volume),
+                excess: sum.excess,
+                is_unbounded: sum.is_unbounded,
+                estimated,
+                unannotated,
+                peak: sum.peak,
+            },
         }
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use num_bigint::{BigInt, BigUint, Sign};
 use pastnet_protocol::{Decimal, MAX_SCALE};
 use pastnet_rows::{DAY_MS, VolumeUnit};
+use serde::{Deserialize, Serialize};
 
 use super::fixed::FIXED_SCALE;
 
@@ -12,7 +13,7 @@ use super::fixed::FIXED_SCALE;
 const DECIMAL_PLACES: u32 = 6;
 
 /// What a device contributes while it counts.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Flow {
     /// `value` is in units of `nanolitres_per_day`.
     Rate {
@@ -77,8 +78,22 @@ impl Flow {
     }
 }
 
+/// The unrounded figures of a period, from which those of several periods follow.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExactSums {
+    /// `None` if no meter has a value.
+    pub volume: Option<Volume>,
+    /// By how much `volume` can be larger, unless `is_unbounded`.
+    pub excess: Volume,
+    pub is_unbounded: bool,
+    pub estimated: Option<Volume>,
+    /// `None` stands for `volume`. `Some(None)` if no meter has a value, or that total is refused.
+    pub unannotated: Option<Option<Volume>>,
+    pub peak: Option<Flow>,
+}
+
 /// An exact volume.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Volume {
     /// For each rate unit, in nanolitres per day, and each scale: the sum of mantissa times
     /// milliseconds. One meter's durations are below 2^48 ms in all, so 2^16 meters cannot overflow it.

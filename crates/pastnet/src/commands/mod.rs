@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 mod add;
 mod annotate;
+mod audit;
 mod bench;
 mod completions;
 mod configure;
@@ -89,6 +90,7 @@ define_commands! {
     ReplaceStation => replace_station,
     RecoverCell => recover_cell,
     Restore => restore,
+    Audit => audit,
     MoveStation => move_station,
     ExportStation => export_station,
     Key => key,

@@ -1,0 +1,44 @@
+//! Usage: `generate_snapshots DIRECTORY SEED STEP_COUNT`. Writes a seeded archive with its history table to
+//! `DIRECTORY/archive`, and the rows of a query at the time of each snapshot to `DIRECTORY/VERSION.jsonl`.
+
+#[allow(dead_code, reason = "the tests use the rest")]
+#[path = "../tests/table/basin.rs"]
+mod basin;
+
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use pastnet_rows::{DAY_MS, Format, RowWriter};
+
+fn main() -> Result<()> {
+    let [_, directory, seed, step_count] = &Vec::from_iter(std::env::args())[..] else {
+        bail!("expected DIRECTORY SEED STEP_COUNT");
+    };
+    let (directory, step_count) = (Path::new(directory), step_count.parse::<u32>()?);
+    std::fs::create_dir_all(directory.join("archive"))?;
+    let mut basin = basin::Basin::new(&directory.join("archive"), seed.parse()?);
+    let mut writer = basin.create_writer("key");
+    basin.advance(60);
+    for step in 1..=step_count {
+        match step <= 24 {
+            true => basin.run_random_step(),
+            false => basin.add_random_record(),
+        }
+        // The oldest uncertified readings expire.
+        basin.now_ms += 150 * DAY_MS * u64::from(step == 24);
+        let version = basin
+            .update_table(&mut writer)
+            .version
+            .context("there is no snapshot")?;
+        let mut rows = RowWriter::new(
+            Format::JsonLines,
+            File::create(directory.join(format!("{version}.jsonl")))?,
+        )?;
+        for sensor in basin::SENSORS {
+            rows.write_readings(&basin.cell.registry, sensor, &basin.query_readings(sensor))?;
+        }
+        rows.finish()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,41 @@
+//! The history table: the archive's closed time as Parquet files in Delta tables, which analysts query in
+//! place and from which the gateway serves old time. `docs/history-table.md` describes it.
+//!
+//! [`evidence`] turns checkpoints and seals into facts, which [`partition`] stores by cell and day or month.
+//! [`derived`] computes the small tables from the facts and the records. [`update`] decides what is
+//! outdated, [`manifest`] records what was checked, and [`publisher`] commits the snapshots.
+
+mod archive_audit;
+mod audit;
+mod column;
+mod daily;
+mod delta;
+mod derived;
+mod evidence;
+mod fact;
+mod fact_file;
+mod file;
+mod file_audit;
+mod fingerprint;
+mod log_audit;
+mod manifest;
+mod partition;
+mod publisher;
+mod reader;
+mod readings;
+mod registry_tables;
+mod schema;
+mod series;
+mod snapshot;
+mod store;
+mod update;
+mod volumes;
+mod writer;
+
+pub use audit::{AuditReport, audit_archive};
+pub use daily::{DailyStatistics, DailyVolume};
+pub use manifest::ManifestKey;
+pub use reader::{DailyRows, HistoryReader};
+pub use readings::SensorReadings;
+pub use store::DamagedObject;
+pub use writer::{HistoryWriter, UpdateOutcome};

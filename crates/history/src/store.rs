@@ -1,0 +1,176 @@
+//! Blocking access to the directory `history` of an archive.
+//!
+//! A written object is staged in memory until [`Store::flush`], so that an intermediate file and a
+//! check write nothing.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::ops::Range;
+use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+
+use anyhow::Result;
+use bytes::Bytes;
+use pastnet_archive::Archive;
+use pastnet_evidence::Hash;
+use rayon::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::runtime::Runtime;
+
+const DIRECTORY: &str = "history";
+const MAX_IO_THREADS: usize = 8;
+
+/// Lasts until the process ends, so that a blocked call never outlives its runtime.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    (tokio::runtime::Builder::new_multi_thread().worker_threads(core_count.min(MAX_IO_THREADS)))
+        .thread_name("history-io")
+        .enable_all()
+        .build()
+        .expect("the process can start threads")
+});
+
+/// The error of an object that is missing, or differs from its hash.
+#[derive(Debug)]
+pub struct DamagedObject(pub String);
+
+impl fmt::Display for DamagedObject {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{DIRECTORY}/{} is missing or damaged", self.0)
+    }
+}
+
+impl std::error::Error for DamagedObject {}
+
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
+    RUNTIME.handle().block_on(future)
+}
+
+/// Locks `mutex`. A panic aborts the process, so no lock is ever poisoned.
+pub fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub fn hash_bytes(bytes: &[u8]) -> Hash {
+    blake3::hash(bytes).into()
+}
+
+pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("the type has only fields that postcard supports")
+}
+
+pub fn hash_value(value: &impl Serialize) -> Hash {
+    hash_bytes(&encode_value(value))
+}
+
+/// Returns 64 bits of [`hash_value`], for detecting a change.
+pub fn compute_digest(value: &impl Serialize) -> u64 {
+    u64::from_le_bytes(
+        *hash_value(value)
+            .first_chunk()
+            .expect("a hash has 32 bytes"),
+    )
+}
+
+pub fn format_index_path(hash: &Hash) -> String {
+    let name = hex::encode(&hash[..16]);
+    format!("index/{}/{name}", &name[..2])
+}
+
+pub struct Store {
+    pub archive: Archive,
+    staged: Mutex<HashMap<String, Bytes>>,
+}
+
+impl Store {
+    pub fn new(archive: Archive) -> Self {
+        let staged = Mutex::default();
+        Self { archive, staged }
+    }
+
+    fn get_staged(&self, path: &str) -> Option<Bytes> {
+        lock_mutex(&self.staged).get(path).cloned()
+    }
+
+    pub fn read_object(&self, path: &str) -> Result<Option<Bytes>> {
+        if let Some(bytes) = self.get_staged(path) {
+            return Ok(Some(bytes));
+        }
+        let bytes = block_on(self.archive.read_object(&format!("{DIRECTORY}/{path}")))?;
+        Ok(bytes.map(Bytes::from))
+    }
+
+    /// Fails with [`DamagedObject`] unless the object has `hash`.
+    pub fn read_checked(&self, path: &str, hash: &Hash) -> Result<Bytes> {
+        check_hash(path, self.read_object(path)?, hash)
+    }
+
+    /// Fails with [`DamagedObject`] unless the bytes in `range` have `hash`.
+    pub fn read_checked_range(&self, path: &str, range: Range<u64>, hash: &Hash) -> Result<Bytes> {
+        let bytes = match self.get_staged(path) {
+            Some(bytes) => Some(bytes.slice(range.start as usize..range.end as usize)),
+            None => {
+                let path = format!("{DIRECTORY}/{path}");
+                block_on(self.archive.read_object_range(&path, range))?.map(Bytes::from)
+            }
+        };
+        check_hash(path, bytes, hash)
+    }
+
+    pub fn write_object(&self, path: &str, bytes: Vec<u8>) -> Result<()> {
+        block_on((self.archive).write_object(&format!("{DIRECTORY}/{path}"), bytes))
+    }
+
+    /// Returns false if the object exists.
+    pub fn create_object(&self, path: &str, bytes: Vec<u8>) -> Result<bool> {
+        block_on((self.archive).create_object(&format!("{DIRECTORY}/{path}"), bytes))
+    }
+
+    pub fn list_objects(&self, directory: &str) -> Result<Vec<String>> {
+        block_on((self.archive).list_objects(&format!("{DIRECTORY}/{directory}")))
+    }
+
+    pub fn stage_object(&self, path: &str, bytes: Vec<u8>) {
+        lock_mutex(&self.staged).insert(path.to_owned(), bytes.into());
+    }
+
+    /// Writes those of `paths` that are staged, and discards the other staged objects.
+    pub fn flush(&self, paths: impl IntoIterator<Item = String>) -> Result<()> {
+        let mut staged = std::mem::take(&mut *lock_mutex(&self.staged));
+        let objects = Vec::from_iter(paths.into_iter().filter_map(|it| staged.remove_entry(&it)));
+        (objects.into_par_iter())
+            .try_for_each(|(path, bytes)| self.write_object(&path, bytes.into()))
+    }
+
+    pub fn discard_staged(&self) {
+        lock_mutex(&self.staged).clear();
+    }
+
+    /// Stages `value` as an index object, and returns the object's hash.
+    pub fn stage_index(&self, value: &impl Serialize) -> Result<Hash> {
+        let bytes = zstd::bulk::compress(&encode_value(value), 1)?;
+        let hash = hash_bytes(&bytes);
+        self.stage_object(&format_index_path(&hash), bytes);
+        Ok(hash)
+    }
+
+    pub fn read_index<T: DeserializeOwned>(&self, hash: &Hash) -> Result<T> {
+        const MAX_INDEX_BYTES: usize = 256 << 20;
+        let path = format_index_path(hash);
+        let bytes = self.read_checked(&path, hash)?;
+        let value = decompress_frame(&bytes, MAX_INDEX_BYTES);
+        Ok((value.and_then(|it| postcard::from_bytes(&it).ok())).ok_or(DamagedObject(path))?)
+    }
+}
+
+/// Returns the content of the zstd frame `bytes`, which must state a size of at most `max_bytes`.
+pub fn decompress_frame(bytes: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
+    let size = zstd::zstd_safe::get_frame_content_size(bytes).ok()??;
+    let size = usize::try_from(size).ok().filter(|it| *it <= max_bytes)?;
+    zstd::bulk::decompress(bytes, size).ok()
+}
+
+fn check_hash(path: &str, bytes: Option<Bytes>, hash: &Hash) -> Result<Bytes> {
+    let intact = bytes.filter(|bytes| hash_bytes(bytes) == *hash);
+    Ok(intact.ok_or_else(|| DamagedObject(path.to_owned()))?)
+}
