@@ -7,6 +7,7 @@
 mod anchoring;
 mod audit;
 mod checkpoints;
+mod history;
 mod object_audit;
 mod records;
 mod segments;
@@ -31,6 +32,7 @@ use pastnet_health::ArchiveProgress;
 use pastnet_protocol::CellId;
 use pastnet_replica::Replica;
 use prometheus::{GaugeVec, IntCounterVec, IntGaugeVec};
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 pub use crate::anchoring::{Authority, TimestampTransport};
@@ -71,6 +73,8 @@ pub struct Archiver {
     skipped_index_trackers: Mutex<BTreeMap<CellId, SkippedIndexTracker>>,
     /// When the archived records last passed the audit.
     records_audited_ms: AtomicU64,
+    /// The earliest time of the checkpoints that the history table may lack.
+    history_from_ms: watch::Sender<Option<u64>>,
 }
 
 #[derive(Default)]
@@ -103,11 +107,16 @@ impl Archiver {
             saved_record_count: Default::default(),
             skipped_index_trackers: Default::default(),
             records_audited_ms: Default::default(),
+            history_from_ms: Default::default(),
         }
     }
 
-    /// Runs a pass twice per seal interval, within the limits above. Failed steps are retried in the next.
     pub async fn run_forever(self) {
+        tokio::join!(self.run_passes(), self.write_history_forever());
+    }
+
+    /// Runs a pass twice per seal interval, within the limits above. Failed steps are retried in the next.
+    async fn run_passes(&self) {
         let mut cells = BTreeMap::new();
         let set_last_pass = |time_ms: u64| {
             let gauge = &self.metrics.last_archive_pass_seconds;
@@ -198,8 +207,9 @@ impl Archiver {
                 progress.last_full_pass_ms = now_ms;
             }
         }
-        let audit = self.audit_cell(cell, from_ms, &mut progress.audit_queue);
-        is_copied & self.report_step("audit", Some(cell), audit.await)
+        let audit = (self.audit_cell(cell, from_ms, &mut progress.audit_queue)).await;
+        self.request_history_update(from_ms);
+        is_copied & self.report_step("audit", Some(cell), audit)
     }
 
     /// Archives what overlaps the time from `from_ms` on. A failed step does not stop the others.

@@ -4,6 +4,9 @@
 Keep `readings.sql` beside this file.
 """
 
+# The engines are optional, so their types are not imported.
+# ruff: noqa: ANN401
+
 from pathlib import Path
 from typing import Any
 

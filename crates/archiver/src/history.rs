@@ -1,0 +1,94 @@
+//! Runs the writer of the history table after each pass, and soon after a new record.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_evidence::Scope;
+use pastnet_history::{HistoryWriter, UpdateOutcome};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use crate::{Archiver, MAX_PASS_INTERVAL};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Between updates the writer pauses for this multiple of the last one's duration, so that a burst of records
+/// shares a snapshot.
+const PAUSE_FACTOR: u32 = 3;
+const MAX_PAUSE: Duration = Duration::from_secs(30);
+
+impl Archiver {
+    /// Makes the next update look for new checkpoints of the time from `from_ms` on.
+    pub(crate) fn request_history_update(&self, from_ms: u64) {
+        self.history_from_ms.send_modify(|pending_ms| {
+            *pending_ms = Some(pending_ms.map_or(from_ms, |it| it.min(from_ms)));
+        });
+    }
+
+    pub(crate) async fn write_history_forever(&self) {
+        let (mut writer, mut record_count, mut listed_at) = (None, 0, Instant::now());
+        self.request_history_update(0);
+        loop {
+            sleep(POLL_INTERVAL).await;
+            // The first pass over a long history takes hours.
+            if listed_at.elapsed() >= MAX_PASS_INTERVAL {
+                self.request_history_update(u64::MAX);
+            }
+            let from_ms = self.history_from_ms.send_replace(None);
+            let previous_count =
+                std::mem::replace(&mut record_count, self.client.get_registry().len());
+            if from_ms.is_none() && previous_count == record_count {
+                continue;
+            }
+            let started_at = Instant::now();
+            listed_at = from_ms.map_or(listed_at, |_| started_at);
+            let result = self.update_history(&mut writer, from_ms).await;
+            let has_backlog = result.as_ref().is_ok_and(|it| it.has_backlog);
+            for _ in 0..result.as_ref().map_or(0, |it| it.damaged_count) {
+                self.report_damage(
+                    "history",
+                    format_args!("a file of the history table was damaged"),
+                );
+            }
+            let has_failed = !self.report_step("history", None, result.map(drop));
+            if has_backlog || has_failed {
+                self.request_history_update(from_ms.filter(|_| has_failed).unwrap_or(u64::MAX));
+            }
+            if !has_backlog {
+                let min_pause = POLL_INTERVAL * 4 * u32::from(has_failed);
+                sleep((started_at.elapsed() * PAUSE_FACTOR).clamp(min_pause, MAX_PAUSE)).await;
+            }
+        }
+    }
+
+    async fn update_history(
+        &self,
+        slot: &mut Option<HistoryWriter>,
+        from_ms: Option<u64>,
+    ) -> Result<UpdateOutcome> {
+        let cells = self.client.get_registry().list_cells().into_iter();
+        let (scopes, now_ms) = (
+            Vec::from_iter(cells.map(Scope::Cell).chain([Scope::Global])),
+            get_wall_time_ms(),
+        );
+        // Without every cell's quorum the known records still apply, and the as-of time stays.
+        let as_of_ms = self
+            .client
+            .refresh_registry(&scopes)
+            .await
+            .map_or(0, |_| now_ms);
+        let mut writer = match slot.take() {
+            Some(writer) => writer,
+            None => HistoryWriter::new(self.archive.clone(), self.replica.create_manifest_key())?,
+        };
+        let (client, (sender, receiver)) = (self.client.clone(), oneshot::channel());
+        // The runtime would wait for a blocking task when the gateway stops.
+        std::thread::Builder::new().spawn(move || {
+            let result = writer.update(&|| client.get_registry(), as_of_ms, from_ms);
+            drop(sender.send((writer, result)));
+        })?;
+        let (writer, result) = receiver.await.context("the writer has panicked")?;
+        *slot = Some(writer);
+        result
+    }
+}
