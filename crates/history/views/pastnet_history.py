@@ -7,6 +7,7 @@ Keep `readings.sql` beside this file.
 # The engines are optional, so their types are not imported.
 # ruff: noqa: ANN401
 
+from importlib import import_module
 from pathlib import Path
 from typing import Any
 
@@ -57,7 +58,7 @@ def create_clickhouse_views(session: Any, location: str, version: int | None = N
 
 def scan_polars(location: str, version: int | None = None, **options: Any) -> dict[str, Any]:
     """Returns a lazy frame of each table, and of `readings`. `options` are for `scan_delta`."""
-    import polars as pl
+    pl = import_module("polars")
 
     if version is None:
         latest = pl.scan_delta(f"{location}/snapshot", **options).select(pl.max("version"))
