@@ -50,3 +50,37 @@ small fall, a spike must now start abruptly.
 | The upper bound of an excess | The limit is wrong if the maximum flow is too low, or if a reading's clock is early | The difference itself |
 | A silence across an end of the range | A fixed margin makes days differ from their month | The reader widens its range eightfold until the total is decided, and a verifier refuses evidence that ends sooner |
 | `--same-register` | A new member of a definition needs a record version | An attribute, like `parallel meter` |
+
+## Recurring garbage
+
+If garbage outlasts the true readings between it, the shortest explanation keeps the garbage. A context of five days cannot tell 14 false hours and 10 true ones from the reverse, so neither can be exact.
+The earlier test, a steep rise that a reading near its other end contradicts, had three tuned margins. It missed the days inside the fault, and a second false value.
+
+The rule now uses what every such fault has: the truth appears in each horizon. A reading is contested if the register never sustains its level for a horizon, and keeps returning to a far one.
+A contested level that moves in small steps is taken for the register, so a daily spike costs a running meter no exception. An idle meter with recurring spikes of several values gets one.
+
+A new generator has 20,000 histories with one to three false values, for 1 to 23 hours of one to eight days, and checks each step. The 100,000 earlier histories are unchanged.
+
+| Contested if the level is not sustained, and | Earlier histories that lose an exact total | New histories with a wrong bound |
+|---|---|---|
+| Any later reading is at the floor | 230 | 0 |
+| A reading at least a horizon later is far below | 40. One spike can span that time, and a silence passed for a horizon | 0 |
+| Two such readings are a horizon apart, and silences take no time | 1, a long rollover after two spikes | 0 |
+| The same, and no long step is unstable by isolation | 0 | 4, between two equal false values |
+| The same, and only a long rollover is exempt | 0 | 0 |
+
+These lost on paper:
+
+| Option | Why not |
+|---|---|
+| The longest rising subsequence | It prefers random spikes to an idle register |
+| Extend the context to the last day without a glitch | A chronic glitch makes each total, and each exhibit, depend on the whole history |
+| An exception for every step between two deep falls | A daily spike would take a running meter's `total` to 0 |
+
+One scale remains: far means more than double, or beyond the maximum flow. Without any scale, an idle register with jitter has two levels too. So 65535 on a register at 50000 needs a maximum flow:
+its readings are those of flow and backflow, which must be exact. Replacing the doubt's "twice its greatest rise" by "an omitted reading rises" cost one history its exact total, and was undone.
+
+## The time between two loggers
+
+It was a gap, in neither bound. Listing uncounted time as an exception would depend on the range, because the old logger's last reading can be outside it. Every successor now continues its predecessor's
+readings, with an unknown change unless it has the same register, so the existing margins and resolutions apply. Two loggers that overlap lose one step's exactness.

@@ -20,10 +20,10 @@ One false reading next to a small lasting fall of an idle register did the same.
 | A steep rise is an exception if any reading within a day is near its other end | 2 of the 100,000 seeded histories lost their exact total, as did a pump run after one spike |
 | The same, only if the register stays at or below the rise's end, or was at or above its start | Chosen, as the exception `unstable`. None of 1,272 such histories fails, and the 100,000 pass unchanged |
 
-With three false values in turn, 12 of 307 histories still fail. The days inside such a fault can total an exact 0. `known-issues/recurring-garbage.toml` has both.
+With three false values in turn, 12 of 307 histories still fail. The days inside such a fault can total an exact 0. [A later rule](counters-without-guessing.md#recurring-garbage) replaced this one.
 
 A further 6,000 histories put a glitch or an outage at a reset, a rollover or a meter change. Rollovers and declared meter changes had no failure. The failures that were examined are of kinds that
-`docs/counters.md` lists as invisible, most often a spike just before a reset. The time between two loggers without `--same-register` is in neither bound, and shows only in `coverage`.
+`docs/counters.md` lists as invisible, most often a spike just before a reset. The time between two loggers without `--same-register` was in neither bound, and is now an exception.
 
 ## Site records
 

@@ -2,11 +2,13 @@
 
 import re
 from bisect import bisect_left, bisect_right
+from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from datetime import date, timedelta
 from fractions import Fraction
-from itertools import groupby, pairwise
+from itertools import accumulate, groupby, pairwise
+from math import inf
 from typing import NamedTuple
 
 from exhibit_encoding import MAX_TIME_MS, NEVER
@@ -47,6 +49,7 @@ class Facts:
     """The signed facts about one device. A range has its start and its excluded end."""
 
     hold_ms: int
+    register: int  # The first of the loggers that are stated to read its register.
     # The time, and the last and the first value if both are stated.
     meter_changes: list[tuple[int, tuple[int, int] | None]] = field(default_factory=list)
     # In stored order, in cubic metres per millisecond.
@@ -78,7 +81,7 @@ class Sample(NamedTuple):
 
 
 def are_separate(a: Sample, b: Sample) -> bool:
-    return a.run != b.run if a.rank == b.rank else a.unit != b.unit
+    return a.rank == b.rank and a.run != b.run
 
 
 class Link(NamedTuple):
@@ -98,7 +101,9 @@ def find_link(a: Sample, b: Sample) -> Link:
         for start, end, schedule in b.facts.schedules
         for reset_ms in list_resets(schedule, max(start, from_ms), min(end, to_ms))
     }
-    if are_separate(a, b) or (changes and (resets or len(changes) > 1 or not changes[0])):
+    if are_separate(a, b) or (a.facts.register, a.unit) != (b.facts.register, b.unit):
+        return Link(None)
+    if changes and (resets or len(changes) > 1 or not changes[0]):
         return Link(None)
     if resets:
         return Link(b.value, tuple(sorted(resets)[:2]))
@@ -130,9 +135,7 @@ def find_shortest_glitch(points: list[tuple[int, int, int]], low: int) -> tuple[
     earlier = range(low - 2, max(bisect_left(points, (high_ms - HORIZON_MS,)) - 2, -1), -1)
     later = range(low + 1, min(bisect_left(points, (low_ms + HORIZON_MS,)) + 1, len(points)))
     base = next((index for index in earlier if points[index][1] <= low_level), None)
-    is_gradual = (
-        base is not None and 2 * (points[base + 1][1] - points[base][1]) < high_level - low_level
-    )
+    is_gradual = base is not None and points[base + 1][1] - points[base][1] < high_level - low_level
     candidates = [
         (low - 1, next((index for index in later if points[index][1] >= high_level), None)),
         (None if is_gradual and low_value < high_value <= 2 * low_value else base, low),
@@ -150,7 +153,8 @@ def find_shortest_glitch(points: list[tuple[int, int, int]], low: int) -> tuple[
     return shortest if shortest and durations[shortest] < HORIZON_MS else None
 
 
-def list_glitch_times(context: list[Sample]) -> set[int]:
+def list_sequences(context: list[Sample]) -> list[list[tuple[int, int, int]]]:
+    """Returns the times, levels and values of each sequence."""
     samples = [item for item in context if not item.is_blank()]
     parts = [[(item.time_ms, 0, item.value)] for item in samples[:1]]
     for a, b in pairwise(samples):
@@ -158,8 +162,12 @@ def list_glitch_times(context: list[Sample]) -> set[int]:
             parts.append([(b.time_ms, 0, b.value)])
         else:
             parts[-1].append((b.time_ms, parts[-1][-1][1] + change, b.value))
+    return parts
+
+
+def list_glitch_times(context: list[Sample]) -> set[int]:
     times: set[int] = set()
-    for points in parts:
+    for points in list_sequences(context):
         while found := {
             time_ms
             for low in range(1, len(points))
@@ -194,37 +202,72 @@ def is_jitter(glitches: list[Sample], a: Sample, b: Sample) -> bool:
     )
 
 
-def is_contradicted(context: list[Sample], a: Sample, b: Sample) -> bool:
-    """Returns whether the rise from a to b is steep, and a reading of context contradicts it."""
-    if a.value <= b.value <= 2 * a.value:
-        return False
-    link = find_link(a, b)
-    if not (rise := link.change) or link.resets or link.has_meter_change:
-        return False
-    samples = [item for item in context if not item.is_blank()]
-    later = [item for item in samples if 0 <= item.time_ms - b.time_ms <= HORIZON_MS]
-    earlier = [item for item in samples if 0 <= a.time_ms - item.time_ms <= HORIZON_MS]
-    for pairs, margin in ((pairwise(later), a.value), ([*pairwise(earlier)][::-1], 2 * b.value)):
-        falls = [0]
-        for x, y in pairs:
-            if (change := find_link(x, y).change) is None:
-                break
-            falls.append(falls[-1] - change)
-        if min(falls) >= 0 and any(
-            rise < 2 * fall <= 2 * rise + min(margin, rise) for fall in falls
-        ):
-            return True
-    return False
+def measure_rival_distances(points: list[tuple[int, int]]) -> list[int]:
+    """points are times and levels, in either direction. Returns how far each is above its rival."""
+    gaps_ms = (abs(b[0] - a[0]) for a, b in pairwise(points))
+    times = [0, *accumulate(item * (item <= HORIZON_MS) for item in gaps_ms)]
+    levels = [level for _, level in points]
+    windows: list[tuple[int, int]] = []  # The last index, and the first one of the lowest level.
+    candidates: deque[int] = deque()
+    for end, level in enumerate(levels):
+        while candidates and levels[candidates[-1]] > level:
+            candidates.pop()
+        candidates.append(end)
+        while times[end] - times[len(windows)] >= HORIZON_MS:
+            windows.append((end, candidates[0]))
+            if candidates[0] < len(windows):
+                candidates.popleft()
+    floor = max((levels[lowest] for _, lowest in windows), default=0)
+    later_minima = list(accumulate(reversed(levels), min))[::-1]
+    distances = [0] * len(levels)
+    for index, (_, lowest) in enumerate(windows):
+        if lowest < len(windows):
+            distances[index] = levels[index] - max(floor, later_minima[windows[lowest][0]])
+    return distances
+
+
+def judge_rivals(context: list[Sample], samples: list[Sample]) -> dict[int, bool]:
+    """Returns whether each contested one of samples is isolated, by its time."""
+    by_time, results = {item.time_ms: item for item in samples}, {}
+    for points in list_sequences(context):
+        above = measure_rival_distances([item[:2] for item in points])
+        below = measure_rival_distances([(time, -level) for time, level, _ in points[::-1]])[::-1]
+        values = sorted({value for *_, value in points})
+        for (time_ms, _, value), *distances in zip(points, above, below, strict=True):
+            if max(distances) <= 0 or not (sample := by_time.get(time_ms)):
+                continue
+            rate = find_max_rate(sample, time_ms)
+            limit = inf if rate is None else rate * HORIZON_MS
+            rivals = (value - distances[0], value + distances[1])
+            if any(
+                distance > min(value, limit, rival % m if (m := sample.modulus) else max(rival, 0))
+                for distance, rival in zip(distances, rivals, strict=True)
+            ):
+                index = bisect_left(values, value)
+                neighbours = pairwise(values[max(index - 1, 0) : index + 2])
+                is_far = all(high - low > min(low, limit) for low, high in neighbours)
+                results[time_ms] = is_far and len(values) > 2
+    return results
+
+
+def find_max_rate(sample: Sample, time_ms: int) -> int | None:
+    """Returns the maximum flow of the device of sample at time_ms, per millisecond."""
+    in_force = [item for item in sample.facts.max_flows if item[0] <= time_ms < item[1]]
+    if not in_force:
+        return None
+    rate = max(reversed(in_force), key=lambda item: item[0])[2]
+    return int(rate / sample.unit * 10**REGISTER_SCALE)
 
 
 def compute_limit(a: Sample, b: Sample) -> int | None:
-    rates = []
-    for time_ms in (a.time_ms, b.time_ms - 1):
-        in_force = [item for item in b.facts.max_flows if item[0] <= time_ms < item[1]]
-        if not in_force:
-            return None
-        rates.append(max(reversed(in_force), key=lambda item: item[0])[2])
-    return min(int(max(rates) / b.unit * 10**REGISTER_SCALE) * (b.time_ms - a.time_ms), 1 << 126)
+    first, last = find_max_rate(b, a.time_ms), find_max_rate(b, b.time_ms - 1)
+    if first is None or last is None:
+        return None
+    return min(max(first, last) * (b.time_ms - a.time_ms), 1 << 126)
+
+
+def is_long_step(a: Sample, b: Sample) -> bool:
+    return b.time_ms - a.time_ms > max(HORIZON_MS, b.facts.hold_ms)
 
 
 class Step(NamedTuple):
@@ -250,7 +293,7 @@ class Register:
         self.kept_times: list[int] = []
         self.daily_fall_times: set[int] = set()
         self.glitches_by_day: dict[int, list[Sample]] = {}
-        self.samples_by_day: dict[int, list[Sample]] = {}
+        self.contested: dict[int, bool] = {}  # By time: whether a kept reading is isolated.
         self.contexts_by_day: dict[int, tuple[int, int]] = {}
         times = [item.time_ms for item in self.samples]
         for day, indices in groupby(range(len(times)), key=lambda index: times[index] // DAY_MS):
@@ -259,15 +302,17 @@ class Register:
             context = self.samples[max(first, 0) : last + 1]
             end_ms = times[last] + 1 if last < len(times) else NEVER
             self.contexts_by_day[day] = times[first] if first >= 0 else 0, end_ms
-            self.samples_by_day[day] = context
             glitch_times = list_glitch_times(context)
             self.glitches_by_day[day] = [item for item in context if item.time_ms in glitch_times]
+            kept = []
             for index in indices:
                 a, b = self.samples[max(index - 1, 0)], self.samples[index]
                 if not b.is_blank() and b.time_ms not in glitch_times:
-                    self.kept_times.append(b.time_ms)
+                    kept.append(b)
                 if is_deep_fall(a, b) and is_daily_fall(context, a, b):
                     self.daily_fall_times.add(b.time_ms)
+            self.kept_times += [item.time_ms for item in kept]
+            self.contested |= judge_rivals(context, kept)
 
     def get_dependency(self, from_ms: int, to_ms: int, has_later_reading: bool) -> tuple[int, int]:
         """Returns the times of the readings that decide the total from from_ms to to_ms."""
@@ -292,10 +337,14 @@ class Register:
         limit = compute_limit(a, b)
         kind, minimum, accepted = self.judge_step(start, end, limit)
         maximum = None if limit is None else max(limit, minimum)
+        ends = [self.contested[item.time_ms] for item in (a, b) if item.time_ms in self.contested]
+        is_unstable = minimum > a.value and bool(ends)
+        if any(ends):
+            is_unstable = not (is_long_step(a, b) and find_link(a, b).is_rollover)
         if limit is not None and minimum >= limit + b.resolution:
             kind, minimum, maximum, accepted = "excess_flow", 0, minimum, minimum
-        elif minimum > 0 and is_contradicted(self.samples_by_day[b.time_ms // DAY_MS], a, b):
-            kind, minimum, maximum = "unstable", 0, maximum if kind else minimum
+        elif is_unstable and (minimum > 0 or not kind):
+            kind, minimum, accepted = "unstable", min(minimum, 0), minimum
         if not kind:
             return Step(a, b, minimum, minimum)
         if overlaps(b.facts.resolutions["estimate"], a.time_ms, b.time_ms):
@@ -325,7 +374,6 @@ class Register:
             return "blank", 0, b.value if a.value == 0 and not b.is_blank() else 0
         if (change := link.change) is None:
             return "meter_change", 0, 0
-        is_long = duration_ms > max(HORIZON_MS, b.facts.hold_ms)
         can_restart = limit is None or b.value <= limit
         doubt = self.find_doubt(start, end, link.is_rollover) if can_restart else None
         if link.resets:
@@ -339,7 +387,7 @@ class Register:
             volume = b.value if b.value < a.value else b.value - a.value
             return "flow_before_reset", volume, volume
         can_hide_turn = b.modulus > 0 and (
-            is_long if limit is None else limit >= change + b.modulus
+            is_long_step(a, b) if limit is None else limit >= change + b.modulus
         )
         fits_limit = limit is None or -change < limit + b.resolution
         is_shallow = b.value < a.value <= 2 * b.value

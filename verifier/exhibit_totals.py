@@ -206,7 +206,7 @@ class Device:
         self.is_finished = False
         self.evidence: tuple[int, int] | None = None  # The extent of its pages.
         self.runs = {span.run for span in self.spans if self.is_needed(*span[:2])}
-        self.facts = Facts(self.hold_ms)
+        self.facts = Facts(self.hold_ms, sensor)
         self.estimates: dict[str, tuple[int, int, Fraction]] = {}  # By record, in cubic metres.
         service = intersect_intervals(
             self.service, [span[:2] for span in self.spans if span.run in self.runs]
@@ -216,10 +216,10 @@ class Device:
             if service
             else (0, 0)
         )
-        is_continuing = has_flag(
+        self.has_same_register = has_flag(
             registry.find_sensor(sensor, self.installed_at_ms), "same register"
         )
-        self.continued = definition.predecessor if is_continuing else None
+        self.continued = definition.predecessor
         if totals.has_bounds and totals.is_annotated and self.runs:
             for item in registry.list_series(sensor):
                 if (item.site, item.variable) == (totals.site, totals.variable):
@@ -330,6 +330,11 @@ class SiteTotals:
             if any(device.is_needed(*span[:2]) for span in device.spans)
         ]
         require(self.devices, f"no sensor of site {site!r} measures {self.variable!r}")
+        registers: dict[int | None, int] = {}
+        for device in reversed(self.devices):
+            if device.has_same_register:
+                device.facts.register = registers.get(device.continued, device.sensor)
+            registers[device.sensor] = device.facts.register
         self.periods = [Period() for _ in self.boundaries[1:]]
         self.rank = 0
         # The start, the end and the rate, which is None outside the rating.
@@ -485,7 +490,7 @@ class SiteTotals:
         self.counter = device.create_counter()
 
     def find_continued(self, rank: int) -> int | None:
-        """Returns the rank of the device whose register that of rank continues."""
+        """Returns the rank of the device whose readings that of rank continues."""
         device = self.devices[rank]
         from_ms = min(device.needed.start, device.evidence[0] if device.evidence else NEVER)
         for older_rank, older in list(enumerate(self.devices))[rank + 1 :]:
@@ -514,7 +519,7 @@ class SiteTotals:
                     period.estimated = (period.estimated or 0) + share
 
     def count_register(self, loggers: list[Device]) -> None:
-        """loggers read one register, and the oldest is first."""
+        """Each of loggers replaces the previous one."""
         samples: list[Sample] = []
         for index, device in enumerate(loggers):
             later = (item.samples[0].time_ms for item in loggers[index + 1 :] if item.samples)

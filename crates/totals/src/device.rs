@@ -147,8 +147,9 @@ pub(super) struct Device {
     pub used_ms: Range<u64>,
     /// The extent of `service_ms`, until the device's compromise.
     pub usable_ms: Range<u64>,
-    /// The device whose register it continues.
+    /// The device that it replaces, and whether it is stated to read the same register.
     pub continued_id: Option<SensorId>,
+    has_same_register: bool,
     pub installed_at_ms: u64,
     pub estimates: Vec<Estimate>,
     /// Those that overlap `needed_ms`, disjoint and ascending. There is at least one.
@@ -238,7 +239,7 @@ impl Device {
             request.get_range_ms(),
         );
         let site_devices = list_devices(registry, site)?;
-        let mut devices = Vec::new();
+        let mut devices: Vec<(Self, _)> = Vec::new();
         for &(id, sensor) in site_devices.iter().rev() {
             let (series, max_hold_ms) = (get_series(id), get_max_hold_ms(sensor));
             let (before_ms, after_ms) = match request.kind {
@@ -268,10 +269,9 @@ impl Device {
                 used_ms: needed_ms.start..needed_ms.end.saturating_add(after_ms),
                 needed_ms,
                 usable_ms: 0..0,
-                continued_id: sensor.predecessor.filter(|_| {
-                    (registry.get_sensor_at(id, sensor.installed_at_ms))
-                        .is_some_and(|it| has_flag(it, SAME_REGISTER_ATTRIBUTE))
-                }),
+                continued_id: sensor.predecessor,
+                has_same_register: (registry.get_sensor_at(id, sensor.installed_at_ms))
+                    .is_some_and(|it| has_flag(it, SAME_REGISTER_ATTRIBUTE)),
                 installed_at_ms: sensor.installed_at_ms,
                 estimates: Vec::new(),
                 spans: spans.collect(),
@@ -298,6 +298,17 @@ impl Device {
             device.find_unrated_devices(registry, site, &site_devices, get_series);
             devices.push((device, evaluators));
         }
+        for index in (0..devices.len()).rev() {
+            let (device, _) = &devices[index];
+            let register_index = (devices[index + 1..].iter())
+                .find(|(older, _)| {
+                    device.has_same_register && device.continued_id == Some(older.id)
+                })
+                .map_or(index, |(older, _)| older.limits.counter.register_index);
+            let (device, _) = &mut devices[index];
+            device.limits.counter.register_index = register_index;
+            device.annotated_limits.counter.register_index = register_index;
+        }
         ensure!(
             !devices.is_empty(),
             "no sensor of site {site:?} measures the variable {:?} in this range, and no rating derives it",
@@ -315,7 +326,7 @@ impl Device {
         }
     }
 
-    /// Returns the older one of `devices` whose register the one at `index` continues. A replacement
+    /// Returns the older one of `devices` whose readings the one at `index` continues. A replacement
     /// from before its readings that are used does not matter. Of two that continue one, the older does.
     pub fn find_continued(devices: &[Self], index: usize) -> Option<usize> {
         let device = &devices[index];
@@ -326,7 +337,7 @@ impl Device {
             .find(|older| devices[*older].id == id)
     }
 
-    /// Iterates over `index` and the loggers that continue its register, from the oldest.
+    /// Iterates over `index` and the loggers that continue its readings, from the oldest.
     pub fn list_continuations(devices: &[Self], index: usize) -> impl Iterator<Item = usize> {
         std::iter::successors(Some(index), |older| {
             (0..*older).find(|newer| Self::find_continued(devices, *newer) == Some(*older))

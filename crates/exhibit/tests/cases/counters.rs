@@ -173,6 +173,18 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
             &gauge,
         );
     }
+    // 10 m3 pass in each hour, and each night has two false values.
+    for (name, modulus) in [("two-values", ""), ("two-values-and-modulus", "1000000")] {
+        let mut gauge = create_hourly_gauge(cases.history.clone(), modulus, 300, |hour| {
+            Some(match hour % 24 {
+                0..12 if (48..216).contains(&hour) => 999_999,
+                12..18 if (48..216).contains(&hour) => 3,
+                _ => 5000 + 10 * hour as i64,
+            })
+        });
+        gauge.totals.boundaries_ms = Vec::from_iter((0..290).map(|it| START_MS + it * HOUR_MS));
+        add_gauge(cases, name, (0, "no upper bound"), &gauge);
+    }
     add_margin_cases(cases);
     add_logger_cases(cases);
     for seed in 0..RANDOM_CASE_COUNT {

@@ -119,16 +119,18 @@ fn compute_replacement_totals(attribute_text: &str, has_dropout: bool) -> SiteTo
 fn new_logger_continues_the_register_only_if_that_is_stated() {
     for (text, has_dropout, expected) in [
         ("yes", true, "200.000000 m3 (coverage 1.000000)"),
-        ("", false, "150.000000 m3 (coverage 0.750000)"),
+        (
+            "",
+            false,
+            "150.000000 m3 (coverage 0.750000), a lower bound with 1 exceptions and no upper bound",
+        ),
     ] {
         let totals = compute_replacement_totals(text, has_dropout);
         assert_eq!(totals.to_string(), expected);
     }
 }
 
-/// An expected failure: the 50 m3 between the two loggers are in neither bound.
 #[test]
-#[should_panic(expected = "total_max 150 is below the true volume 200")]
 fn upper_bound_includes_the_time_between_two_loggers() {
     let totals = compute_replacement_totals("", false);
     let total_max = (totals.whole.total_max).map_or(f64::INFINITY, |text| text.parse().unwrap());

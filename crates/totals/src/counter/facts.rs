@@ -71,6 +71,8 @@ pub(super) enum Link {
 #[derive(Clone, Default)]
 pub(crate) struct CounterFacts {
     pub hold_ms: u64,
+    /// Equal for the loggers that are stated to read one register.
+    pub register_index: usize,
     /// For each span of the device, in nanolitres.
     pub unit_sizes: Vec<u128>,
     /// Each from a timestamp on, ascending.
@@ -154,17 +156,25 @@ impl CounterFacts {
         }
     }
 
+    fn find_max_rate(&self, time_ms: u64, span_index: usize) -> Option<i128> {
+        let max_flow = (self.max_flows.iter()).rfind(|it| it.range_ms.contains(&time_ms))?;
+        Some(max_flow.rates[span_index])
+    }
+
     /// Returns the most that the maximum flow lets pass between the samples.
     pub(super) fn compute_limit(&self, from: &Sample, to: &Sample) -> Option<i128> {
-        let find_rate = |time_ms| {
-            let max_flow = (self.max_flows.iter()).rfind(|it| it.range_ms.contains(&time_ms))?;
-            Some(max_flow.rates[to.span_index])
-        };
+        let find_rate = |time_ms| self.find_max_rate(time_ms, to.span_index);
         let rate = find_rate(from.timestamp_ms)?.max(find_rate(to.timestamp_ms - 1)?);
         Some(
             rate.saturating_mul((to.timestamp_ms - from.timestamp_ms).into())
                 .min(1 << 126),
         )
+    }
+
+    /// Returns the most that the maximum flow at `sample` lets pass in a horizon.
+    pub(super) fn compute_horizon_limit(&self, sample: &Sample) -> Option<i128> {
+        let rate = self.find_max_rate(sample.timestamp_ms, sample.span_index)?;
+        Some(rate.saturating_mul(HORIZON_MS.into()))
     }
 
     fn find_reset_ms(&self, range_ms: Range<u64>) -> Option<u64> {
@@ -175,20 +185,21 @@ impl CounterFacts {
         resets_ms.min()
     }
 
-    /// Returns whether the samples are of different channels. `facts` has those of each device.
-    pub(super) fn are_separate(facts: &[Self], from: &Sample, to: &Sample) -> bool {
-        let get_unit_size =
-            |sample: &Sample| facts[sample.device_index].unit_sizes[sample.span_index];
-        match from.device_index == to.device_index {
-            true => from.span_index != to.span_index,
-            false => get_unit_size(from) != get_unit_size(to),
-        }
+    /// Returns whether the samples are of different channels of one device.
+    pub(super) fn are_separate(from: &Sample, to: &Sample) -> bool {
+        from.device_index == to.device_index && from.span_index != to.span_index
     }
 
     /// `facts` has those of each device. The ones of the device of `to` apply.
     pub(super) fn find_link(facts: &[Self], from: &Sample, to: &Sample) -> Link {
-        if Self::are_separate(facts, from, to) {
+        let identify_register = |sample: &Sample| {
+            let facts = &facts[sample.device_index];
+            (facts.register_index, facts.unit_sizes[sample.span_index])
+        };
+        if Self::are_separate(from, to) {
             return Link::Separate;
+        } else if identify_register(from) != identify_register(to) {
+            return Link::UnknownChange;
         }
         let facts = &facts[to.device_index];
         // A reading at the very time of a reset precedes it, unless it is 0.

@@ -20,38 +20,44 @@ impl Entry {
     }
 }
 
+/// A reading that is not blank, with the running sum of the changes.
 #[derive(Clone, Copy)]
-struct Point {
+pub(super) struct Point {
     index: usize,
-    time_ms: u64,
-    level: i128,
-    value: i128,
+    pub time_ms: u64,
+    pub level: i128,
+    pub value: i128,
+}
+
+/// Splits `entries` at each unknown change. Returns nothing if the level never falls.
+pub(super) fn list_sequences(entries: &[Entry]) -> Vec<Vec<Point>> {
+    let mut sequences: Vec<Vec<Point>> = Vec::new();
+    if entries.iter().all(|entry| entry.change.unwrap_or(0) >= 0) {
+        return sequences;
+    }
+    for (index, entry) in entries.iter().enumerate().filter(|(_, it)| !it.is_blank) {
+        let create_point = |level| Point {
+            index,
+            time_ms: entry.sample.timestamp_ms,
+            level,
+            value: entry.sample.get_value(),
+        };
+        match sequences.last_mut().zip(entry.change) {
+            Some((points, change)) => points.push(create_point(
+                points[points.len() - 1].level.saturating_add(change),
+            )),
+            None => sequences.push(vec![create_point(0)]),
+        }
+    }
+    sequences
 }
 
 /// Returns the indices of the glitches among `entries`, ascending.
 pub(super) fn list_glitches(entries: &[Entry]) -> Vec<usize> {
     let mut glitches = Vec::new();
-    if entries.iter().all(|entry| entry.change.unwrap_or(0) >= 0) {
-        return glitches;
+    for mut points in list_sequences(entries) {
+        while remove_glitches(&mut points, &mut glitches) {}
     }
-    let mut points: Vec<Point> = Vec::new();
-    for (index, entry) in entries.iter().enumerate().filter(|(_, it)| !it.is_blank) {
-        let level = match points.last().zip(entry.change) {
-            Some((previous, change)) => previous.level.saturating_add(change),
-            None => {
-                while remove_glitches(&mut points, &mut glitches) {}
-                points.clear();
-                0
-            }
-        };
-        points.push(Point {
-            index,
-            time_ms: entry.sample.timestamp_ms,
-            level,
-            value: entry.sample.get_value(),
-        });
-    }
-    while remove_glitches(&mut points, &mut glitches) {}
     glitches.sort_unstable();
     glitches
 }
@@ -94,7 +100,6 @@ fn remove_glitches(points: &mut Vec<Point>, glitches: &mut Vec<usize>) -> bool {
             points[before + 1]
                 .level
                 .saturating_sub(points[before].level)
-                .saturating_mul(2)
                 >= high_point.level.saturating_sub(low_point.level)
         };
         let spike = (to_base[low].map(|distance| (low - distance, low)))
@@ -174,35 +179,4 @@ pub(super) fn is_jitter(entries: &[Entry], glitches: &[usize], from: &Sample, to
         from.timestamp_ms,
         2 * low - high..=low,
     )
-}
-
-/// Returns whether a reading within the horizon contradicts the `rise` from `from` to `to`: a later one
-/// is back near the level of `from`, or an earlier one was already near that of `to`.
-pub(super) fn is_contradicted(entries: &[Entry], from: &Sample, to: &Sample, rise: i128) -> bool {
-    if entries.iter().all(|entry| entry.change.unwrap_or(0) >= 0) {
-        return false;
-    }
-    let list_changes = |from_ms: u64, to_ms: u64| {
-        let [first, end] = [from_ms, to_ms + 1]
-            .map(|time_ms| entries.partition_point(|it| it.sample.timestamp_ms < time_ms));
-        let values = entries[first..end].iter().filter(|it| !it.is_blank);
-        Vec::from_iter(values.skip(1).map(|it| it.change))
-    };
-    let later = list_changes(to.timestamp_ms, to.timestamp_ms + HORIZON_MS);
-    let mut earlier = list_changes(
-        from.timestamp_ms.saturating_sub(HORIZON_MS),
-        from.timestamp_ms,
-    );
-    earlier.reverse();
-    [(later, from.get_value() / 2), (earlier, to.get_value())]
-        .into_iter()
-        .any(|(changes, margin)| {
-            let falls =
-                (changes.into_iter().map_while(|it| it)).scan(0, |fall: &mut i128, change| {
-                    *fall = fall.saturating_sub(change);
-                    Some(*fall)
-                });
-            let near = rise / 2 + 1..=rise + margin.min(rise / 2);
-            falls.clone().all(|fall| fall >= 0) && { falls }.any(|fall| near.contains(&fall))
-        })
 }

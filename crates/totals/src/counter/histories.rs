@@ -1,6 +1,7 @@
 //! The rule of counters on seeded histories with a known truth. They have no glitch of the kinds that
 //! `docs/counters.md` lists as invisible.
 
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -241,6 +242,56 @@ fn check_history(seed: u64) -> Result<bool, String> {
         ));
     }
     Ok(kinds.is_empty())
+}
+
+/// Checks each step of a register that shows one to three false values for a part of each of several days.
+fn check_recurring_garbage(seed: u64) -> Result<(), String> {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    let has_max_flow = random.random();
+    let mut facts = create_facts(HOUR_MS);
+    if has_max_flow {
+        facts = facts.with_max_flow(MAX_FLOW);
+    }
+    let mut truth = vec![random.random_range(MODULUS..9 * MODULUS)];
+    for flow in generate_flows(random, 14 * 24, HOUR_MS) {
+        truth.push(truth[truth.len() - 1] + flow);
+    }
+    let mut garbage = vec![1, 65_535, 999_999, u32::MAX.into(), 99_999_999_999];
+    // Without a maximum flow, a value this near has the readings of flow and backflow.
+    garbage.extend(has_max_flow.then_some(truth[0] + MODULUS / 2));
+    garbage.shuffle(random);
+    garbage.truncate(random.random_range(1..=3));
+    let (mut values, first_hour) = (truth.clone(), random.random_range(48..96));
+    let hour_count = random.random_range(1..24);
+    for day in 0..random.random_range(1..9) {
+        for hour in 0..hour_count {
+            values[first_hour + 24 * day + hour] = garbage[hour * garbage.len() / hour_count];
+        }
+    }
+    let get_hour = |sample: &Sample| ((sample.timestamp_ms - START_MS) / HOUR_MS) as usize;
+    let steps = list_steps(&facts, (START_MS..).step_by(HOUR_MS as usize).zip(values));
+    for step in steps {
+        let volume = truth[get_hour(&step.to)] - truth[get_hour(&step.from)];
+        let (minimum, maximum, _) = add_steps(&[step]);
+        if minimum > volume || maximum.is_some_and(|maximum| maximum < volume) {
+            return Err(format!(
+                "seed {seed}, {garbage:?} for {hour_count} h, max flow {has_max_flow}: truth {volume}, {step:?}"
+            ));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn truth_lies_between_the_bounds_of_each_step_under_recurring_garbage() {
+    let results = (0..20_000).into_par_iter().map(check_recurring_garbage);
+    let errors: Vec<_> = results.filter_map(Result::err).collect();
+    assert!(
+        errors.is_empty(),
+        "{} histories fail: {:#?}",
+        errors.len(),
+        &errors[..errors.len().min(15)]
+    );
 }
 
 #[test]

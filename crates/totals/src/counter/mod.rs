@@ -4,6 +4,7 @@ mod facts;
 mod glitches;
 #[cfg(test)]
 mod histories;
+mod rivals;
 mod step;
 #[cfg(test)]
 mod tests;
@@ -16,7 +17,8 @@ use serde::Serialize;
 
 use self::facts::Link;
 pub(crate) use self::facts::{CounterFacts, MaxFlow, MeterChange};
-use self::glitches::{Entry, is_contradicted, is_daily_fall, is_jitter, list_glitches};
+use self::glitches::{Entry, is_daily_fall, is_jitter, list_glitches, list_sequences};
+use self::rivals::{Levels, Rivalry};
 use self::step::Course;
 pub use self::step::ExceptionKind;
 pub(crate) use self::step::{Certainty, Step};
@@ -153,13 +155,8 @@ impl Register {
             let mut course = std::mem::take(&mut self.course);
             // The step's own end was counted when it was judged.
             course.omitted_count -= 1;
-            let step = Step::new(
-                facts,
-                (from, to),
-                &course,
-                || is_jitter(context, glitches, &from, &to),
-                |rise| is_contradicted(context, &from, &to, rise),
-            );
+            let is_jitter = || is_jitter(context, glitches, &from, &to);
+            let step = Step::new(facts, (from, to), &course, is_jitter);
             if let Some(step) = step {
                 sink.add_step(step);
             }
@@ -190,6 +187,7 @@ impl Register {
             u64::MAX
         };
         let glitches = list_glitches(&entries);
+        let levels = Vec::from_iter(list_sequences(&entries).into_iter().map(Levels::new));
         for index in self.next_index - expired_count..day_end {
             let Entry {
                 sample,
@@ -200,8 +198,8 @@ impl Register {
             let own_facts = &facts[sample.device_index];
             let is_kept = !is_blank && glitches.binary_search(&index).is_err();
             let previous = self.open_step.map(|(_, previous)| previous);
-            let is_separate = previous
-                .is_none_or(|previous| CounterFacts::are_separate(facts, &previous, &sample));
+            let is_separate =
+                previous.is_none_or(|previous| CounterFacts::are_separate(&previous, &sample));
             // Blank readings at the ends of a channel have no value around them, so they end steps.
             let follows_blanks =
                 (self.open_step).is_some_and(|(from, _)| facts[from.device_index].is_blank(&from));
@@ -227,7 +225,14 @@ impl Register {
                 }
             }
             if is_kept {
+                let position =
+                    levels.partition_point(|it| it.get_start_ms() <= sample.timestamp_ms);
+                let rivalry = (position.checked_sub(1)).map_or(Rivalry::None, |it| {
+                    levels[it].judge_reading(own_facts, &sample)
+                });
+                self.course.rivalry = self.course.rivalry.max(rivalry);
                 self.close_step(facts, sink, &entries, &glitches);
+                self.course.rivalry = rivalry;
                 self.course.starts_idle = previous.is_some_and(|previous| {
                     previous.get_value() == sample.get_value()
                         && sample.timestamp_ms - previous.timestamp_ms <= own_facts.hold_ms

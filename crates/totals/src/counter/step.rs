@@ -3,6 +3,7 @@
 use serde::Serialize;
 
 use super::facts::{CounterFacts, Link};
+use super::rivals::Rivalry;
 use super::{HORIZON_MS, Sample};
 use crate::fixed::get_resolution;
 
@@ -20,7 +21,7 @@ pub enum ExceptionKind {
     ExcessFlow,
     /// The register can have made a further turn.
     HiddenRollover,
-    /// A meter change without values, or an end of an offset.
+    /// A meter change without values, a logger on another register, or an end of an offset.
     MeterChange,
     /// The flow between the last reading and a scheduled reset is unknown.
     FlowBeforeReset,
@@ -80,20 +81,20 @@ pub(super) struct Course {
     pub blank_ms: Option<(u64, u64)>,
     pub max_rise: i128,
     pub max_deep_fall: i128,
+    /// The greater of those of its two ends.
+    pub rivalry: Rivalry,
     pub has_daily_fall: bool,
     /// Whether the reading before the step, within a hold, has the value of its start.
     pub starts_idle: bool,
 }
 
 impl Step {
-    /// Returns `None` if the readings are of different channels. `is_jitter` judges a fall, and
-    /// `is_contradicted` a steep rise of the given size.
+    /// Returns `None` if the readings are of different channels. `is_jitter` judges a fall.
     pub(super) fn new(
         all_facts: &[CounterFacts],
         (from, to): (Sample, Sample),
         course: &Course,
         is_jitter: impl FnOnce() -> bool,
-        is_contradicted: impl FnOnce(i128) -> bool,
     ) -> Option<Self> {
         use ExceptionKind::*;
         let link = CounterFacts::find_link(all_facts, &from, &to);
@@ -177,24 +178,16 @@ impl Step {
                 (kind, volume, accepted)
             }
         };
-        let is_steep = volume > 0
-            && !(start..=2 * start).contains(&end)
-            && matches!(
-                link,
-                Link::Difference {
-                    has_meter_change: false,
-                    ..
-                }
-            );
+        let is_unstable = (volume > 0 || kind.is_none())
+            && match course.rivalry {
+                Rivalry::None => false,
+                Rivalry::Contested => volume > start,
+                Rivalry::Isolated => !(is_long && is_rollover),
+            };
         let maximum = limit.map(|limit| limit.max(volume));
         let (kind, volume, maximum, accepted) = match () {
             _ if is_excess(volume) => (Some(ExcessFlow), 0, Some(volume), volume),
-            _ if is_steep && is_contradicted(volume) => (
-                Some(Unstable),
-                0,
-                kind.map_or(Some(volume), |_| maximum),
-                volume,
-            ),
+            _ if is_unstable => (Some(Unstable), volume.min(0), maximum, volume),
             _ => (kind, volume, maximum, accepted),
         };
         let (volume, certainty) = match kind {

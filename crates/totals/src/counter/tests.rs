@@ -236,7 +236,6 @@ fn garbage_next_to_a_lasting_fall_adds_no_volume() {
 }
 
 #[test]
-#[should_panic(expected = "is exact")]
 fn day_between_two_nights_of_garbage_is_an_exception() {
     let mut runs = vec![(5000, 30)];
     runs.extend((1..=4).flat_map(|day| [(65_535, 14), (5000 + 100 * day, 10)]));
@@ -252,7 +251,6 @@ fn day_between_two_nights_of_garbage_is_an_exception() {
 }
 
 #[test]
-#[should_panic(expected = "exceeds the true volume")]
 fn garbage_of_two_values_adds_no_volume() {
     let mut runs = vec![(5000, 30)];
     runs.extend([(999_999, 12), (3, 6), (5000, 6)].repeat(3));
