@@ -176,14 +176,33 @@ fn total_with_a_date_or_a_year_is_no_reading() {
     );
 }
 
-/// An expected failure for `thousands-point`.
 #[test]
-#[should_panic(expected = "987 1.012 1.040")]
 fn point_as_a_thousands_separator_is_refused() {
-    require_error(
+    for text in [
         "Datum;Temperatur;value\n01.01.2027;3,5;987\n02.01.2027;4,5;1.012\n03.01.2027;4,1;1.040\n",
-        "line 3",
+        "Datum\tTemperatur\tvalue\n01.01.2027\t3,5\t\n02.01.2027\t4,5\t-1.012\n",
+        "Datum;value\n01.01.2027;\n02.01.2027;12.012\n03.01.2027;12.040\n",
+        "Date,value\n2027-01-01,987\n2027-01-02,1.012\n",
+    ] {
+        require_error(text, "line 3: the point in");
+    }
+}
+
+#[test]
+fn point_before_three_digits_is_decimal_if_the_file_or_an_option_shows_that() {
+    require_values("Date,value\n2027-01-01,1.012\n2027-01-02,2\n", "1.012 2");
+    require_values(
+        "Date;value\n2027-01-01;1.012\n2027-01-02;0.998\n",
+        "1.012 0.998",
     );
+    require_values("Date;air;value\n2027-01-01;3.5;1.012\n", "1.012");
+    let options = ColumnOptions {
+        literal_values: vec!["1.012".to_owned()],
+        ..ColumnOptions::default()
+    };
+    let text = "Date;value\n2027-01-01;1.012\n2027-01-02;1.040\n";
+    let values = LoggerColumn::parse(text, "value", &options).unwrap().values;
+    assert_eq!(values, ["1.012", "1.040"].map(|it| it.parse().ok()));
 }
 
 #[test]

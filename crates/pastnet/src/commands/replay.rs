@@ -63,7 +63,7 @@ pub struct Arguments {
         allow_hyphen_values = true
     )]
     missing_values: Vec<String>,
-    /// A number that is a measurement here although it is a common missing-value code; repeatable
+    /// A number that is a measurement here although it is a common missing-value code, or whose point could separate thousands; repeatable
     #[arg(
         long = "literal-value",
         value_name = "NUMBER",

@@ -4,6 +4,7 @@
 //! Values keep every digit as written. Column names and options decide the layout. The file's times only
 //! order its rows, and must rise or fall throughout.
 
+mod digit_groups;
 mod order;
 mod rows;
 mod sentinels;
@@ -124,6 +125,11 @@ pub enum LoggerFileError {
         cell: String,
         percent_line: usize,
     },
+    #[error(
+        "line {line}: the point in {cell:?} could be a thousands separator; save the file without those, or \
+         pass --literal-value={cell} if it is the decimal separator"
+    )]
+    AmbiguousPoint { line: usize, cell: String },
     #[error("no data row has {value:?} in column {name:?}")]
     NoMatchingRows { name: String, value: String },
 }
@@ -216,7 +222,7 @@ impl LoggerColumn {
             missing_counts: BTreeMap::new(),
             outlier_counts: BTreeMap::new(),
         };
-        for row in rows {
+        for row in &rows {
             let cell = row.get_cell(column_index);
             let value = match sentinels.is_missing(cell) {
                 true => None,
@@ -246,6 +252,16 @@ impl LoggerColumn {
                 *column.outlier_counts.entry(cell.to_owned()).or_default() += 1;
             }
             column.values.push(value);
+        }
+        let measured = (rows.iter().zip(&column.values)).filter_map(|(row, it)| it.map(|_| *row));
+        let measured = Vec::from_iter(measured);
+        if let Some(row) =
+            digit_groups::find_ambiguous_point(table, &measured, column_index, options)
+        {
+            return Err(LoggerFileError::AmbiguousPoint {
+                line: row.line,
+                cell: row.get_cell(column_index).to_owned(),
+            });
         }
         let is_unknown_text =
             |cell: &&String| !value::is_known_missing_code(cell) && !sentinels.is_missing(cell);
