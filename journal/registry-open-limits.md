@@ -26,6 +26,8 @@ Three other designs were worked through on paper:
 
 Under such a record, a reading with a proof from just before the raise is `late`, and one with a proof from just after it is `verified`. Exhibits hold both verdicts, so neither may change.
 A reading that has the second proof and gains the first can then stay `verified` only if the later proof is kept and preferred. Seals and listings keep the earliest, so stored data cannot support that.
+This is a proof of impossibility. After the earlier proof has replaced the later one, the stored state equals that of a reading which only ever had the earlier proof. Released exhibits call that reading `late`, and
+those with only the later proof call it `verified`. Any verdict function that keeps both kinds of exhibit valid thus changes the verdict.
 It affects only readings that were overdue and in flight at that raise, and it upgrades none.
 
 ## What a captured station or a reader can delay (L30)

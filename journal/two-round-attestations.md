@@ -31,4 +31,19 @@ because their homes can be in cells with different releases.
 A partition needs consensus. One honest member that is cut off with the captured ones completes a secret attestation, where version 3 needed three. If the others have attested the record, that
 moves the time later, by under an hour, and retires no verified reading. The proposal is only in memory, so a power loss of all honest members during the second round acts like a partition.
 
+## Why the earlier threshold cannot return
+
+No protocol has both the bound of 10 s and a threshold above `f - k` cut-off honest members, which is 1 for `f = 3` and `k = 2`. Version 3 needed `f`. Suppose that a protocol has the bound, and that a cell attests whenever `q = f + k` members take part.
+
+1. Let `f` honest members and the `k` captured ones be up. The captured ones follow the protocol until they could complete an attestation with the messages that they have received, and then stay silent.
+   They can reveal that attestation at any time. The bound therefore requires that the `f` honest members complete one alone, within 10 s of its time.
+2. No member knows who is captured. So any `f` members that have reached that state complete an attestation without the others, whichever `f` they are.
+3. Now let all be up until just before that state, and cut off `f - k` honest members with the `k` captured ones. These `f` run the protocol of step 2, and see the same messages as there.
+   They complete an attestation, which no other member has seen. The cut-off members cannot pass it on, and the captured ones reveal it later.
+
+Step 3 needs only that the captured members deliver their last messages to their own side alone. Further rounds move that point, and do not remove it. With `f = k + 1`, the `k + 1` endorsements reach this limit.
+The alternative is the threshold of version 3, which needs no partition: two honest members that are down and two captured ones could keep the only attestation for any time.
+
+## Tests
+
 `crates/notary/tests/sealing/attestations.rs` completes every attestation that the captured keys can, and `crates/exhibit/tests/cases/cell_records.rs` gives both verifiers seven cases.

@@ -104,12 +104,17 @@ impl Retirement {
         self.cell.inject_cell_message(CAPTURED[0], 0, message);
     }
 
-    /// Publishes every attestation that the captured members can complete, and returns their number.
-    fn reveal_attestations(&mut self, proposal: &Proposal) -> usize {
+    /// Returns every attestation that the captured members can complete, earliest first.
+    fn complete_attestations(&self, proposal: &Proposal) -> Vec<Record> {
         let claims = self.complete_claims(|claim| RoundClaim::Second(claim).compute_id(), 3);
-        let records = Vec::from_iter(claims.into_iter().map(|(claim, signatures)| {
+        Vec::from_iter(claims.into_iter().map(|(claim, signatures)| {
             (proposal.clone().create_record(claim, signatures)).unwrap()
-        }));
+        }))
+    }
+
+    /// Publishes [`Self::complete_attestations`], and returns their number.
+    fn reveal_attestations(&mut self, proposal: &Proposal) -> usize {
+        let records = self.complete_attestations(proposal);
         if !records.is_empty() {
             put_records(&mut self.cell, 0..4, &records);
         }
@@ -170,6 +175,36 @@ fn withheld_second_round_moves_the_stored_time_by_at_most_10_s() {
         let moved_ms = retirement.get_stored_time_ms().unwrap();
         assert!((stored_ms..=stored_ms + 10_000).contains(&moved_ms));
     }
+}
+
+/// An expected failure. `journal/two-round-attestations.md` proves that the test above implies it.
+#[test]
+#[should_panic(expected = "the secret attestation retired verified readings")]
+fn secret_attestation_in_a_partition_retires_no_verified_reading() {
+    let mut retirement = Retirement::start();
+    retirement.cell.run_for(INTERVAL_MS);
+    let proposal = retirement.create_earliest_proposal();
+    // From now on, only the captured members receive the second round of station 0.
+    let mut filter = std::mem::replace(&mut retirement.cell.filter, Box::new(|_, _, _| true));
+    retirement.cell.filter = Box::new(move |sender, receiver, message| {
+        let is_round = matches!(
+            message,
+            CellMessage::Endorsement(_) | CellMessage::Proposal(_)
+        );
+        filter(sender, receiver, message) && !(is_round && sender == 0)
+    });
+    retirement.send_proposal(&proposal);
+    retirement.cell.run_for(6 * INTERVAL_MS);
+    retirement.cell.is_sampling = false;
+    retirement.cell.run_for(INTERVAL_MS);
+    assert_eq!(retirement.get_stored_time_ms(), None);
+    let verified_count = retirement.count_verified_readings();
+    let attestations = retirement.complete_attestations(&proposal);
+    put_records(&mut retirement.cell, 0..4, &attestations[..1]);
+    assert!(
+        retirement.count_verified_readings() >= verified_count,
+        "the secret attestation retired verified readings"
+    );
 }
 
 #[test]
