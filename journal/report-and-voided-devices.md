@@ -32,6 +32,9 @@ The volume is that of the device alone, with its coverage. The difference of two
 A maker can leave the pages out, or withhold the void definition. The report then says `not stated`, or names only the id. Refusing such an exhibit would let a stolen key block a site's exhibits for good, by
 listing devices in a cell that has no quorum or does not exist. The lists that a revocation has voided count too, because `--void-from` voids the list together with the definition.
 
+The verifiers now exit with 3 if a void list names a device without a definition, unless a record page proves that it has none. A thief's invented number therefore costs one page. A device in a cell that
+the exhibit does not define stays exempt: no summary lists the other cells, so that exhibit is the same whether the maker omitted the cell or a thief invented it. Summaries that list the cells of a site's lists would end that.
+
 ## Summaries after a replacement
 
 A replacement lists the roots that members hold, and no member holds a reader's summaries. Writing them back needs a new request, a log record and a quota at every notary, and cells that still run 0.5.0 would not keep them.

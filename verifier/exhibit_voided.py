@@ -11,7 +11,7 @@ from exhibit_encoding import NEVER, Json, get_range, require
 from exhibit_registry import WITHHELD, Record, Registry
 from exhibit_renewal import CERTIFICATION_DELAY_MS
 from exhibit_totals import SiteTotals, format_totals_header
-from exhibit_verdicts import Evaluation, Page
+from exhibit_verdicts import Evaluation, Page, Quorum
 
 NOT_STATED = "not stated"
 MAX_MEASURED_DEVICE_COUNT = 256
@@ -214,6 +214,25 @@ class VoidedDevices:
             and sensor >> 20 in self.registry.cells
         )
 
+    def may_have_definition(self, sensor: int) -> bool:
+        """Returns whether the cell of sensor exists, and no page proves sensor undefined."""
+        registry = self.registry
+        revoked_ms = max(
+            (item.issued_at_ms for item in registry.list_records("revocation")), default=0
+        )
+        pages = (item for item in self.claim.get("record_pages", []) if item["sensor"] == sensor)
+        is_proven = any(
+            quorum.is_trusted(registry) and quorum.as_of_ms >= revoked_ms
+            for quorum in (Quorum(page, registry) for page in pages)
+        )
+        is_withheld = any(
+            0 <= (offset := sensor - record.value["first_sensor"]) < len(record.entries)
+            and record.entries[offset] is WITHHELD
+            for record in registry.records.values()
+            if record.kind == "sensor_range"
+        )
+        return sensor >> 20 in registry.cells and (is_withheld or not is_proven)
+
     def list_omissions(self) -> Iterator[str]:
         """Describes what the exhibit leaves out about its voided devices and amendments."""
         if self.claim.get("version", 1) < 6:
@@ -223,7 +242,10 @@ class VoidedDevices:
         for index, device in enumerate(self.devices):
             name = f"voided device {device.sensor}"
             is_required = device.is_volume_required and index < MAX_MEASURED_DEVICE_COUNT
-            if lacks_void_definition(self.registry, device.sensor):
+            is_unknown = device.name is None and index < MAX_MEASURED_DEVICE_COUNT
+            if lacks_void_definition(self.registry, device.sensor) or (
+                is_unknown and self.may_have_definition(device.sensor)
+            ):
                 yield f"the definition of {name} is withheld; use a new exhibit"
             elif is_required and device.volume == NOT_STATED:
                 yield f"the evidence for the volume of {name} is missing; use a new exhibit"

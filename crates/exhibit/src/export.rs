@@ -112,6 +112,11 @@ pub async fn export_exhibit(
         .read_exhibit_pages(&header)
         .await;
     header.record_pages = read_record_pages(client, sensors).await?;
+    (header.record_pages).extend(
+        EvidenceSource::Stations(client)
+            .read_undefined_pages(&header.sites)
+            .await,
+    );
     exporter.finish(client.get_registry(), header).await
 }
 
@@ -177,6 +182,8 @@ pub async fn export_archived_exhibit(
         (EvidenceSource::Archive(archive, &registry).read_exhibit_pages(&header)).await;
     header.record_pages =
         (find_archive_extent(archive, &registry, &[], &sensors).await?).record_pages;
+    let source = EvidenceSource::Archive(archive, &registry);
+    (header.record_pages).extend(source.read_undefined_pages(&header.sites).await);
     exporter.finish(registry, header).await
 }
 

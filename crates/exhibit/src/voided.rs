@@ -1,6 +1,6 @@
 //! Reads the evidence of voided devices, from which exhibits and totals state their volumes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
@@ -16,11 +16,13 @@ use pastnet_verify::{
 };
 use serde::Serialize;
 
-use crate::archive_extent::convert_evidence;
-use crate::records::read_pages;
+use crate::archive_extent::{convert_evidence, find_archive_extent};
+use crate::records::{read_pages, read_record_pages};
 
 /// The devices whose evidence exceeds this size together are named without a volume.
 const MAX_EVIDENCE_BYTES: usize = 128 << 20;
+/// A verifier requires evidence for this many voided devices.
+const MAX_UNDEFINED_DEVICE_COUNT: usize = 256;
 
 /// Where evidence is read from.
 #[derive(Clone, Copy)]
@@ -112,6 +114,37 @@ impl EvidenceSource<'_> {
             Some(request) => self.read_voided_pages(&header.sites, request).await,
             None => Vec::new(),
         }
+    }
+
+    /// Returns the record pages that prove that the sensors which only a void list of `sites` names have
+    /// no definition. A thief chooses those sensors, so a page that cannot be read is left out.
+    pub(crate) async fn read_undefined_pages(&self, sites: &[String]) -> Vec<EvidencePage> {
+        let sensors = self.use_registry(|registry| {
+            let devices =
+                (sites.iter()).flat_map(|site| registry.list_void_site_devices(site).into_keys());
+            let undefined = (devices.take(MAX_UNDEFINED_DEVICE_COUNT)).filter(|id| {
+                registry.get_void_definition(*id).is_none() && registry.has_cell_definition(*id)
+            });
+            Vec::from_iter(BTreeSet::from_iter(undefined))
+        });
+        let mut pages = Vec::new();
+        for sensors in sensors.chunk_by(|first, second| first.cell() == second.cell()) {
+            let result = match self {
+                Self::Stations(client) => read_record_pages(client, sensors.to_vec()).await,
+                Self::Archive(archive, registry) => {
+                    (find_archive_extent(archive, registry, &[], sensors).await)
+                        .map(|extent| extent.record_pages)
+                }
+            };
+            match result {
+                Ok(cell_pages) => pages.extend(cell_pages),
+                Err(error) => tracing::warn!(
+                    "cannot read the records of device {}: {error:#}",
+                    sensors[0].0
+                ),
+            }
+        }
+        pages
     }
 
     /// Returns what revocations have removed from the totals of `sites`.

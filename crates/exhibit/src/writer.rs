@@ -220,6 +220,9 @@ impl ExhibitWriter {
         let void_devices = (header.sites.iter())
             .flat_map(|site| registry.list_void_site_devices(site).into_keys());
         sensors.extend(void_devices.filter(|id| registry.was_sensor_defined(*id)));
+        // The page that proves a sensor undefined needs the members of its cell.
+        let page_sensors = header.record_pages.iter().map(|page| page.range.sensor);
+        sensors.extend(page_sensors.filter(|id| registry.get_sensor(*id).is_none()));
         let void_amendments =
             (header.sites.iter()).flat_map(|site| registry.list_void_site_amendments(site));
         sensors.extend(void_amendments.map(|(id, ..)| id));

@@ -31,6 +31,15 @@ impl SiteArguments {
 
     /// Returns each site once, in the given order. Fails unless `registry` has all of them.
     pub fn list_sites(&self, registry: &Registry) -> Result<Vec<String>> {
+        let sites = self.list_names(registry)?;
+        let unknown = (sites.iter()).filter(|site| registry.list_site_sensors(site).is_empty());
+        let messages = Vec::from_iter(unknown.map(|site| registry.describe_unknown_site(site)));
+        ensure!(messages.is_empty(), messages.join("\n"));
+        Ok(sites)
+    }
+
+    /// Like [`Self::list_sites`], with the names that `registry` lacks.
+    pub fn list_names(&self, registry: &Registry) -> Result<Vec<String>> {
         let is_site = |name: &str| !registry.list_site_sensors(name).is_empty();
         let mut sites = self.sites.clone();
         if let Some(path) = &self.sites_file {
@@ -41,10 +50,6 @@ impl SiteArguments {
         }
         let mut seen_sites = BTreeSet::new();
         sites.retain(|site| seen_sites.insert(site.clone()));
-        let unknown: Vec<String> = (sites.iter().filter(|site| !is_site(site)))
-            .map(|site| format!("site {site:?} is not in the registry"))
-            .collect();
-        ensure!(unknown.is_empty(), unknown.join("\n"));
         Ok(sites)
     }
 

@@ -1,18 +1,20 @@
 //! What revocations have removed from a site: its voided devices with their volumes, and its voided
 //! ratings, annotations and amendments.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use pastnet_evidence::{Record, Registry, SeriesEffect, SignatureVerifier};
+use pastnet_evidence::{Record, RecordBody, Registry, SeriesEffect, SignatureVerifier};
 use pastnet_protocol::SensorId;
 use pastnet_totals::{SiteIntegrator, SiteTotals, TotalsRequest};
 use serde::Serialize;
 
 use crate::format::EvidencePage;
 use crate::page_check::{evaluate_page, has_trusted_summaries};
+use crate::records_file::list_as_of_times;
 use crate::series_records::get_effect_name;
 use crate::{CERTIFICATION_DELAY_MS, Header};
 
@@ -287,10 +289,25 @@ pub(crate) fn list_voided_omissions(
                 && SiteIntegrator::new(&restored, own_site, request).is_ok(),
         )
     };
+    let record_times_ms =
+        LazyCell::new(|| list_as_of_times(registry, &header.record_pages).unwrap_or_default());
+    let is_proven_undefined = |id: SensorId| {
+        let revocations = (registry.list_records())
+            .filter(|it| matches!(it.get_body(), RecordBody::Revocation(_)));
+        let revoked_ms = revocations.map(Record::get_issued_at_ms).max();
+        !registry.has_withheld_definition(id)
+            && record_times_ms
+                .get(&id)
+                .is_some_and(|as_of_ms| Some(*as_of_ms) >= revoked_ms)
+    };
     let mut omissions = Vec::new();
     for (index, device) in devices.iter().enumerate() {
         let id = device.id.0;
-        if registry.lacks_void_definition(device.id) {
+        let may_have_definition = device.name.is_none()
+            && index < MAX_MEASURED_DEVICE_COUNT
+            && registry.has_cell_definition(device.id)
+            && !is_proven_undefined(device.id);
+        if may_have_definition || registry.lacks_void_definition(device.id) {
             omissions.push(format!(
                 "the definition of voided device {id} is withheld; use a new exhibit"
             ));

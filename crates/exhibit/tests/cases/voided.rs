@@ -22,9 +22,9 @@ const STATED: &str = r#""pump-b" of site "weir", volume 518400.000000 m3 (covera
 const NOT_STATED: &str = "the evidence for the volume of voided device";
 
 /// Adds a list of both devices under the operator key, and revokes that key.
-fn add_list_and_revocation(cell: &mut TestCell, is_list_retained: bool) {
+fn add_list_and_revocation(cell: &mut TestCell, device: SensorId, is_list_retained: bool) {
     let sites = vec![Site {
-        devices: vec![SENSOR, VOIDED_SENSOR],
+        devices: vec![SENSOR, device],
         name: "weir".to_owned(),
     }];
     let list = cell.add_operator_record(RecordBody::Sites(SiteList { cell: CELL, sites }));
@@ -54,7 +54,7 @@ fn create_gauge(history: History, is_list_retained: bool) -> Gauge {
     };
     let batch = SensorBatch::new(VOIDED_SENSOR, vec![definition]);
     cell.add_operator_record(RecordBody::Sensors(batch.clone()));
-    add_list_and_revocation(cell, is_list_retained);
+    add_list_and_revocation(cell, VOIDED_SENSOR, is_list_retained);
     if is_list_retained {
         let sensors = vec![None];
         cell.add_root_record(RecordBody::Sensors(SensorBatch { sensors, ..batch }));
@@ -89,7 +89,7 @@ fn create_gauge_with_voided_move(history: History) -> Gauge {
         reason: "moved".to_owned(),
     }));
     cell.activate_record(&amendment, START_MS);
-    add_list_and_revocation(cell, false);
+    add_list_and_revocation(cell, VOIDED_SENSOR, false);
     gauge
 }
 
@@ -128,6 +128,35 @@ fn write_without_void_definition(
         lines.retain(|line| !line.contains("pump-b"))
     });
     rederive_exhibit(directory, gauge.cell.registry.fingerprint()).unwrap()
+}
+
+/// Writes an exhibit whose void list names `device`, which has no definition. `as_of_ms` is that of its record page.
+fn write_with_undefined_device(
+    directory: &Path,
+    history: History,
+    device: SensorId,
+    as_of_ms: Option<u64>,
+) -> Findings {
+    let mut gauge = Gauge::new(
+        history.cell,
+        "discharge",
+        "m3/s",
+        vec!["1".parse().ok(); 72],
+    );
+    add_list_and_revocation(&mut gauge.cell, device, false);
+    let range = SensorRange {
+        sensor: device,
+        from_ms: u64::MAX - 1,
+        to_ms: u64::MAX,
+    };
+    let header = Header {
+        sites: vec!["weir".to_owned()],
+        record_pages: Vec::from_iter(
+            as_of_ms.map(|it| create_sensor_page(&gauge.cell, range, it, &[], &[])),
+        ),
+        ..Header::default()
+    };
+    try_write_exhibit(directory, &gauge.cell, header, vec![gauge.create_page()]).unwrap()
 }
 
 pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
@@ -191,6 +220,27 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
             None
         },
     );
+    cases.add_case(
+        "voided-meter-and-list-without-definition",
+        (3, expected),
+        |directory, history| {
+            write_without_void_definition(directory, history, false);
+            None
+        },
+    );
+    for (name, as_of_ms, expected) in [
+        (
+            "undefined-device-with-page",
+            Some(END_MS),
+            (0, "without a definition"),
+        ),
+        ("undefined-device-without-page", None, (3, expected)),
+    ] {
+        cases.add_case(name, expected, |directory, history| {
+            write_with_undefined_device(directory, history, VOIDED_SENSOR, as_of_ms);
+            None
+        });
+    }
     let mut add_tampered = |name, expected, tamper: &dyn Fn(&Path)| {
         cases.add_case(name, (1, expected), |directory, history| {
             let gauge = create_gauge(history, true);
@@ -227,8 +277,19 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
     );
 }
 
+/// An expected failure: a maker who omits the definition of the device's cell obtains this exhibit.
 #[test]
 #[should_panic(expected = "the exhibit is accepted")]
+fn exhibit_without_the_cell_of_a_device_in_a_void_list_is_not_accepted() {
+    let (directory, device) = (
+        tempfile::tempdir().unwrap(),
+        SensorId::new(pastnet_protocol::CellId(CELL.0 + 1), 0),
+    );
+    let findings = write_with_undefined_device(directory.path(), History::new(1), device, None);
+    assert!(!findings.is_conclusive(), "the exhibit is accepted");
+}
+
+#[test]
 fn exhibit_without_the_definition_of_a_device_in_a_void_list_is_not_accepted() {
     let directory = tempfile::tempdir().unwrap();
     let findings = write_without_void_definition(directory.path(), History::new(1), false);

@@ -162,9 +162,9 @@ impl SensorFilter {
             match catalog.find_site(name) {
                 Some(index) => sensors.extend(&catalog.sites[index].sensors),
                 None if requires_names => {
-                    return Err(ApiError::not_found(format!(
-                        "site {name:?} is not in the registry"
-                    )));
+                    return Err(ApiError::not_found(
+                        catalog.registry.describe_unknown_site(name),
+                    ));
                 }
                 None => {}
             }

@@ -108,6 +108,37 @@ impl Arguments {
         Ok((request, offsets))
     }
 
+    /// Prints the volumes of the sites that have only voided devices, and so no total.
+    async fn print_voided_sites(
+        &self,
+        registry: &Registry,
+        source: EvidenceSource<'_>,
+    ) -> Result<()> {
+        let zone_name = self.time_zone.as_deref().or(registry.get_time_zone());
+        let mut sites = self.sites.list_names(registry)?;
+        sites.retain(|site| registry.list_site_sensors(site).is_empty());
+        let installations_ms = (sites.iter())
+            .flat_map(|site| registry.list_void_site_devices(site).into_keys())
+            .filter_map(|id| Some(registry.get_void_definition(id)?.1.installed_at_ms));
+        let Some(installed_at_ms) = installations_ms.min() else {
+            return Ok(());
+        };
+        let range_ms = self.range.get_zoned_range_ms(zone_name)?;
+        let from_ms = self.range.from.map_or(installed_at_ms, |_| range_ms.start);
+        let request = TotalsRequest {
+            variable: self.variable.clone(),
+            kind: self.kind,
+            unit: self.unit,
+            boundaries_ms: vec![
+                from_ms,
+                self.range.to.map_or(get_wall_time_ms(), |_| range_ms.end),
+            ],
+        };
+        request.validate()?;
+        print_voided(&source.list_voided(&sites, &request).await?);
+        Ok(())
+    }
+
     async fn read_archive(&self, location: &str) -> Result<(Vec<SiteTotals>, UtcOffsets)> {
         let started_ms = get_wall_time_ms();
         let (archive, registry, sites, extent) = loop {
@@ -115,6 +146,8 @@ impl Arguments {
                 .source
                 .open_archive(location, &self.deployment.directory))
             .await?;
+            self.print_voided_sites(&registry, EvidenceSource::Archive(&archive, &registry))
+                .await?;
             let sites = self.sites.list_sites(&registry)?;
             let extent = find_archive_extent(&archive, &registry, &sites, &[]).await?;
             // Only a checkpoint from after the start excludes a declaration that preceded the start.
@@ -173,7 +206,9 @@ impl Arguments {
             client, runtime, ..
         } = &connection;
         // A new site can be in any cell. Only the cells of the sites' devices must have a quorum.
-        let sites = (self.sites).list_sites(&connection.try_refresh_all_cells())?;
+        let registry = connection.try_refresh_all_cells();
+        runtime.block_on(self.print_voided_sites(&registry, EvidenceSource::Stations(client)))?;
+        let sites = self.sites.list_sites(&registry)?;
         let registry = runtime.block_on(refresh_sites(client, &sites))?;
         let (request, offsets) = self.resolve(&registry, &sites, u64::MAX)?;
         let totals = runtime.block_on(compute_totals(client, &sites, &request))?;
@@ -200,13 +235,13 @@ fn describe_exception(kind: ExceptionKind) -> &'static str {
             "it can have made a further turn, unless `pastnet annotate --max-flow` excludes that"
         }
         ExceptionKind::MeterChange => {
-            "the values at a meter change, or at an end of an offset, are unknown"
+            "the values at a meter change, at an end of an offset, or at a new logger without --same-register, are unknown"
         }
         ExceptionKind::FlowBeforeReset => {
             "the flow between the last reading and the scheduled reset is unknown"
         }
         ExceptionKind::Unstable => {
-            "it rises steeply, and other readings contradict that; `pastnet annotate --drop` leaves out the false ones"
+            "it keeps returning to another level, and either can be false; `pastnet annotate --drop` leaves out the false ones"
         }
     }
 }

@@ -86,6 +86,23 @@ impl Registry {
         Some((&definition.record, &definition.original))
     }
 
+    /// Returns whether a record defines the cell of `sensor`, with its entry disclosed or not.
+    pub fn has_cell_definition(&self, sensor: SensorId) -> bool {
+        self.list_records().any(|record| {
+            matches!(record.get_body(), RecordBody::Cells(cells) if cells.iter().any(|it| it.id == sensor.cell()))
+        })
+    }
+
+    /// Returns whether a record withholds its entry for `sensor`.
+    pub fn has_withheld_definition(&self, sensor: SensorId) -> bool {
+        let withholds_entry = |record: &Record| {
+            matches!(record.get_body(), RecordBody::Sensors(batch)
+                if (record.list_withheld_entries()).contains(&((sensor.0 - batch.first_sensor.0) as usize)))
+        };
+        (self.sensor_tables.get(&sensor.cell()))
+            .is_some_and(|table| table.list_covering_records(&[sensor]).any(withholds_entry))
+    }
+
     /// Returns whether the root key has cancelled `sensor`, and no void record discloses its entry.
     pub fn lacks_void_definition(&self, sensor: SensorId) -> bool {
         let discloses_entry = |record: &Record| match record.get_body() {
@@ -140,6 +157,13 @@ impl Registry {
             (versions.filter(|(_, it)| it.site == site)).map(|(_, it)| it.get_site_id()),
         );
         let definitions = self.get_void_definitions();
+        if site_ids.is_empty() {
+            // All devices of the site are void, so only their definitions have its name.
+            for (id, definition) in &definitions.by_sensor {
+                let name = definition.site_names.values().find(|name| *name == site);
+                devices.extend(name.map(|name| (*id, Some(name.as_str()))));
+            }
+        }
         for site_id in site_ids {
             for id in definitions.by_site_id.get(site_id).into_iter().flatten() {
                 devices.insert(
@@ -149,6 +173,18 @@ impl Registry {
             }
         }
         devices
+    }
+
+    /// Returns the error message for a `site` that has no sensor.
+    pub fn describe_unknown_site(&self, site: &str) -> String {
+        let names = (self.list_void_site_devices(site).into_keys())
+            .filter_map(|id| Some(format!("{:?}", self.get_void_definition(id)?.1.name)));
+        match Vec::from_iter(names).join(", ") {
+            names if names.is_empty() => format!("site {site:?} is not in the registry"),
+            names => format!(
+                "a revocation has voided every device of site {site:?}: {names}; `pastnet total` states their volumes"
+            ),
+        }
     }
 
     /// Returns a registry in which `sensor` has its void definition, and is the only device of every
