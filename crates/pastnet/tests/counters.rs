@@ -127,6 +127,13 @@ fn annotations_resolve_the_exceptions_of_a_register_with_two_loggers() {
     ]);
     assert!(error.contains("was added without"), "{error}");
     replay_values(&cluster, "c", "5 6");
+    let [total, total_max, _, exception_count] = compute_figures(&cluster);
+    assert_eq!([total, exception_count], [163.0, 1.0].map(Some));
+    assert!(total_max > total, "{total_max:?}");
+    let exception = &compute_rows(&cluster, &["--list-exceptions"])[0];
+    assert_eq!(exception["kind"], "meter_change");
+    let [from, to] = ["from", "to"].map(|name| exception[name].as_str().unwrap());
+    cluster.run_ok(&list_arguments(&["--from", from, "--to", to, "--accept"]));
     assert_eq!(
         compute_figures(&cluster),
         [163.0, 163.0, 7.0, 0.0].map(Some)
