@@ -79,6 +79,8 @@ pub fn provision_deployment(
             shape.batch_window.map(|window| window.ms),
         ),
         ("max_spool_bytes", shape.max_spool_bytes),
+        ("recent_history_ms", shape.recent_history.map(|it| it.ms)),
+        ("history_pause_ms", shape.history_pause.map(|it| it.ms)),
     ];
     let lines = settings.map(|(key, value)| value.map(|value| format!("{key} = {value}\n")));
     let tuning = String::from_iter(lines.into_iter().flatten());
