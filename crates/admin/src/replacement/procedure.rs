@@ -17,7 +17,9 @@ use rand::CryptoRng;
 use super::OperatorEnvironment;
 use super::collection::{collect_final_lists, fetch_list};
 use super::lease::ReplacementLease;
-use super::readiness::{fetch_slot_statuses, list_unrevoked_members, wait_until_replaceable};
+use super::readiness::{
+    fetch_slot_statuses, list_unrevoked_members, require_old_seals, wait_until_replaceable,
+};
 use crate::addition::require_distinct_addresses;
 use crate::session::find_station;
 
@@ -91,6 +93,9 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
                         break;
                     }
                 }
+            }
+            for cell in cells.iter().filter(|_| options.skips_wait && !is_revoked) {
+                require_old_seals(environment, *cell, retired.id).await?;
             }
             let fence = async {
                 self.fence_station(&cells, &mut succession, options.timeout)

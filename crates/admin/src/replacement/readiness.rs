@@ -74,6 +74,25 @@ pub(super) async fn wait_until_replaceable(
     Ok(())
 }
 
+/// Fails if so many members of `cell` still copy their old seals that no quorum would keep them without `leaving`.
+pub(super) async fn require_old_seals(
+    environment: &impl OperatorEnvironment,
+    cell: CellId,
+    leaving: StationId,
+) -> Result<()> {
+    let quorum = environment.get_registry().parameters().quorum;
+    let mut statuses = fetch_slot_statuses(environment, cell).await;
+    statuses.retain(|(station, status)| *station != leaving && status.horizon_ms > 0);
+    if quorum.slot_count() - 1 < quorum.size() + statuses.len() {
+        bail!(
+            "{} other members of cell {cell} still copy their old seals, so fewer than {} would keep them; wait, or run `pastnet restore`",
+            statuses.len(),
+            quorum.size()
+        );
+    }
+    Ok(())
+}
+
 /// Returns the members of `cells` that are not revoked.
 pub(super) fn list_unrevoked_members(registry: &Registry, cells: &[CellId]) -> Vec<StationId> {
     let members = cells.iter().flat_map(|cell| registry.get_members(*cell));

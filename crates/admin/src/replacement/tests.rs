@@ -26,6 +26,7 @@ struct Network {
     dead_stations: RefCell<Vec<StationId>>,
     /// The members that lack their old seals.
     refilling_stations: RefCell<Vec<StationId>>,
+    skips_wait: bool,
     start: Instant,
 }
 
@@ -49,6 +50,7 @@ impl Network {
             provisioned,
             dead_stations: RefCell::new(Vec::from_iter(dead_station)),
             refilling_stations: RefCell::default(),
+            skips_wait: false,
             start: Instant::now(),
         }
     }
@@ -100,7 +102,7 @@ impl Network {
         };
         let options = ReplacementOptions {
             timeout: Duration::from_secs(900),
-            skips_wait: false,
+            skips_wait: self.skips_wait,
         };
         procedure.replace_station(&new_station, options).await
     }
@@ -290,4 +292,20 @@ async fn replacement_waits_until_a_quorum_of_other_members_has_the_old_seals() {
     // The loss of a member without its old seals costs no copy of them.
     let successor = network.replace_station(0, "station-6", 0).await.unwrap();
     network.assert_successors(&[successor], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_without_a_wait_keeps_a_quorum_of_members_with_the_old_seals() {
+    let mut network = Network::new(7, None);
+    network.skips_wait = true;
+    (network.refilling_stations).replace(vec![StationId(5), StationId(6)]);
+    let error = network
+        .replace_station(0, "station-0", 0)
+        .await
+        .unwrap_err();
+    assert!(
+        error.to_string().contains("still copy their old seals"),
+        "{error}"
+    );
+    assert!(!network.published.borrow().is_station_revoked(StationId(0)));
 }

@@ -284,6 +284,27 @@ pub struct BlockId {
     witness_hash: Option<[u8; 4]>,
 }
 
+/// See [`BlockSet::create_filter`].
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct BlockFilter {
+    recent_ms: u64,
+    cutoff_ms: u64,
+    age_ms: u64,
+    from_ms: u64,
+    is_inverted: bool,
+}
+
+impl BlockFilter {
+    /// Returns the filter of the blocks that this one leaves out, if there can be any.
+    pub fn invert(self) -> Option<Self> {
+        let is_inverted = true;
+        (self.from_ms > 0).then_some(Self {
+            is_inverted,
+            ..self
+        })
+    }
+}
+
 /// The first bits of a key. Peers differ in each class for other reasons, so each has its own buckets.
 #[derive(Clone, Copy, PartialEq)]
 enum BlockClass {
@@ -306,9 +327,9 @@ fn get_block_id(mut block: Block<'_>) -> BlockId {
 
 impl BlockSet {
     /// Returns the first and last timestamp of the recent blocks, the age of a copy that began at the
-    /// monotonic `started_ms`, and `from_ms`. Only what a peer stored between those two is needed. An intact
-    /// disk holds all that it acknowledged, and each earlier forgery would lengthen every peer's list.
-    pub fn create_filter(&self, io: &SlotIo<'_>, started_ms: u64) -> [u64; 4] {
+    /// monotonic `started_ms`, and `from_ms`. What a peer stored between those two is needed before the vote.
+    /// An intact disk holds all that it acknowledged, and each earlier forgery would lengthen every peer's list.
+    pub fn create_filter(&self, io: &SlotIo<'_>, started_ms: u64) -> BlockFilter {
         let (context, wall_ms) = (io.context, io.context.now.wall_ms);
         // The backfill of `ReadingSet` has brought the witnesses from `recent_ms` on.
         let recent_ms =
@@ -321,7 +342,13 @@ impl BlockSet {
         let margin_ms = context.parameters().clock_tolerance_ms + context.get_transit_ms();
         let from_ms = vouched_ms.saturating_sub(margin_ms).min(cutoff_ms);
         let recent_ms = recent_ms.clamp(from_ms, cutoff_ms);
-        [recent_ms, cutoff_ms, age_ms, from_ms]
+        BlockFilter {
+            recent_ms,
+            cutoff_ms,
+            age_ms,
+            from_ms,
+            is_inverted: false,
+        }
     }
 }
 
@@ -335,14 +362,20 @@ impl ItemSet for BlockSet {
 
     fn list_ids(&mut self, io: &SlotIo<'_>, query: &Query) -> Result<Listing<Self>> {
         let (context, ledger) = (io.context, io.store.ledger());
-        let [recent_ms, cutoff_ms, age_ms, from_ms] =
-            decode_value(&query.filter).unwrap_or_default();
+        let BlockFilter {
+            recent_ms,
+            cutoff_ms,
+            age_ms,
+            from_ms,
+            is_inverted,
+        } = decode_value(&query.filter).unwrap_or_default();
         let latest_ms = context.now.wall_ms + context.parameters().clock_tolerance_ms;
         let started_s = match context.is_clock_confirmed {
             true => latest_ms.saturating_sub(age_ms) / 1000,
             false => u64::MAX,
         };
-        let is_new = |row: &&Row| !(1..from_ms / 1000).contains(&row.stored_s.into());
+        let is_selected =
+            |row: &&Row| (1..from_ms / 1000).contains(&row.stored_s.into()) == is_inverted;
         // Variants can have equal ids, which must count only once towards `PAGE_IDS`.
         let mut ids = BTreeSet::new();
         for class in [Recent, Witnessed, Volatile] {
@@ -352,10 +385,11 @@ impl ItemSet for BlockSet {
                     continue;
                 }
                 let is_recent = class == Recent;
-                let view = is_recent.then(|| series.view_timestamps(recent_ms, cutoff_ms));
+                let view = (is_recent && !is_inverted)
+                    .then(|| series.view_timestamps(recent_ms, cutoff_ms));
                 let unsettled = (!is_recent).then(|| ledger.list_unsettled_rows(series));
                 let rows = view.iter().flat_map(|view| view.rows());
-                for row in rows.chain(unsettled.into_iter().flatten().filter(is_new)) {
+                for row in rows.chain(unsettled.into_iter().flatten().filter(is_selected)) {
                     let block = Block::offer_row(series.sensor(), row, ledger.rules());
                     let is_listed = if (recent_ms..cutoff_ms).contains(&row.timestamp_ms) {
                         is_recent && !row.is_unsupported_testimony()

@@ -4,6 +4,7 @@
 use pastnet_evidence::{Recovery, SlotId, SlotSet};
 use pastnet_protocol::MAX_SLOTS;
 
+use super::blocks::BlockFilter;
 use super::floors::FloorSet;
 use super::history::choose_first_horizon_ms;
 use crate::Result;
@@ -27,6 +28,10 @@ pub enum Stage {
     Segments,
     /// With the number of signers whose pass has started.
     Statements(usize),
+    /// The blocks that an intact disk has left out, because it holds all that it acknowledged. That is false
+    /// after a rollback of the keys together with the data, which the station cannot detect.
+    EarlierBlocks,
+    Finished,
 }
 
 /// The copy from one peer.
@@ -37,6 +42,8 @@ pub struct PeerCopy {
     horizon_ms: Option<u64>,
     /// The monotonic time at which the first stage began, or 0 for the start of the catch-up.
     pub started_ms: u64,
+    /// The filter of [`Stage::EarlierBlocks`].
+    pub earlier_blocks: Option<BlockFilter>,
 }
 
 #[derive(Default)]
@@ -84,9 +91,14 @@ impl CatchUp {
         };
         let previous = list_coverage(self);
         self.copies[slot].horizon_ms = horizon_ms;
-        if list_coverage(self) > previous {
+        if list_coverage(self) > previous && (!self.is_complete || io.store.is_refilling()) {
             self.restart_copy(slot, io.context.now.monotonic_ms);
         }
+    }
+
+    /// Returns true if the copy from one of `slots` has a stage left.
+    pub fn has_unfinished_copy(&self, mut slots: impl Iterator<Item = SlotId>) -> bool {
+        slots.any(|slot| !matches!(self.copies[slot].stage, Stage::Finished))
     }
 
     pub fn restart_copy(&mut self, slot: SlotId, now_ms: u64) {
@@ -124,7 +136,7 @@ impl CatchUp {
         let waited_ms = now_ms - *self.sufficient_since_ms.get_or_insert(now_ms);
         if waited_ms < STRAGGLER_WAIT_MS
             && !self.skips_stragglers
-            && self.complete_slots.len() < membership.slot_count() - 1
+            && self.has_unfinished_copy(membership.list_peer_slots())
         {
             return Ok(());
         }

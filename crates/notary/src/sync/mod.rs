@@ -118,7 +118,7 @@ impl Synchronizer {
         if self.testimony.set.followers[slot].incarnation != Some(inventory.incarnation) {
             self.handle_unreachable(slot);
             // It may also have lost and refilled its disk unnoticed.
-            if self.catch_up.is_complete {
+            if self.catch_up.is_complete && io.store.is_refilling() {
                 self.catch_up.restart_copy(slot, io.get_now_ms());
             }
         }
@@ -250,7 +250,7 @@ impl Synchronizer {
         }
         (peers.iter()).for_each(|peer| self.testimony.start_due_pass(io, *peer));
         self.send_requests(io, &peers)?;
-        if self.is_copying(io) && !self.readings.is_running() {
+        if self.is_copying() && !self.readings.is_running() {
             (peers.iter()).try_for_each(|peer| self.advance_copy(io, *peer))?;
             self.send_requests(io, &peers)?;
             if !self.catch_up.is_complete {
@@ -268,9 +268,10 @@ impl Synchronizer {
         Ok(())
     }
 
-    /// Returns true while a further peer's copy can count: for the catch-up, or for the old seals.
-    fn is_copying(&self, io: &SlotIo<'_>) -> bool {
-        !self.catch_up.is_complete || io.store.is_refilling()
+    /// The copies continue after the catch-up, until each reachable peer's is finished.
+    fn is_copying(&self) -> bool {
+        !self.catch_up.is_complete
+            || (self.catch_up).has_unfinished_copy(self.reachable_slots.iter())
     }
 
     fn send_requests(&mut self, io: &mut SlotIo<'_>, peers: &[Peer]) -> Result<()> {
@@ -279,7 +280,7 @@ impl Synchronizer {
             self.testimony.request_items(io, peers)?;
         }
         self.testimony.request_ids(io, peers)?;
-        if self.is_copying(io) {
+        if self.is_copying() {
             self.certificates.send_requests(io, peers)?;
             self.blocks.send_requests(io, peers)?;
             self.floors.request_ids(io, peers)?;
@@ -320,6 +321,7 @@ impl Synchronizer {
                     let started_ms = copy.started_ms.max(self.catch_up.started_ms);
                     let filter = self.blocks.set.create_filter(io, started_ms);
                     self.blocks.start_pass(peer, &filter);
+                    copy.earlier_blocks = filter.invert();
                     Stage::Blocks
                 }
                 Stage::Blocks if self.blocks.is_synchronized(peer) => {
@@ -336,13 +338,17 @@ impl Synchronizer {
                 Stage::Statements(count) if !is_stale || self.statements.is_synchronized(peer) => {
                     if !is_stale || count == stations.len() {
                         self.catch_up.complete_slots.insert(get_slot(peer));
-                        return Ok(());
+                        (copy.earlier_blocks.iter())
+                            .for_each(|filter| self.blocks.start_pass(peer, filter));
+                        copy.stage = Stage::EarlierBlocks;
+                        continue;
                     }
                     // Each peer starts with another `signer`, so that most later passes find equal digests.
                     let signer = stations[(count + usize::from(peer)) % stations.len()];
                     self.statements.start_pass(peer, &signer);
                     Stage::Statements(count + 1)
                 }
+                Stage::EarlierBlocks if self.blocks.is_synchronized(peer) => Stage::Finished,
                 _ => return Ok(()),
             };
         }

@@ -262,7 +262,6 @@ fn acked_block_is_fetched_after_a_rollback_of_the_data() {
 }
 
 #[test]
-#[should_panic(expected = "station 0 lacks the block that it acked")]
 fn acked_block_is_fetched_after_a_rollback_of_the_keys_and_the_data() {
     assert_rolled_back_station_fetches_its_block(true);
 }

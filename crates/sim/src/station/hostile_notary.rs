@@ -252,7 +252,7 @@ impl Adversary {
                     heartbeat.clock.is_plausible = true;
                 }
                 if hides_testimony || hides_blocks {
-                    heartbeat.is_intact = true;
+                    (heartbeat.is_intact, heartbeat.horizon_ms) = (true, 0);
                     heartbeat.inventory.ids.clear();
                 }
             }

@@ -5,6 +5,7 @@ use pastnet_evidence::{LeafRef, LeafWriter, Registry};
 use pastnet_notary::message::{
     CellMessage, SealMessage, SetKind, SyncBody, SyncMessage, decode_value, encode_value,
 };
+use pastnet_notary::packed::push_item;
 use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::Segment;
 use rand::Rng;
@@ -96,10 +97,17 @@ impl Adversary {
         message: &mut SyncMessage,
     ) -> bool {
         let is_answer = matches!(message.body, SyncBody::Ids { .. } | SyncBody::Items(_));
-        if !(self.has_behaviour(Behaviour::HostileSeals)
-            && message.set == SetKind::Segments
-            && is_answer)
-        {
+        if !(self.has_behaviour(Behaviour::HostileSeals) && is_answer) {
+            return true;
+        }
+        if let (SetKind::Floors, SyncBody::Ids { ids, .. }) = (message.set, &mut message.body) {
+            // Hides the true floors, and claims that the first sensors have used nearly all indices.
+            ids.clear();
+            for sensor_number in 0..self.random.random_range(0..4u32) {
+                push_item(ids, &encode_value(&(sensor_number, u32::MAX)));
+            }
+        }
+        if !matches!(message.set, SetKind::Segments | SetKind::History) {
             return true;
         }
         rewrite_sync_answer(message, |field, is_id| {
