@@ -52,6 +52,33 @@ fn create_sealed_history(cluster: &Cluster) -> (History, Vec<SegmentId>) {
     )
 }
 
+/// Like [`create_sealed_history`], with a gateway that archives every seal. Also returns the archive.
+fn create_archived_history(cluster: &Cluster) -> (History, Vec<SegmentId>, PathBuf) {
+    let deployment = cluster.open_deployment();
+    let gateway_directory = deployment.get_gateway_directory();
+    std::fs::create_dir_all(&gateway_directory).unwrap();
+    let config = "archive = 'configured'";
+    std::fs::write(gateway_directory.join("gateway.toml"), config).unwrap();
+    let location = gateway_directory.join("configured");
+    cluster.run_ok(&["up"]);
+    let (history, ids) = create_sealed_history(cluster);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    wait_for("the archive to hold every seal", || {
+        let archive = Archive::open(
+            location.to_str().unwrap(),
+            deployment.get_root_fingerprint(),
+        );
+        let archived =
+            archive.and_then(|archive| runtime.block_on(archive.list_segments(CELL, 0..u64::MAX)));
+        let archived = archived.map_err(|error| error.to_string())?;
+        ids.iter()
+            .all(|id| archived.contains(id))
+            .then_some(())
+            .ok_or(format!("it has {}", archived.len()))
+    });
+    (history, ids, location)
+}
+
 fn list_files(directory: PathBuf) -> Vec<PathBuf> {
     let paths = std::fs::read_dir(directory)
         .unwrap()
@@ -97,28 +124,7 @@ fn corrupt_and_lost_segments_are_copied_from_peers() {
 #[test]
 fn cell_that_lost_every_station_is_restored_from_the_archive() {
     let cluster = Cluster::start(7, 10, &PARAMETERS);
-    let deployment = cluster.open_deployment();
-    let gateway_directory = deployment.get_gateway_directory();
-    std::fs::create_dir_all(&gateway_directory).unwrap();
-    let config = "archive = 'configured'";
-    std::fs::write(gateway_directory.join("gateway.toml"), config).unwrap();
-    let location = gateway_directory.join("configured");
-    cluster.run_ok(&["up"]);
-    let (history, ids) = create_sealed_history(&cluster);
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    wait_for("the archive to hold every seal", || {
-        let archive = Archive::open(
-            location.to_str().unwrap(),
-            deployment.get_root_fingerprint(),
-        );
-        let archived =
-            archive.and_then(|archive| runtime.block_on(archive.list_segments(CELL, 0..u64::MAX)));
-        let archived = archived.map_err(|error| error.to_string())?;
-        ids.iter()
-            .all(|id| archived.contains(id))
-            .then_some(())
-            .ok_or(format!("it has {}", archived.len()))
-    });
+    let (history, _, location) = create_archived_history(&cluster);
     cluster.run_ok(&["down"]);
     let names: Vec<String> = (0..7).map(|number| format!("station-{number}")).collect();
     names
@@ -244,4 +250,54 @@ fn gateway_returns_the_lost_records_with_the_seals() {
     vault.run_ok(&["log"]);
     let registry = vault.open_deployment().load_registry().unwrap();
     assert_eq!(registry.get_time_zone(), Some("America/Denver"));
+}
+
+#[test]
+fn empty_member_serves_before_its_old_seals_arrive_from_the_archive() {
+    let cluster = Cluster::start(7, 10, &PARAMETERS);
+    let (history, ids, location) = create_archived_history(&cluster);
+    let archive = location.to_str().unwrap();
+    let get_copy_count = || cluster.get_status()["cells"][0]["copy_count"].as_u64();
+    let export = [
+        "export-station",
+        "--id",
+        "station-2",
+        "--output",
+        "bundle",
+        "--archive",
+        archive,
+    ];
+    ["station-1", "station-2"]
+        .into_iter()
+        .for_each(|station| cluster.kill_station(station));
+    assert!(cluster.run_failing(&export).contains("has already run"));
+    for station in ["station-1", "station-2"] {
+        std::fs::remove_dir_all(get_data_directory(&cluster, station).join("cell-0")).unwrap();
+    }
+    let report = cluster.run_ok(&export);
+    assert!(report.contains("archived seals"), "{report}");
+    let data = OsFileSystem::open(cluster.get_path("bundle/data")).unwrap();
+    let store = SegmentStore::open(Arc::new(data), &get_segment_directory(CELL));
+    assert!(ids.iter().all(|id| store.read_verified_bytes(id).is_ok()));
+
+    // Every seal is older than the horizon, and the peers' copies would take hours.
+    let tuning = "recent_history_ms = 0\nhistory_pause_ms = 3600000";
+    let station = cluster.open_deployment().open_station("station-1").unwrap();
+    std::fs::write(station.get_directory().join("tuning.toml"), tuning).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    cluster.start_stations();
+    let fetch_slot = || cluster.fetch_report("station-1").status.slots.remove(0);
+    wait_until("the catch-up", || fetch_slot().is_caught_up);
+    assert!(fetch_slot().horizon_ms > ids[0].last_ms);
+    assert_eq!(get_copy_count(), Some(5));
+    cluster.run_ok(&["restore"]);
+    let store = open_store(&cluster, "station-1");
+    assert!(ids.iter().all(|id| store.read_verified_bytes(id).is_ok()));
+
+    let _station = cluster.spawn_command(&["station", "--directory", "bundle"]);
+    wait_until("the exported station's old seals", || {
+        get_copy_count() == Some(6)
+    });
+    cluster.kill_station("station-3");
+    cluster.assert_all_verified(&history);
 }

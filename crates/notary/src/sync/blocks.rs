@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_evidence::read::LeafColumns;
 use pastnet_evidence::{LeafRef, LeafWriter, UNCERTIFIED, is_valid_reading};
-use pastnet_protocol::{Run, SensorId};
+use pastnet_protocol::{MAX_SLOTS, Run, SensorId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
@@ -274,6 +274,8 @@ pub struct BlockSet {
     /// The ledger's `get_last_vouched_ms` after the replay. A later block raises that if it restores
     /// the witnesses of a vouched row, which then takes the block's `stored_s`.
     pub replayed_vouch_ms: u64,
+    /// By slot, the readings that the peer has listed under an inverted filter, while its pass has one.
+    earlier_readings: [Option<BTreeSet<BlockId>>; MAX_SLOTS],
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -369,6 +371,12 @@ impl ItemSet for BlockSet {
             from_ms,
             is_inverted,
         } = decode_value(&query.filter).unwrap_or_default();
+        if let Some(readings) = query
+            .peer
+            .map(|peer| &mut self.earlier_readings[usize::from(peer)])
+        {
+            *readings = is_inverted.then(|| readings.take().unwrap_or_default());
+        }
         let latest_ms = context.now.wall_ms + context.parameters().clock_tolerance_ms;
         let started_s = match context.is_clock_confirmed {
             true => latest_ms.saturating_sub(age_ms) / 1000,
@@ -406,6 +414,25 @@ impl ItemSet for BlockSet {
             }
         }
         Ok(Vec::from_iter(ids))
+    }
+
+    /// An earlier block matters only if this slot acked it. Then `f - 1` honest peers hold it too.
+    fn accept_listed_id(&mut self, io: &SlotIo<'_>, mut id: BlockId) -> bool {
+        id.witness_hash = None;
+        match &mut self.earlier_readings[io.context.sender] {
+            Some(readings) if readings.len() < PAGE_IDS => readings.insert(id),
+            _ => return true,
+        };
+        // A peer with a full list may hold any block.
+        let may_hold =
+            |readings: &&BTreeSet<_>| readings.len() == PAGE_IDS || readings.contains(&id);
+        let holder_count = self
+            .earlier_readings
+            .iter()
+            .flatten()
+            .filter(may_hold)
+            .count();
+        holder_count + 1 >= io.context.quorum().f.into()
     }
 
     /// Testimony covers an index whose blocks are all certified, with those before them.

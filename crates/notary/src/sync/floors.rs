@@ -128,7 +128,7 @@ impl ItemSet for FloorSet {
         Ok(series_list.filter_map(create_claim).collect())
     }
 
-    fn record_listed_id(&mut self, io: &SlotIo<'_>, claim: FloorClaim) {
+    fn accept_listed_id(&mut self, io: &SlotIo<'_>, claim: FloorClaim) -> bool {
         let number = claim.sensor_number;
         if number < io.store.ledger().list_series().len() {
             self.claims[io.context.sender].insert(number, claim.floor);
@@ -137,6 +137,7 @@ impl ItemSet for FloorSet {
             let supported = floors[usize::from(io.context.quorum().k)];
             self.raise_floor(number, supported.unwrap_or(0));
         }
+        true
     }
 
     fn is_needed(&self, io: &SlotIo<'_>, claim: FloorClaim) -> Result<bool> {

@@ -81,8 +81,10 @@ pub trait ItemSet: Default {
         true
     }
 
-    /// Sees each `id` that a peer lists, before [`Self::is_needed`] does.
-    fn record_listed_id(&mut self, _io: &Self::Io<'_>, _id: Self::Id) {}
+    /// Sees each `id` that a peer lists, and returns false if that peer is not to be asked for it.
+    fn accept_listed_id(&mut self, _io: &Self::Io<'_>, _id: Self::Id) -> bool {
+        true
+    }
 
     fn is_needed(&self, io: &Self::Io<'_>, id: Self::Id) -> Result<bool>;
 
@@ -409,8 +411,9 @@ impl<S: ItemSet> Reconciler<S> {
             }
             let mut needed_ids = Vec::new();
             for id in iterate_items(ids).filter_map(decode_value) {
-                self.set.record_listed_id(io, id);
-                needed_ids.extend(self.set.is_needed(io, id)?.then_some(id));
+                if self.set.accept_listed_id(io, id) && self.set.is_needed(io, id)? {
+                    needed_ids.push(id);
+                }
             }
             let due_ms = S::schedule_ids(io, &mut needed_ids);
             queue.extend(needed_ids.iter().map(|id| Fetch::new(*id, due_ms, true)));
