@@ -1,0 +1,49 @@
+# A refilled member votes before it has its old seals
+
+**Problem.** An empty or replaced member neither voted nor answered until it had every seal: 169 s for 7 days on narrow links, and an extrapolated 48 hours and 29 GB in year ten.
+All that time the cell had one fault less to spare. A disk that had lost only its log decoded all its seals first.
+
+**Decision.** The member copies the seals after a *horizon* and one *floor* for each sensor, votes, and lowers the horizon in the background. `docs/catch-up.md` has the rules.
+
+## Options
+
+| Option | Result |
+|---|---|
+| List all seals first, and put them into the catalog, whose missing files already fail reads | Rejected on paper: 47 bytes a seal are 4 MB and 87,600 files before the vote, and one captured peer's invented id would fail reads for good |
+| An excerpt for every sensor's highest sealed reading | Rejected on paper: about 6 KB each, and after ten years a cell has as many dead sensors as live ones, each in another seal |
+| Apply that excerpt as if its seal were stored | Rejected: it prunes certificates, and a captured peer can show the excerpt of a seal that it then withholds |
+| Believe the highest claim | `RefillModel` with `claim_count = k` closes all future indices |
+| **Recent seals for active sensors; `k + 1` equal claims for silent ones; an excerpt only for a higher claim** | Built. A claim takes about 6 bytes |
+
+A floor needs no timestamp. The member vouches only from the horizon on, and every missing seal ends before it, so the order of timestamps and the limit on equal ones hold by themselves.
+
+## What the model found
+
+`RefillModel` has `f = 3` and `k = 2`, since with `f = 2` a refill needs every peer and two quorums of peers cannot differ. Each of seven weakened rules has a counterexample. Two are easy to miss:
+
+- **The old seals must come from peers whose unsealed data was copied too.** Otherwise the vote's quorum has one honest holder, which has the seal and no certificate, and the history's quorum
+  has another, which has the certificate and no seal. The member gets neither. The copies of testimony and blocks therefore continue after the vote.
+- **A member with a horizon must pass its floors on.** It counts for a second refill, and knows the old readings by nothing else.
+
+With all five honest members acting, the check of the correct rules took one to two minutes and the search for the counterexamples seven, on a loaded machine. The two members that never held the reading
+now count in every copy and keep their disks, which leaves 27,207 states. The full check is an ignored test.
+
+## Wrong guesses
+
+- **That the horizon could be a file.** Its loss would turn a partial disk into one that answers old reads with nothing. It is a record of the checkpoint, which the marks cover. A lowered horizon is
+  logged only with the next checkpoint, because the closed ranges of the old seals are; a restart repeats those steps from the stored files.
+- **That an old seal is stored like a new one.** That logged it, forced a checkpoint every 16 seals, unpacked the whole hour's rows, made every follower's session list all its ranges again, and
+  reported ten years as added readings.
+- **That the copy can run during a replacement.** A seal that needs the retiring member's signature fails its check, which is also how a captured peer's invention fails. The horizon would have passed a hole.
+
+## An undetectable rollback
+
+A rollback of `keys/` with `data/` could hide an acked block, because an intact disk skipped what its peers stored before its last vouch. Copying all of those blocks in a second pass fixed that, and failed
+`only_a_stale_disk_copies_the_blocks_from_before_its_last_vouch`: one peer's forgeries were copied at each start. An acked block is on `f - 1` honest peers, so the second pass fetches only those that as many list.
+
+## Not built
+
+- A disk that lost only voided proofs, or that refills while a member is revoked, still needs all its seals first. The former may have only `q - 1` peers, and the latter stores the retiring member's
+  signatures only while it is stale.
+- A verified reading can still be `pending` after a disk loss during an open read. A confirmation from each counted slot would close that. It could travel beside the request for evidence, but a follower would
+  show each reading one poll later. That cost disappears if summaries say when their slot last served a refill, so that only such reads confirm. It changes the summary's format, the reader and the follower.
