@@ -66,6 +66,7 @@ class Answers:
         self.from_ms: int = description["from_ms"]
         self.to_ms: int = description["to_ms"]
         self.record_count: int = description["record_count"]
+        self.cells: list[list[str]] = description["cells"]
         self.sensors = {item["sensor"]: Sensor(**item) for item in description["sensors"]}
         self.live_cells: dict[str, int] = {
             item["sensor"]: item["cell"] for item in description["live_sensors"]

@@ -149,8 +149,8 @@ class Network:
                 if not self.is_unlimited.value:
                     if not uplinks[source].queue_packet(len(packet), now_s):
                         continue
-                    self.byte_counts[source * len(self.profiles) + target] += len(packet)
                     arrival_s = uplinks[source].draw_arrival_s(self.profiles[target])
+                self.byte_counts[source * len(self.profiles) + target] += len(packet)
                 if arrival_s is not None:
                     heapq.heappush(arrivals, (arrival_s, next(sequence), target, packet))
             while arrivals and arrivals[0][0] <= time.monotonic():

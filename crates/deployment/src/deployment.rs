@@ -15,7 +15,9 @@ use crate::issuer::SensorIssuer;
 use crate::outbox::{UnpublishedChange, exclude_records};
 use crate::planner::{PlanReport, RadioSettings};
 use crate::provision::provision_reproducibly;
-use crate::registry_file::{REGISTRY_FILE, append_records, read_records};
+use crate::registry_file::{
+    NameSelection, QueuedRecords, REGISTRY_FILE, append_records, load_registry, read_records,
+};
 use crate::spec::{DeploymentSpec, StationSpec};
 use crate::station_keys::StationKeys;
 use crate::time::get_wall_time_ms;
@@ -29,7 +31,7 @@ use pastnet_storage::{LoraSettings, StationDirectory, encode_directory_name};
 pub(crate) const CONFIG_FILE: &str = "deployment.toml";
 pub(crate) const COVERAGE_FILE: &str = "coverage";
 const RADIO_FILE: &str = "radio.toml";
-const READER_KEY_FILE: &str = "reader.key";
+pub(crate) const READER_KEY_FILE: &str = "reader.key";
 const OPERATOR_KEY_FILE: &str = "operator/operator.key";
 const ROOT_KEY_FILE: &str = "root/root.key";
 const AUTHORITY_KEY_FILE: &str = "authority/authority.key";
@@ -62,6 +64,8 @@ fn compute_spec_digest(spec: &DeploymentSpec) -> Result<String> {
 pub struct Deployment {
     directory: PathBuf,
     config: Config,
+    /// See [`Self::with_reader_selection`].
+    reader_selection: Option<NameSelection>,
 }
 
 impl Deployment {
@@ -74,7 +78,21 @@ impl Deployment {
             directory.display()
         );
         let config = read_config(&directory.join(CONFIG_FILE))?;
-        Ok(Self { directory, config })
+        Ok(Self {
+            directory,
+            config,
+            reader_selection: None,
+        })
+    }
+
+    /// Returns this deployment for a reader of only the `sensors` and `sites` with these names. As a
+    /// [`ReaderStore`] it then omits the records of unrelated cells, unless a name is unknown.
+    pub fn with_reader_selection(self, sensors: &[String], sites: &[String]) -> Self {
+        let (sensors, sites) = (sensors.to_vec(), sites.to_vec());
+        Self {
+            reader_selection: Some(NameSelection { sensors, sites }),
+            ..self
+        }
     }
 
     /// Returns whether `directory` holds a completely provisioned deployment.
@@ -186,7 +204,7 @@ impl Deployment {
         staging.replace_file(CONFIG_FILE, &encode_config(&config)?)?;
         transaction.commit()?;
         let report = PlanReport::new(&provisioned.registry, &provisioned.coverage);
-        Ok((Self { directory, config }, Some(report)))
+        Ok((Self::open(&directory)?, Some(report)))
     }
 
     /// Returns the absolute path of the deployment directory.
@@ -221,32 +239,31 @@ impl Deployment {
 
     /// Reads and verifies the records that this machine knows. The stations may know more.
     pub fn load_registry(&self) -> Result<Registry> {
-        self.load_registry_without(|_| false)
+        self.load_registry_without(|_| false, None)
     }
 
     /// Like [`Self::load_registry`], without the provisional records. They may yet be discarded, so
     /// nothing may be read, archived or proved under them.
     pub fn load_published_registry(&self) -> Result<Registry> {
-        self.load_registry_without(UnpublishedChange::is_provisional)
+        self.load_registry_without(UnpublishedChange::is_provisional, None)
     }
 
     fn load_registry_without(
         &self,
         is_excluded: fn(&UnpublishedChange) -> bool,
+        selection: Option<&NameSelection>,
     ) -> Result<Registry> {
         let path = self.directory.join(REGISTRY_FILE);
         // The outbox is read first, because a publication moves records from there to the file.
-        let changes = self.list_unpublished_changes()?;
-        let (mut records, mut excluded) = (read_records(&path)?, Vec::new());
-        for change in changes {
+        let mut queued = QueuedRecords::default();
+        for change in self.list_unpublished_changes()? {
             match is_excluded(&change) {
-                true => excluded.extend(change.records),
-                false => records.extend(change.records),
+                true => queued.excluded.extend(change.records),
+                false => queued.included.extend(change.records),
             }
         }
-        exclude_records(&mut records, &excluded);
-        Registry::from_records(self.get_root_fingerprint(), records)
-            .with_context(|| format!("{} holds an invalid record", path.display()))
+        load_registry(&path, self.get_root_fingerprint(), &queued, selection)
+            .with_context(|| format!("cannot read {}", path.display()))
     }
 
     /// Durably adds `records` to the local registry, which must then hold all that they depend on.
@@ -414,7 +431,10 @@ impl ReaderStore for Deployment {
     }
 
     fn load_registry(&self) -> Result<Registry> {
-        self.load_published_registry()
+        self.load_registry_without(
+            UnpublishedChange::is_provisional,
+            self.reader_selection.as_ref(),
+        )
     }
 
     fn save_records(&self, records: &[Record]) -> Result<()> {

@@ -1,7 +1,10 @@
 //! The deployment's append-only copy of the registry: one record per line. Bytes after the last
 //! newline are a torn append; readers ignore them and the next append removes them.
 
-use std::collections::HashSet;
+mod index;
+mod loader;
+
+use std::collections::{BTreeSet, HashSet};
 use std::fs::{File, OpenOptions};
 use std::io::Read;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -12,6 +15,8 @@ use pastnet_evidence::{Record, decode_records, encode_records};
 use pastnet_storage::{FileSystem, OsFileSystem};
 
 use crate::outbox::exclude_records;
+use index::{FileStamp, IndexFile, RegistryIndex};
+pub(crate) use loader::{NameSelection, QueuedRecords, load_registry};
 
 pub(crate) const REGISTRY_FILE: &str = "registry";
 
@@ -35,19 +40,58 @@ pub(crate) fn append_records(path: &Path, bytes: &[u8]) -> Result<()> {
             .mode(0o600)
             .open(path)?;
         file.lock()?;
+        let stamp = FileStamp::read(&file)?;
+        if let Some(index_file) = IndexFile::open(path)
+            && let Some(mut index) = index_file.load().filter(|index| index.stamp == stamp)
+        {
+            append_indexed_lines(&file, &mut index, bytes)?;
+            index_file.save(&index);
+            return Ok(());
+        }
         let stored = read_complete_lines(&mut file)?;
-        let stored_lines: HashSet<&[u8]> = split_lines(&stored).collect();
-        let new_lines = split_lines(bytes).filter(|line| !stored_lines.contains(line));
-        let length = stored.len() as u64;
-        file.set_len(length)?;
-        file.write_all_at(&new_lines.collect::<Vec<_>>().concat(), length)?;
-        Ok(file.sync_all()?)
+        write_tail(
+            &file,
+            stored.len() as u64,
+            &remove_stored_lines(bytes, &stored),
+        )
     };
     append().with_context(|| format!("cannot append to {}", path.display()))
 }
 
+/// Reads only the scopes of the encoded records `bytes`, and keeps `index` current.
+fn append_indexed_lines(file: &File, index: &mut RegistryIndex, bytes: &[u8]) -> Result<()> {
+    let mut stored = Vec::new();
+    for scope in BTreeSet::from_iter(decode_records(bytes)?.iter().map(Record::scope)) {
+        if let Some(scope_index) = index.scopes.get(&scope) {
+            stored.append(&mut scope_index.read_lines(file)?);
+        }
+    }
+    let new_lines = remove_stored_lines(bytes, &stored);
+    write_tail(file, index.length, &new_lines)?;
+    index.add_lines(split_lines(&new_lines), &decode_records(&new_lines)?);
+    index.stamp = FileStamp::read(file)?;
+    Ok(())
+}
+
+fn remove_stored_lines(bytes: &[u8], stored: &[u8]) -> Vec<u8> {
+    let stored_lines: HashSet<&[u8]> = split_lines(stored).collect();
+    let new_lines = split_lines(bytes).filter(|line| !stored_lines.contains(line));
+    new_lines.collect::<Vec<_>>().concat()
+}
+
+/// Durably replaces all of `file` from `offset` on with `bytes`.
+fn write_tail(file: &File, offset: u64, bytes: &[u8]) -> Result<()> {
+    file.set_len(offset)?;
+    file.write_all_at(bytes, offset)?;
+    Ok(file.sync_all()?)
+}
+
+/// Iterates over the complete lines, each with its newline.
 fn split_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    bytes.split_inclusive(|byte| *byte == b'\n')
+    let ends = memchr::memchr_iter(b'\n', bytes).map(|index| index + 1);
+    ends.scan(0, |start, end| {
+        Some(&bytes[std::mem::replace(start, end)..end])
+    })
 }
 
 /// Durably removes `records`, which no station is known to hold, and the records that depend on them.

@@ -115,6 +115,20 @@ impl Registry {
         Ok(registry)
     }
 
+    /// Returns the registry of `records` without checking a signature. The caller must know that a registry
+    /// with this `fingerprint` has accepted these very copies, and that they include all their dependencies.
+    pub fn from_authorized_records(fingerprint: RootFingerprint, mut records: Vec<Record>) -> Self {
+        let mut registry = Self::new(fingerprint);
+        registry.records.reserve(records.len());
+        records.sort_by_cached_key(get_dependency_rank);
+        for record in &records {
+            if !registry.holds_copy(record) {
+                registry.apply_record(record);
+            }
+        }
+        registry
+    }
+
     /// Inserts `records`, in any order, and returns those that are new. If one is rejected, this
     /// returns its error and the valid ones are still inserted, up to the 256th rejection.
     pub fn insert_all(&mut self, records: Vec<Record>) -> Result<Vec<Record>> {
@@ -128,9 +142,7 @@ impl Registry {
         records.sort_by_key(get_dependency_rank);
         let (mut first_error, mut rejection_count) = (None, 0);
         records.retain(|record| {
-            let is_held = (self.records.get(&record.id()))
-                .is_some_and(|held| !self.is_better_copy(record, held));
-            if rejection_count == MAX_REJECTIONS_PER_INSERT || is_held {
+            if rejection_count == MAX_REJECTIONS_PER_INSERT || self.holds_copy(record) {
                 return false;
             }
             let result = self
@@ -142,6 +154,11 @@ impl Registry {
                 .is_ok()
         });
         (records, first_error)
+    }
+
+    /// Returns whether the registry has a copy of `record` that it keeps.
+    fn holds_copy(&self, record: &Record) -> bool {
+        (self.records.get(&record.id())).is_some_and(|held| !self.is_better_copy(record, held))
     }
 
     /// Returns whether `record` is to replace `held`, which has its id.

@@ -18,6 +18,7 @@ use pastnet_storage::{FileSystem, OsFileSystem};
 use rayon::prelude::*;
 
 use crate::checkpoints::RelevantRecords;
+use crate::files::list_station_directories;
 use crate::keyring::{CellSigners, Keyring};
 use crate::plan::{MINUTE_MS, Plan, RETIRED_PREFIX, SLOT_COUNT, SUCCESSOR_PREFIX};
 
@@ -240,7 +241,7 @@ pub fn age_registry(
 /// Stores `change` as if every station had received it, and its new stations had caught up.
 fn publish_change(deployment: &Deployment, change: &Change) -> Result<()> {
     let editor = DeploymentEditor::open(deployment)?;
-    let retired_stations = deployment.list_local_stations()?;
+    let retired_stations = list_station_directories(deployment)?;
     editor.commit_prepared(change, |station| {
         // Version 1 of the marks: the registry's sequence, and each slot's sequence, `is_stale` and `has_served`.
         // A successor without them would wait for intact peers, and every member is a successor.

@@ -246,6 +246,10 @@ pub fn write_answers(history: &History<'_>) -> Result<()> {
         let cell = registry.find_sensor(&name).map(|id| id.cell().0);
         json!({ "sensor": name, "cell": cell })
     });
+    let list_members = |cell| {
+        let members = registry.get_members(cell).into_iter().flatten();
+        Vec::from_iter(members.filter_map(|it| Some(&registry.get_station(it.station)?.name)))
+    };
     let description = json!({
         "shape": plan.shape,
         "root_fingerprint": registry.fingerprint().to_string(),
@@ -253,6 +257,7 @@ pub fn write_answers(history: &History<'_>) -> Result<()> {
         "from_ms": plan.from_ms,
         "to_ms": plan.get_end_ms(),
         "record_count": registry.len(),
+        "cells": Vec::from_iter(registry.list_cells().into_iter().map(list_members)),
         "sensors": sensors,
         "live_sensors": Vec::from_iter(live_sensors),
     });

@@ -1,5 +1,6 @@
 //! The command line.
 
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
 use clap::{Parser, ValueEnum};
@@ -58,6 +59,9 @@ pub struct Arguments {
     /// timestamp and value. Each sensor has one variable, and timestamps that ascend within the last --days
     #[arg(long, value_name = "FILE", requires = "shape")]
     pub readings: Option<PathBuf>,
+    /// Give station-N the Nth address from each of these, for its backhaul and its radio [default: loopback]
+    #[arg(long, num_args = 2, value_names = ["BACKHAUL_IP", "RADIO_IP"])]
+    pub first_addresses: Vec<Ipv4Addr>,
     /// Leave the archive empty
     #[arg(long, requires = "shape")]
     pub no_archive: bool,

@@ -4,7 +4,8 @@ use std::path::Path;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
-use pastnet_storage::{File, FileSystem, OsFileSystem};
+use pastnet_deployment::Deployment;
+use pastnet_storage::{File, FileSystem, OsFileSystem, StationDirectory};
 use rayon::prelude::*;
 
 /// A directory whose replaced files are not synced, since the generator can be run again.
@@ -64,4 +65,13 @@ pub fn link_directory(source: &Path, target: &Path) -> Result<()> {
     }
     (directories.par_iter())
         .try_for_each(|it| link_directory(&it.path(), &target.join(it.file_name())))
+}
+
+/// Returns the directories of the local stations or, if the stations have host addresses, their bundles.
+pub fn list_station_directories(deployment: &Deployment) -> Result<Vec<StationDirectory>> {
+    let bundles = deployment.get_directory().join("bundles");
+    if !bundles.exists() {
+        return deployment.list_local_stations();
+    }
+    (fs::read_dir(bundles)?.map(|entry| StationDirectory::open(&entry?.path()))).collect()
 }

@@ -11,12 +11,14 @@ use pastnet_storage::key_files::SIGNER_FILE;
 use pastnet_storage::{FileSystem, OsFileSystem};
 use rayon::prelude::*;
 
+use crate::files::list_station_directories;
+
 pub struct Keyring(BTreeMap<StationId, Signer>);
 
 impl Keyring {
     pub fn load(deployment: &Deployment) -> Result<Self> {
         let mut keyring = Self(BTreeMap::new());
-        for station in deployment.list_local_stations()? {
+        for station in list_station_directories(deployment)? {
             let bytes = OsFileSystem::open(station.get_keys_directory())?.read_file(SIGNER_FILE)?;
             let bytes = bytes.context("the station has no signing key")?;
             keyring.add_signer(Signer::from_bytes(&bytes)?);
@@ -30,7 +32,7 @@ impl Keyring {
 
     /// Stores the key of the present period in the directory of each station.
     pub fn save_current_keys(&self, deployment: &Deployment) -> Result<()> {
-        (deployment.list_local_stations()?.par_iter()).try_for_each(|station| {
+        (list_station_directories(deployment)?.par_iter()).try_for_each(|station| {
             let mut signer = self.0[&station.station].clone();
             signer.evolve_to(get_key_period(get_wall_time_ms()))?;
             let keys = OsFileSystem::open(station.get_keys_directory())?;

@@ -1,10 +1,11 @@
 //! What happens at which site and time, as a function of the arguments alone.
 
+use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_deployment::{DeploymentSpec, SensorClass};
+use pastnet_deployment::{DeploymentSpec, SensorClass, StationAddresses};
 use pastnet_evidence::{
     KEY_PERIOD_MS, Registry, SeriesEffect, SeriesEntry, get_key_period, get_period_start_ms,
 };
@@ -26,12 +27,15 @@ pub const RETIRED_PREFIX: &str = "retired-";
 pub const SUCCESSOR_PREFIX: &str = "successor-";
 /// A history of less than this many months still has as many maintenance rounds.
 const MIN_ROUND_COUNT: u32 = 8;
+const STATION_PORT: u16 = 7300;
 
 pub struct Plan {
     pub shape: Option<Shape>,
     pub is_season: bool,
     pub has_archive: bool,
     pub cell_count: usize,
+    /// Of the backhaul and the radio of the first station.
+    first_addresses: Option<[Ipv4Addr; 2]>,
     /// The generated sites with a history. The live sensors and then `dated_series` follow them.
     pub site_count: u32,
     full_site_count: u32,
@@ -83,6 +87,7 @@ impl Plan {
             is_season: arguments.season.is_some(),
             has_archive: arguments.shape.is_some() && !arguments.no_archive,
             cell_count: arguments.cells.unwrap_or(cell_count),
+            first_addresses: arguments.first_addresses.first_chunk().copied(),
             site_count,
             full_site_count: arguments.full_sensors.unwrap_or(full_site_count),
             sample_period_ms: arguments.sample_period_ms,
@@ -199,6 +204,16 @@ impl Plan {
         let dated_sensors = &mut spec.sensors[(self.site_count + self.live_count) as usize..];
         for (series, sensor) in self.dated_series.iter().zip(dated_sensors) {
             series.describe_sensor(sensor);
+        }
+        for (station, index) in spec.stations.iter_mut().zip(0..) {
+            let create_address = |first: Ipv4Addr| {
+                SocketAddr::from((Ipv4Addr::from_bits(first.to_bits() + index), STATION_PORT))
+            };
+            station.addresses = (self.first_addresses).map(|[backhaul, radio]| StationAddresses {
+                radio: create_address(radio),
+                backhaul: vec![create_address(backhaul).to_string()],
+                metrics: (Ipv4Addr::LOCALHOST, STATION_PORT + 1 + index as u16).into(),
+            });
         }
         if self.shape.is_some() {
             (spec.stations.iter_mut()).for_each(|it| it.name.insert_str(0, RETIRED_PREFIX));

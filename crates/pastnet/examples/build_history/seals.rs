@@ -15,7 +15,7 @@ use rayon::prelude::*;
 
 use crate::checkpoints::RelevantRecords;
 use crate::device::Device;
-use crate::files::{UnsyncedFileSystem, link_directory};
+use crate::files::{UnsyncedFileSystem, link_directory, list_station_directories};
 use crate::keyring::{CellSigners, Keyring};
 use crate::plan::{HOUR_MS, MINUTE_MS, Plan};
 
@@ -135,7 +135,10 @@ impl History<'_> {
             anyhow::Ok(archive)
         };
         let archive = relevant_records.map(open_archive).transpose()?;
-        let (stations, hour_count) = (self.deployment.list_local_stations()?, self.plan.hour_count);
+        let (stations, hour_count) = (
+            list_station_directories(self.deployment)?,
+            self.plan.hour_count,
+        );
         let task_count = (4 * rayon::current_num_threads()).div_ceil(self.plan.cell_count);
         let task_hours = hour_count
             .div_ceil(task_count as u32)
