@@ -73,6 +73,10 @@ fuzz_target!(|data: &[u8]| {
     };
     if let Ok(frame) = Frame::parse(datagram) {
         check_frame(&frame, &layout);
+        let mut plain = datagram.to_vec();
+        if (pastnet_protocol::ValueKey([0; 16]).decrypt_frame(&mut plain, &layout)).is_ok() {
+            check_frame(&Frame::parse(&plain).unwrap(), &layout);
+        }
     }
     if let Ok(reply) = Reply::parse(datagram) {
         if let ReplyBody::Ack(ack) = reply.body {

@@ -3,12 +3,12 @@
 
 use subtle::ConstantTimeEq;
 
+use crate::block_cursor::BlockCursor;
 use crate::bytes::ByteReader;
 use crate::hash::{Block, Purpose, copy_prefix, hash_fields};
 use crate::wire::{self, Kind, compact};
 use crate::{
-    BlockRange, BlockRef, Error, GapCheck, LinkKey, MAX_TIMESTAMP_MS, Payload, ReadingRef, Result,
-    SensorId, WindowLayout,
+    BlockRange, BlockRef, Error, GapCheck, LinkKey, Payload, Result, SensorId, WindowLayout,
 };
 
 /// The largest frame.
@@ -108,6 +108,7 @@ pub struct Frame<'a> {
     /// The index and timestamp of the only block of a compact frame.
     compact_block: Option<(u32, u64)>,
     is_run: bool,
+    is_encrypted: bool,
     body: &'a [u8],
 }
 
@@ -142,7 +143,9 @@ impl<'a> Frame<'a> {
         match kind {
             Kind::CompactFrame => {}
             Kind::CompactRetransmission => header.attempt = reader.read_varint()?,
-            Kind::CompactStreamedFrame => {
+            Kind::CompactStreamedFrame
+            | Kind::CompactStreamedFrame3
+            | Kind::EncryptedStreamedFrame => {
                 header.mode = FrameMode::Streamed(GapCheck(reader.read_u8()?));
             }
             Kind::GeneralFrame
@@ -154,6 +157,11 @@ impl<'a> Frame<'a> {
             }
             Kind::Reply | Kind::Fragment => return Err(Error::Malformed),
         }
+        let is_encrypted = match kind {
+            Kind::CompactRequest3 => bytes[1 + compact::HEADER_BYTES] & wire::FLAG_ENCRYPTED != 0,
+            _ => kind == Kind::EncryptedStreamedFrame || options & wire::OPTION_ENCRYPTED != 0,
+        };
+        options &= !wire::OPTION_ENCRYPTED;
         let is_run = options == wire::OPTION_RUN;
         let has_range =
             matches!(header.mode, FrameMode::Request(request) if request.range.is_some());
@@ -162,6 +170,7 @@ impl<'a> Frame<'a> {
         }
         Ok(Self {
             is_run,
+            is_encrypted,
             header,
             bytes,
             link_tag,
@@ -213,7 +222,13 @@ impl<'a> Frame<'a> {
         self.bytes[0] >> 6 == 3
     }
 
-    /// The bytes for [`crate::Run::parse`], if the frame holds a run instead of blocks.
+    /// Whether the frame's readings need [`crate::ValueKey::decrypt_frame`].
+    pub fn is_encrypted(&self) -> bool {
+        self.is_encrypted
+    }
+
+    /// The bytes for [`crate::Run::parse`], if the frame holds a run instead of blocks. They are
+    /// ciphertext if the frame [`Self::is_encrypted`].
     pub fn run_bytes(&self) -> Option<&'a [u8]> {
         self.is_run.then_some(self.body)
     }
@@ -287,58 +302,45 @@ impl<'a> Frame<'a> {
     }
 
     /// Calls `use_block` for each block. Indices are consecutive, timestamps do not decrease and
-    /// are at most [`MAX_TIMESTAMP_MS`], and payloads are valid. On `Err` the caller discards the
-    /// blocks that it has already received. A frame with [`Self::run_bytes`] has no blocks, and fails.
+    /// are at most [`crate::MAX_TIMESTAMP_MS`], and payloads are valid. On `Err` the caller discards the
+    /// blocks that it has already received. A frame that is encrypted or has [`Self::run_bytes`] fails.
     #[inline]
     pub fn decode_blocks(
         &self,
         layout: &WindowLayout,
         mut use_block: impl FnMut(BlockRef<'a>),
     ) -> Result<()> {
+        if self.is_encrypted {
+            return Err(Error::Malformed);
+        }
+        let mut cursor = self.start_blocks(layout)?;
+        while let Some(block) = cursor.read_block(self.body, layout)? {
+            Payload::decode(block.reading.payload)?;
+            use_block(block);
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::decode_blocks`], but does not examine the payloads, which may be encrypted.
+    pub fn split_blocks(
+        &self,
+        layout: &WindowLayout,
+        mut use_block: impl FnMut(BlockRef<'a>),
+    ) -> Result<()> {
+        let mut cursor = self.start_blocks(layout)?;
+        while let Some(block) = cursor.read_block(self.body, layout)? {
+            use_block(block);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn start_blocks(&self, layout: &WindowLayout) -> Result<BlockCursor> {
         layout.validate()?;
         if self.header.origin >= layout.slot_count || self.is_run {
             return Err(Error::Malformed);
         }
-        let mut reader = ByteReader::new(self.body);
-        if let Some((index, timestamp_ms)) = self.compact_block {
-            let payload_length = (self.body.len().checked_sub(layout.get_witness_bytes(index)))
-                .ok_or(Error::Truncated)?;
-            use_block(read_block(
-                &mut reader,
-                layout,
-                index,
-                timestamp_ms,
-                payload_length,
-            )?);
-            return Ok(());
-        }
-        if reader.is_empty() {
-            return Ok(());
-        }
-        let mut index: u32 = reader.read_varint()?;
-        let mut timestamp_ms: u64 = reader.read_varint()?;
-        let mut interval_ms = 0;
-        loop {
-            let descriptor: usize = reader.read_varint()?;
-            if descriptor & 1 != 0 {
-                interval_ms = reader.read_varint()?;
-            }
-            timestamp_ms = timestamp_ms.saturating_add(interval_ms);
-            if timestamp_ms > MAX_TIMESTAMP_MS {
-                return Err(Error::Malformed);
-            }
-            use_block(read_block(
-                &mut reader,
-                layout,
-                index,
-                timestamp_ms,
-                descriptor >> 1,
-            )?);
-            if reader.is_empty() {
-                return Ok(());
-            }
-            index = index.checked_add(1).ok_or(Error::Malformed)?;
-        }
+        Ok(BlockCursor::new(self.compact_block))
     }
 }
 
@@ -350,9 +352,8 @@ fn read_optional_fields(
     let flags = reader.read_u8()?;
     let allowed_flags = match kind {
         Kind::GeneralFrame => wire::FLAG_RANGE - 1,
-        Kind::CompactRequest | Kind::CompactRequest3 => {
-            !(wire::FLAG_KEY_EPOCH | wire::FLAG_STREAMED)
-        }
+        Kind::CompactRequest => !(wire::FLAG_KEY_EPOCH | wire::FLAG_STREAMED),
+        Kind::CompactRequest3 => !wire::FLAG_STREAMED,
         _ if flags & wire::FLAG_STREAMED != 0 => wire::FLAG_KEY_EPOCH | wire::FLAG_STREAMED,
         _ => u8::MAX,
     };
@@ -363,7 +364,7 @@ fn read_optional_fields(
     if flags & wire::FLAG_EXCLUDED_SLOTS != 0 {
         header.excluded_slots = reader.read_varint()?;
     }
-    if flags & wire::FLAG_KEY_EPOCH != 0 {
+    if flags & wire::FLAG_KEY_EPOCH != 0 && kind != Kind::CompactRequest3 {
         header.key_epoch = reader.read_varint()?;
     }
     if flags & wire::FLAG_ATTEMPT != 0 {
@@ -381,24 +382,4 @@ fn read_optional_fields(
         });
     }
     Ok(())
-}
-
-#[inline(always)]
-fn read_block<'a>(
-    reader: &mut ByteReader<'a>,
-    layout: &WindowLayout,
-    index: u32,
-    timestamp_ms: u64,
-    payload_length: usize,
-) -> Result<BlockRef<'a>> {
-    let payload = reader.read_bytes(payload_length)?;
-    Payload::decode(payload)?;
-    Ok(BlockRef {
-        reading: ReadingRef {
-            index,
-            timestamp_ms,
-            payload,
-        },
-        witnesses: reader.read_bytes(layout.get_witness_bytes(index))?,
-    })
 }

@@ -16,6 +16,22 @@ pub struct EncodedFrame {
     pub link_tag: LinkTag,
 }
 
+impl EncodedFrame {
+    /// Overwrites the last bytes of `frame` with the link tag of the others.
+    pub(crate) fn write_link_tag(frame: &mut [u8], link_key: &LinkKey) -> Self {
+        let length = frame.len();
+        let (body, tag_bytes) = frame.split_at_mut(length - size_of::<LinkTag>());
+        let digest = FrameDigest::compute(body);
+        let link_tag = digest.compute_link_tag(link_key);
+        tag_bytes.copy_from_slice(&link_tag);
+        Self {
+            length,
+            digest,
+            link_tag,
+        }
+    }
+}
+
 /// Writes one frame, in the shortest layout that fits its contents.
 pub struct FrameWriter<'a> {
     output: &'a mut [u8; MAX_FRAME_BYTES],
@@ -40,7 +56,7 @@ impl<'a> FrameWriter<'a> {
         Self::start(output, header, kind, &[])
     }
 
-    /// Starts a frame of version 3, whose `header.mode` must be a [`FrameMode::Request`].
+    /// Starts a frame of version 3, whose `header.mode` must be a broadcast one.
     pub fn new_version_3(output: &'a mut [u8; MAX_FRAME_BYTES], header: FrameHeader) -> Self {
         Self::start(output, header, Kind::GeneralFrame3, &[0])
     }
@@ -136,14 +152,8 @@ impl<'a> FrameWriter<'a> {
     /// Appends the link tag under the origin's `link_key`.
     pub fn finish(mut self, link_key: &LinkKey) -> EncodedFrame {
         self.convert_to_compact();
-        let digest = FrameDigest::compute(&self.output[..self.length]);
-        let link_tag = digest.compute_link_tag(link_key);
-        ByteWriter::new(&mut self.output[self.length..]).write_bytes(&link_tag);
-        EncodedFrame {
-            length: self.length + link_tag.len(),
-            digest,
-            link_tag,
-        }
+        let length = self.length + size_of::<LinkTag>();
+        EncodedFrame::write_link_tag(&mut self.output[..length], link_key)
     }
 
     /// Rewrites the frame in the compact layout if that can express it. The compact header is
@@ -165,6 +175,7 @@ impl<'a> FrameWriter<'a> {
         let kind = match (header.mode, header.attempt) {
             (FrameMode::Unicast, 0) => Kind::CompactFrame,
             (FrameMode::Unicast, _) => Kind::CompactRetransmission,
+            (FrameMode::Streamed(_), _) if self.is_version_3 => Kind::CompactStreamedFrame3,
             (FrameMode::Streamed(_), _) => Kind::CompactStreamedFrame,
             (FrameMode::Request(_), _) if self.is_version_3 => Kind::CompactRequest3,
             (FrameMode::Request(_), _) => Kind::CompactRequest,

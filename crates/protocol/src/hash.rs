@@ -43,6 +43,12 @@ pub(crate) enum Purpose {
     GapCheck = 15,
     CustodyKey = 16,
     ReceiptTag = 17,
+    ValueKey = 24,
+    CipherRound = 25,
+    CipherExpansion = 26,
+    SecretMask = 27,
+    SecretCheck = 28,
+    ValueRekeyCipher = 29,
 }
 
 /// Builds a one-block message. `secret` has at most 32 bytes and `data` at most 31 in total.

@@ -4,10 +4,12 @@
 #![no_std]
 
 mod batch;
+mod block_cursor;
 pub mod bytes;
 pub mod chain;
 mod custody;
 mod decimal;
+mod encryption;
 mod error;
 mod fragment;
 mod frame;
@@ -32,6 +34,7 @@ pub use batch::{TagJob, compute_digests, compute_shares, compute_tags};
 pub use chain::{KEY_PERIOD_MS, MAX_TIMESTAMP_MS, get_time_period};
 pub use custody::{CustodyKey, ReceiptTag};
 pub use decimal::{Decimal, MAX_SCALE};
+pub use encryption::{ValueKey, ValueSecret};
 pub use error::{Error, Result};
 pub use fragment::{
     Fragment, MAX_FRAGMENT_BYTES, MAX_FRAGMENTED_BYTES, REASSEMBLY_HEADER_BYTES, identify_uplink,
@@ -48,7 +51,10 @@ pub use payload::{
 pub use quorum::{MAX_SLOTS, Quorum};
 pub use range::{BlockDigest, BlockRange, GapCheck, MAX_RANGE_BLOCKS, RangeDigest};
 pub use reading::{BlockRef, ReadingRef};
-pub use rekey::{REKEY_MESSAGE_BYTES, RekeyChain, RekeySecret, get_rekey_epoch, seal_rekey};
+pub use rekey::{
+    REKEY_MESSAGE_BYTES, RekeyChain, RekeySecret, VALUE_REKEY_MESSAGE_BYTES, get_rekey_epoch,
+    seal_rekey, seal_value_rekey,
+};
 pub use reply::{
     Ack, MAX_REPLY_BYTES, Reply, ReplyBody, SHARE_BYTES, STATED_TIME_UNIT_MS, Share, compute_share,
     encode_ack, encode_custody_receipt, encode_gap_report, encode_negative_ack,

@@ -9,7 +9,7 @@ use crate::hash::{
 use crate::wire::{self, Kind};
 use crate::{
     CustodyKey, Error, Fragment, Frame, FrameDigest, Key, LinkKey, LinkTag, MAX_SLOTS,
-    REKEY_MESSAGE_BYTES, ReceiptTag, Result, SensorId,
+    REKEY_MESSAGE_BYTES, ReceiptTag, Result, SensorId, VALUE_REKEY_MESSAGE_BYTES,
 };
 
 /// The size of a [`Share`].
@@ -18,7 +18,7 @@ pub const SHARE_BYTES: usize = 8;
 pub const STATED_TIME_UNIT_MS: u64 = 100;
 /// The largest reply: an ack with an individual share of every slot.
 pub const MAX_REPLY_BYTES: usize = 16 + MAX_SLOTS * SHARE_BYTES;
-const _: () = assert!(REKEY_MESSAGE_BYTES <= MAX_REPLY_BYTES);
+const _: () = assert!(VALUE_REKEY_MESSAGE_BYTES <= MAX_REPLY_BYTES);
 
 const STATED_TIME_BYTES: usize = 5;
 const TYPE_COMBINED_ACK: u8 = 0;
@@ -27,6 +27,7 @@ const TYPE_CUSTODY_RECEIPT: u8 = 2;
 pub(crate) const TYPE_REKEY: u8 = 3;
 const TYPE_GAP_REPORT: u8 = 4;
 const TYPE_TAGGED_RECEIPT: u8 = 5;
+pub(crate) const TYPE_VALUE_REKEY: u8 = 6;
 
 /// One notary's statement that it has fsynced a frame and agrees with the stated time.
 pub type Share = [u8; SHARE_BYTES];
@@ -170,7 +171,8 @@ pub enum ReplyBody<'a> {
     /// The first index to retransmit.
     GapReport(u32),
     Fragment(Fragment<'a>),
-    /// The whole datagram, for [`crate::RekeyChain::open`].
+    /// The whole datagram, for [`crate::RekeyChain::open`], or the start of one for
+    /// [`crate::RekeyChain::open_with_value_key`].
     Rekey(&'a [u8; REKEY_MESSAGE_BYTES]),
 }
 
@@ -206,6 +208,9 @@ impl<'a> Reply<'a> {
             }
             TYPE_GAP_REPORT => ReplyBody::GapReport(u32::from_le_bytes(four_bytes?)),
             TYPE_REKEY => ReplyBody::Rekey(datagram.try_into().map_err(|_| Error::Malformed)?),
+            TYPE_VALUE_REKEY if datagram.len() == VALUE_REKEY_MESSAGE_BYTES => {
+                ReplyBody::Rekey(datagram.first_chunk().ok_or(Error::Truncated)?)
+            }
             _ => return Err(Error::Malformed),
         };
         Ok(Self { sensor, body })

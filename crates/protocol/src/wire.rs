@@ -13,58 +13,78 @@ pub(crate) enum Kind {
     CompactRequest,
     GeneralBroadcastFrame,
     Fragment,
+    CompactStreamedFrame3,
     CompactRequest3,
     GeneralFrame3,
+    EncryptedStreamedFrame,
 }
 
 /// The high nibble of the first kind, which is of version 1.
 const FIRST_NIBBLE: u8 = 4;
-const VERSION_3_NIBBLE: u8 = 12;
 
-/// In the order of their first bytes: four kinds of versions 1 and 2, and kinds 1 and 2 of version 3.
-const KINDS: [Option<Kind>; 12] = [
-    Some(Kind::CompactFrame),
-    Some(Kind::CompactRetransmission),
-    Some(Kind::GeneralFrame),
-    Some(Kind::Reply),
-    Some(Kind::CompactStreamedFrame),
-    Some(Kind::CompactRequest),
-    Some(Kind::GeneralBroadcastFrame),
-    Some(Kind::Fragment),
-    None,
-    Some(Kind::CompactRequest3),
-    Some(Kind::GeneralFrame3),
-    None,
+/// In the order of their first bytes: four kinds each of versions 1 to 3.
+const KINDS: [Kind; 12] = [
+    Kind::CompactFrame,
+    Kind::CompactRetransmission,
+    Kind::GeneralFrame,
+    Kind::Reply,
+    Kind::CompactStreamedFrame,
+    Kind::CompactRequest,
+    Kind::GeneralBroadcastFrame,
+    Kind::Fragment,
+    Kind::CompactStreamedFrame3,
+    Kind::CompactRequest3,
+    Kind::GeneralFrame3,
+    Kind::EncryptedStreamedFrame,
 ];
 
+impl Kind {
+    pub const fn is_compact_streamed(self) -> bool {
+        matches!(
+            self,
+            Self::CompactStreamedFrame | Self::CompactStreamedFrame3 | Self::EncryptedStreamedFrame
+        )
+    }
+}
+
 pub(crate) const fn encode_first_byte(kind: Kind, argument: u8) -> u8 {
-    let nibble = match kind {
-        Kind::CompactRequest3 => VERSION_3_NIBBLE + 1,
-        Kind::GeneralFrame3 => VERSION_3_NIBBLE + 2,
-        _ => FIRST_NIBBLE + kind as u8,
-    };
-    nibble << 4 | argument & 0x0f
+    (FIRST_NIBBLE + kind as u8) << 4 | argument & 0x0f
 }
 
 #[inline]
 pub(crate) fn decode_first_byte(byte: u8) -> Result<(Kind, u8)> {
     let offset = ((byte >> 4).checked_sub(FIRST_NIBBLE)).ok_or(Error::UnsupportedVersion(0))?;
-    let kind = KINDS[usize::from(offset)].ok_or(Error::Malformed)?;
-    Ok((kind, byte & 0x0f))
+    Ok((KINDS[usize::from(offset)], byte & 0x0f))
 }
 
-/// The option of a general frame of version 3 that holds a run instead of blocks. The other bits are reserved.
+/// The option of a general frame of version 3 that holds a run instead of blocks.
 pub(crate) const OPTION_RUN: u8 = 1;
+/// The option of an encrypted one. The other bits are reserved.
+pub(crate) const OPTION_ENCRYPTED: u8 = 2;
 
 /// Flags of a frame's header. Version 1 has the first four.
 pub(crate) const FLAG_INDIVIDUAL_SHARES: u8 = 1;
 pub(crate) const FLAG_EXCLUDED_SLOTS: u8 = 2;
 pub(crate) const FLAG_KEY_EPOCH: u8 = 4;
+/// Only in a compact request of version 3, whose packed header has the key epoch.
+pub(crate) const FLAG_ENCRYPTED: u8 = FLAG_KEY_EPOCH;
 pub(crate) const FLAG_ATTEMPT: u8 = 8;
 pub(crate) const FLAG_RANGE: u8 = 16;
 pub(crate) const FLAG_RETRY: u8 = 32;
 pub(crate) const FLAG_FRAGMENTED_REPLIES: u8 = 64;
 pub(crate) const FLAG_STREAMED: u8 = 128;
+
+/// Returns the offset and the bits that distinguish an encrypted frame of version 3 from a plain one.
+pub(crate) fn locate_encryption_mark(kind: Kind) -> Option<(usize, u8)> {
+    const STREAMED_BITS: u8 = encode_first_byte(Kind::CompactStreamedFrame3, 0)
+        ^ encode_first_byte(Kind::EncryptedStreamedFrame, 0);
+    match kind {
+        Kind::CompactStreamedFrame3 | Kind::EncryptedStreamedFrame => Some((0, STREAMED_BITS)),
+        Kind::CompactRequest3 => Some((1 + compact::HEADER_BYTES, FLAG_ENCRYPTED)),
+        Kind::GeneralFrame3 => Some((1 + size_of::<u32>(), OPTION_ENCRYPTED)),
+        _ => None,
+    }
+}
 
 /// The first byte and the packed header of a compact frame, as raw fields.
 #[derive(Clone, Copy, Debug)]
@@ -98,7 +118,9 @@ impl CompactHeader {
                 | Kind::CompactRetransmission
                 | Kind::CompactStreamedFrame
                 | Kind::CompactRequest
+                | Kind::CompactStreamedFrame3
                 | Kind::CompactRequest3
+                | Kind::EncryptedStreamedFrame
         )
         .then_some((header, rest))
     }
@@ -106,10 +128,7 @@ impl CompactHeader {
     /// Whether a gap check follows the header.
     #[inline]
     pub fn is_streamed(&self) -> bool {
-        matches!(
-            decode_first_byte(self.first_byte),
-            Ok((Kind::CompactStreamedFrame, _))
-        )
+        decode_first_byte(self.first_byte).is_ok_and(|(kind, _)| kind.is_compact_streamed())
     }
 
     /// Returns `None` if a field does not fit.

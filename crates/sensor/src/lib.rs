@@ -19,6 +19,7 @@ mod allocation;
 mod buffer;
 mod clock;
 mod config;
+mod encryption;
 mod error;
 mod key_proof;
 mod link;

@@ -10,7 +10,7 @@ use crate::clock::SYNCHRONIZATION_WAIT_MS;
 use crate::round_trip::RoundTrip;
 use crate::route::Router;
 
-const MAX_IN_FLIGHT: usize = 4;
+pub(crate) const MAX_IN_FLIGHT: usize = 4;
 /// The other attempts are kept for fresh blocks.
 const MAX_BACKLOG_IN_FLIGHT: usize = 2;
 /// The timeout of a backlog frame doubles within this range.
@@ -291,14 +291,14 @@ impl Link {
     }
 
     /// Records a transmitted frame and sets its timeout, replacing the least useful attempt. On
-    /// LoRa the frame's last receive window ends after `window_ms`, which is 0 otherwise.
+    /// LoRa the frame's last receive window ends after `window_ms`, which is 0 otherwise. Returns its index.
     pub fn start_attempt(
         &mut self,
         attempt: Attempt,
         window_ms: u32,
         is_lossy: bool,
         config: &SensorConfig,
-    ) {
+    ) -> usize {
         // With its jitter the timeout still ends before the next sample.
         let period_ms = get_backoff_period_ms(config);
         let max_window_ms = (period_ms * 3 / 4).max(window_ms);
@@ -328,14 +328,15 @@ impl Link {
         };
         // The link tag is pseudorandom, which spreads the retransmissions after an outage.
         let jitter_ms = timeout_ms * u32::from(attempt.link_tag[0]) / 1024;
-        let replaced = (self.attempts.iter_mut())
-            .min_by_key(|attempt| (attempt.state as u8, attempt.sent_at))
+        let (attempt_index, replaced) = (self.attempts.iter_mut().enumerate())
+            .min_by_key(|(_, attempt)| (attempt.state as u8, attempt.sent_at))
             .expect("MAX_IN_FLIGHT is positive");
         *replaced = Attempt {
             timeout: ((timeout_ms + jitter_ms) / TIMEOUT_UNIT_MS) as u16,
             state: AttemptState::InFlight,
             ..attempt
         };
+        attempt_index
     }
 
     /// Makes the blocks of an active attempt due for retransmission through another origin.

@@ -2,10 +2,15 @@
 //! then the block queue. Fewer slots leave more room for the buffer.
 
 use pastnet_protocol::chain::{CHAIN_STATE_BYTES, ChainState};
-use pastnet_protocol::{Key, MAX_REPLY_BYTES, REASSEMBLY_HEADER_BYTES, WindowLayout};
+use pastnet_protocol::{Key, LinkTag, MAX_REPLY_BYTES, REASSEMBLY_HEADER_BYTES, WindowLayout};
 use zeroize::Zeroize;
 
+use crate::link::MAX_IN_FLIGHT;
+
 pub(crate) const MEMORY_BYTES: usize = 3_664;
+/// The end of the memory of a sensor that encrypts: a receipt code for each attempt, and the value key.
+pub(crate) const ENCRYPTION_BYTES: usize = MAX_IN_FLIGHT * size_of::<LinkTag>() + size_of::<Key>();
+const VALUE_KEY_OFFSET: usize = MEMORY_BYTES - size_of::<Key>();
 /// The end of the buffer, where a sensor with a small radio reassembles replies.
 pub(crate) const REASSEMBLY_BYTES: usize = REASSEMBLY_HEADER_BYTES + MAX_REPLY_BYTES;
 
@@ -46,8 +51,25 @@ pub(crate) fn get_secret_bytes(layout: &WindowLayout) -> usize {
 }
 
 impl Memory {
-    pub fn get_reassembly_buffer(&mut self) -> &mut [u8] {
-        &mut self.0[MEMORY_BYTES - REASSEMBLY_BYTES..]
+    /// `encryption_bytes` is [`ENCRYPTION_BYTES`] or 0.
+    pub fn get_reassembly_buffer(&mut self, encryption_bytes: usize) -> &mut [u8] {
+        &mut self.0[MEMORY_BYTES - encryption_bytes - REASSEMBLY_BYTES..][..REASSEMBLY_BYTES]
+    }
+
+    pub fn get_value_key(&self) -> &Key {
+        &self.0[VALUE_KEY_OFFSET..].as_chunks().0[0]
+    }
+
+    pub fn get_value_key_mut(&mut self) -> &mut Key {
+        &mut self.0[VALUE_KEY_OFFSET..].as_chunks_mut().0[0]
+    }
+
+    pub fn get_receipt_codes(&self) -> &[LinkTag] {
+        (self.0[MEMORY_BYTES - ENCRYPTION_BYTES..VALUE_KEY_OFFSET].as_chunks()).0
+    }
+
+    pub fn get_receipt_codes_mut(&mut self) -> &mut [LinkTag] {
+        (self.0[MEMORY_BYTES - ENCRYPTION_BYTES..VALUE_KEY_OFFSET].as_chunks_mut()).0
     }
 
     pub fn split(&self, layout: &WindowLayout) -> Regions<'_> {

@@ -2,8 +2,7 @@
 
 use pastnet_protocol::chain::advance_chains;
 use pastnet_protocol::{
-    Ack, Fragment, LinkTag, MAX_RANGE_BLOCKS, MAX_REPLY_BYTES, REKEY_MESSAGE_BYTES, Reply,
-    ReplyBody,
+    Ack, Fragment, LinkTag, MAX_RANGE_BLOCKS, MAX_REPLY_BYTES, Reply, ReplyBody,
 };
 
 use crate::Sensor;
@@ -63,7 +62,7 @@ impl Sensor {
                 ReplyBody::TaggedReceipt(..) => None,
                 ReplyBody::GapReport(index) => self.handle_gap_report(index),
                 ReplyBody::Fragment(fragment) => self.handle_fragment(now, &fragment, on_acked),
-                ReplyBody::Rekey(message) => self.handle_rekey(now, message),
+                ReplyBody::Rekey(_) => self.handle_rekey(now, datagram),
             })
     }
 
@@ -76,7 +75,9 @@ impl Sensor {
         if !self.can_reassemble() {
             return None;
         }
-        let Some(reassembled) = fragment.reassemble(self.memory.get_reassembly_buffer()) else {
+        let encryption_bytes = self.get_encryption_bytes();
+        let buffer = self.memory.get_reassembly_buffer(encryption_bytes);
+        let Some(reassembled) = fragment.reassemble(buffer) else {
             return Some(ReplyOutcome::Fragment);
         };
         let mut copy = [0; MAX_REPLY_BYTES];
@@ -218,10 +219,9 @@ impl Sensor {
     /// the sensor take samples that no run retains. That of an earlier frame version does not show that the
     /// relay has the intact frame, and only makes later requests use version 3.
     fn handle_custody_receipt(&mut self, code: LinkTag) -> Option<ReplyOutcome> {
-        let covering_index = (self.link.attempts.iter()).position(|attempt| {
-            attempt.state != AttemptState::Unused && { attempt.digest }
-                .get_receipt_code(attempt.link_tag)
-                == code
+        let covering_index = (0..self.link.attempts.len()).find(|index| {
+            self.link.attempts[*index].state != AttemptState::Unused
+                && self.get_receipt_code(*index) == code
         });
         let attempt_index = covering_index.or_else(|| self.find_attempt(code))?;
         let attempt = self.link.attempts[attempt_index];
@@ -247,13 +247,16 @@ impl Sensor {
 
     /// The slot's open window mixes tags of both generations and fails at both holders, so the runs
     /// around it need acks of their own.
-    fn handle_rekey(
-        &mut self,
-        now: u64,
-        message: &[u8; REKEY_MESSAGE_BYTES],
-    ) -> Option<ReplyOutcome> {
+    fn handle_rekey(&mut self, now: u64, message: &[u8]) -> Option<ReplyOutcome> {
         let mut rekey_chain = self.rekey_chain.clone();
-        let (slot, keys) = (rekey_chain.open(message).ok()).filter(|_| !self.is_tampered())?;
+        // A sensor that encrypts ignores the short message, which would leave it with the previous value key.
+        let (slot, keys, value_key) = match self.has_value_key {
+            _ if self.is_tampered() => return None,
+            true => (rekey_chain.open_with_value_key(message.try_into().ok()?))
+                .map(|(slot, keys, value_key)| (slot, keys, Some(value_key))),
+            false => (rekey_chain.open(message.try_into().ok()?)).map(|it| (it.0, it.1, None)),
+        }
+        .ok()?;
         self.erase_time_keys(now);
         if usize::from(slot) >= self.config.quorum.slot_count() {
             return None;
@@ -280,6 +283,9 @@ impl Sensor {
         let time_chain = &mut regions.time_chains[slot_index..=slot_index];
         advance_chains(time_chain, keys.time_period, self.time_period);
         self.rekey_chain = rekey_chain;
+        if let Some(key) = &value_key {
+            self.store_value_key(key);
+        }
         self.clock.record_rekey(slot);
         self.record_new_keys(slot);
         self.link.reset_slot(slot);

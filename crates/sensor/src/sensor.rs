@@ -48,7 +48,9 @@ pub struct Sensor {
     pub(crate) open_block_count: u8,
     pub(crate) save_count: U48,
     /// The last attempt counter value used.
-    pub(crate) attempt: u64,
+    pub(crate) attempt: U48,
+    /// Whether the memory ends with a value key.
+    pub(crate) has_value_key: bool,
     /// The tamper input is ignored before this key period.
     pub(crate) service_end_period: u32,
     pub(crate) tamper_state: TamperState,
@@ -123,7 +125,8 @@ impl Sensor {
         skipped_count: 0,
         open_block_count: 0,
         save_count: U48::new(0),
-        attempt: 0,
+        attempt: U48::new(0),
+        has_value_key: false,
         service_end_period: 0,
         tamper_state: TamperState::Intact,
         reserved_attempt_count: 0,
@@ -143,6 +146,7 @@ impl Sensor {
     pub(crate) fn reset(&mut self, config: SensorConfig, buffer: Buffer, rekey_chain: RekeyChain) {
         self.config = config;
         self.memory.0.fill(0);
+        self.has_value_key = false;
         self.buffer = buffer;
         self.rekey_chain = rekey_chain;
         self.reserved_attempt_count = 0;
@@ -326,7 +330,8 @@ impl Sensor {
         let layout = self.config.layout();
         let is_armed = self.config.has_tamper_input && !self.is_tampered();
         let reserved_bytes = REASSEMBLY_BYTES * usize::from(self.config.has_small_radio())
-            + tamper::get_reserved_bytes(&layout) * usize::from(is_armed);
+            + tamper::get_reserved_bytes(&layout) * usize::from(is_armed)
+            + self.get_encryption_bytes();
         MEMORY_BYTES - get_secret_bytes(&layout) - reserved_bytes
     }
 

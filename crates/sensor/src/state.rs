@@ -1,12 +1,12 @@
-//! The stored form of a sensor: a version byte, varint fields, the rekey key, the used part of its
+//! The stored form of a sensor: a version byte, varint fields, the rekey key, any value key, the used part of its
 //! memory, and a CRC-32C that detects torn writes.
 
 use crc::{CRC_32_ISCSI, Crc};
 use pastnet_protocol::bytes::{ByteReader, ByteWriter};
-use pastnet_protocol::{MAX_TIMESTAMP_MS, Quorum, RekeyChain, SensorId};
+use pastnet_protocol::{Key, MAX_TIMESTAMP_MS, Quorum, RekeyChain, SensorId, ValueKey};
 
 use crate::buffer::{Buffer, Context, U48};
-use crate::memory::{MEMORY_BYTES, get_secret_bytes};
+use crate::memory::{ENCRYPTION_BYTES, MEMORY_BYTES, get_secret_bytes};
 use crate::runs::{Runs, validate_runs};
 use crate::tamper::TamperState;
 use crate::{Error, Result, Sensor, SensorConfig};
@@ -15,14 +15,14 @@ use crate::{Error, Result, Sensor, SensorConfig};
 pub const MAX_STATE_BYTES: usize = 4_096;
 
 const VERSION: u8 = 5;
-/// A state that needs none of the last [`RUN_FIELD_COUNT`] fields, such as a new sensor's, has this version,
+/// A state that needs none of the last [`RUN_FIELD_COUNT`] fields, such as a new one without a value key, has this version,
 /// so that released firmware loads it. Version 2 also lacks the field before them, and version 1 the two
 /// before that and the last four settings.
 const RELEASED_VERSION: u8 = 3;
 /// Version 3 in [`TamperState::RelativeService`].
 const RELATIVE_SERVICE_VERSION: u8 = 4;
-const FIELD_COUNT: usize = 36;
-const RUN_FIELD_COUNT: usize = 6;
+const FIELD_COUNT: usize = 37;
+const RUN_FIELD_COUNT: usize = 7;
 const CHECKSUM_BYTES: usize = 4;
 const _: () = assert!(1 + FIELD_COUNT * 10 + 16 + MEMORY_BYTES + CHECKSUM_BYTES <= MAX_STATE_BYTES);
 /// Each stored state reserves this many attempt counter values, so a retransmission needs no write.
@@ -88,7 +88,7 @@ impl Sensor {
             self.skipped_count.into(),
             self.open_block_count.into(),
             self.save_count(),
-            self.attempt + u64::from(ATTEMPT_RESERVATION),
+            self.attempt.get() + u64::from(ATTEMPT_RESERVATION),
             self.rekey_chain.key_epoch.into(),
             self.service_end_period.into(),
             self.is_tampered().into(),
@@ -99,11 +99,13 @@ impl Sensor {
             self.runs.best_effort_end_index.into(),
             self.has_unretained_blocks.into(),
             self.unproved_key_slots.into(),
+            self.has_value_key.into(),
         ];
         let used_bytes = get_secret_bytes(&config.layout()) + self.get_used_bytes();
         let mut header = [0; 1 + FIELD_COUNT * 10];
         let mut writer = ByteWriter::new(&mut header);
         let fits_released_version = self.is_drained()
+            && !self.has_value_key
             && self.runs.unproven_end_index <= self.next_index()
             && self.tamper_state != TamperState::RelativeService
             && self.unproved_key_slots == self.get_initial_unproved_slots();
@@ -117,6 +119,7 @@ impl Sensor {
         for bytes in [
             writer.written(),
             &self.rekey_chain.key,
+            &self.memory.get_value_key()[..size_of::<Key>() * usize::from(self.has_value_key)],
             &self.memory.0[..used_bytes],
         ] {
             checksum.update(bytes);
@@ -171,24 +174,26 @@ impl Sensor {
             ..Runs::EMPTY
         };
         let mut is_service_relative = version == RELATIVE_SERVICE_VERSION;
-        let mut added_fields = None;
+        let (mut added_fields, mut has_value_key) = (None, false);
         if version == VERSION {
             is_service_relative = reader.read_u8()? != 0;
             runs.used_bytes = reader.read_varint()?;
             runs.unproven_end_index = reader.read_varint()?;
             runs.best_effort_end_index = reader.read_varint()?;
             added_fields = Some((reader.read_u8()? != 0, reader.read_varint()?));
+            has_value_key = reader.read_u8()? != 0;
         }
         let rekey_chain = RekeyChain {
             key_epoch,
             key: reader.read_array()?,
         };
+        let value_key = (has_value_key.then(|| reader.read_array().map(ValueKey))).transpose()?;
         let memory = reader.remaining();
         reader.read_bytes(get_secret_bytes(&config.layout()))?;
         let run_bytes = reader.read_bytes(runs.used_bytes.into())?;
         let buffer = Buffer::restore(front, reader.remaining(), &config.layout())
             .filter(|buffer| {
-                memory.len() <= MEMORY_BYTES
+                memory.len() <= MEMORY_BYTES - ENCRYPTION_BYTES * usize::from(has_value_key)
                     && validate_runs(run_bytes, config.layout())
                     && buffer.back.timestamp_ms.get() <= MAX_TIMESTAMP_MS
             })
@@ -199,7 +204,10 @@ impl Sensor {
         self.skipped_count = skipped_count;
         self.open_block_count = open_block_count;
         self.save_count = U48::new(save_count);
-        self.attempt = attempt;
+        self.attempt = U48::new(attempt);
+        if let Some(key) = &value_key {
+            self.store_value_key(key);
+        }
         self.service_end_period = service_end_period;
         self.tamper_state = match (is_tampered, is_service_relative) {
             (true, _) => TamperState::Tampered,

@@ -10,7 +10,7 @@ use pastnet_protocol::{
 };
 
 use crate::Sensor;
-use crate::buffer::{BufferEntry, FLAG_ACKED, FLAG_IN_CUSTODY};
+use crate::buffer::{BufferEntry, FLAG_ACKED, FLAG_IN_CUSTODY, U48};
 use crate::link::{Attempt, AttemptKind};
 use crate::route::ORIGIN_TURN_MS;
 use crate::runs::StoredRun;
@@ -343,14 +343,15 @@ impl Sensor {
             mode: FrameMode::Streamed(check),
             ..FrameHeader::default()
         };
-        let mut writer = FrameWriter::new(output, header);
+        let mut writer = self.start_frame(output, header, false);
         for entry in self
             .iter_buffer()
             .filter(|entry| indices.contains(&entry.index))
         {
             writer.push(entry.to_block(&mut [0; MAX_PAYLOAD_BYTES]));
         }
-        writer.finish(&link_key)
+        let plain = writer.finish(&link_key);
+        self.encrypt_frame(plain, output, &link_key)
     }
 
     fn request_ack(
@@ -388,7 +389,7 @@ impl Sensor {
         let has_challenge =
             self.clock.needs_challenge(now) && !selection.is_backlog && !may_skip_challenge;
         if is_retransmission || has_challenge {
-            self.attempt += 1;
+            self.attempt = U48::new(self.attempt.get() + 1);
             self.reserved_attempt_count -= 1;
         }
         let withheld_index = self.get_withheld_index();
@@ -427,7 +428,8 @@ impl Sensor {
         self.stream.record_request();
         let window_ms = self.charge_airtime(now, &output[..frame.length]);
         let is_lossy = self.stream.is_lossy();
-        (self.link).start_attempt(attempt, window_ms, is_lossy, &self.config);
+        let attempt_index = (self.link).start_attempt(attempt, window_ms, is_lossy, &self.config);
+        self.store_receipt_code(attempt_index, &frame);
         // A timeout can take a quarter of the 60 s in which a reading should verify.
         let may_repeat = self.config.spreading_factor == 0
             && frame.length <= MAX_REPEATED_REQUEST_BYTES
@@ -465,8 +467,8 @@ impl Sensor {
             sensor: self.config.sensor,
             origin: attempt.origin,
             attempt: match attempt.kind {
-                AttemptKind::Challenge => self.rekey_chain.derive_challenge(self.attempt),
-                _ => self.attempt * u64::from(is_retransmission),
+                AttemptKind::Challenge => self.rekey_chain.derive_challenge(self.attempt.get()),
+                _ => self.attempt.get() * u64::from(is_retransmission),
             },
             excluded_slots: self.link.get_excluded_slots(),
             requests_individual_shares: self.link.requests_individual_shares
@@ -484,8 +486,9 @@ impl Sensor {
         if attempt.kind == AttemptKind::Run
             && let Some(stored) = self.iter_runs().find(is_sent)
         {
-            let frame = FrameWriter::write_run(output, header, &stored.run, &link_key);
-            let (digest, link_tag) = (frame.digest, frame.link_tag);
+            let plain = FrameWriter::write_run(output, header, &stored.run, &link_key);
+            let frame = self.encrypt_frame(plain, output, &link_key);
+            let (digest, link_tag) = (plain.digest, frame.link_tag);
             return (
                 frame,
                 Attempt {
@@ -495,22 +498,19 @@ impl Sensor {
                 },
             );
         }
-        // Only a frame that a relay is likely to spool needs version 3, which earlier relays drop.
-        let mut writer = match self.stream.has_recent_receipt()
-            && attempt.block_count > 0
-            && attempt.range_count == 0
-        {
-            true => FrameWriter::new_version_3(output, header),
-            false => FrameWriter::new(output, header),
-        };
+        // A plain frame needs version 3, which earlier relays drop, only if a relay is likely to spool it.
+        let may_be_spooled =
+            self.stream.has_recent_receipt() && attempt.block_count > 0 && attempt.range_count == 0;
+        let mut writer = self.start_frame(output, header, may_be_spooled);
         writer.set_max_length(self.config.max_frame_bytes.into());
         let block_count = (self.iter_buffer())
             .filter(|entry| (first_index..indices.end).contains(&entry.index))
             .take_while(|entry| writer.push(entry.to_block(&mut [0; MAX_PAYLOAD_BYTES])))
             .count() as u8;
-        let frame = writer.finish(&link_key);
+        let plain = writer.finish(&link_key);
+        let frame = self.encrypt_frame(plain, output, &link_key);
         let attempt = Attempt {
-            digest: range_digest.map_or(frame.digest, |range| range.bind_frame(&frame.digest)),
+            digest: range_digest.map_or(plain.digest, |range| range.bind_frame(&plain.digest)),
             link_tag: frame.link_tag,
             block_count,
             ..*attempt

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_protocol::{
     BlockDigest, BlockRef, CustodyKey, Frame, FrameMode, GapCheck, MAX_REPLY_BYTES, Payload,
-    RangeDigest, ReadingRef, Run, STATED_TIME_UNIT_MS, SlotSecret, compute_share, encode_ack,
-    encode_custody_receipt, encode_gap_report, encode_tagged_receipt,
+    RangeDigest, ReadingRef, Run, STATED_TIME_UNIT_MS, SlotSecret, ValueKey, compute_share,
+    encode_ack, encode_custody_receipt, encode_gap_report, encode_tagged_receipt,
 };
 use pastnet_sensor::SensorConfig;
 
@@ -53,6 +53,8 @@ pub struct MockCell {
     pub forge_reply: Option<fn(&Frame<'_>, &mut [u8]) -> usize>,
     /// How far the time in each ack is behind.
     pub clock_lag_ms: u64,
+    /// By key epoch.
+    pub value_keys: Vec<ValueKey>,
 }
 
 impl MockCell {
@@ -75,6 +77,7 @@ impl MockCell {
             reassembled_indices: BTreeSet::new(),
             forge_reply: None,
             clock_lag_ms: 0,
+            value_keys: Vec::new(),
         }
     }
 
@@ -96,13 +99,19 @@ impl MockCell {
             let length = forge_reply(&frame, &mut reply);
             return Some(reply[..length].to_vec());
         }
-        let secrets = self.secrets.clone();
-        let get_link_key = |slot: u8| secrets[usize::from(slot)].derive_link_key(frame.sensor());
+        let (secrets, sensor) = (self.secrets.clone(), frame.sensor());
+        let get_link_key = |slot: u8| secrets[usize::from(slot)].derive_link_key(sensor);
         if self.dead_slots >> frame.origin() & 1 != 0
             || !frame.verify_link_tag(&get_link_key(frame.origin()))
         {
             return None;
         }
+        let (heard_frame, mut plain_bytes) = (frame, datagram.to_vec());
+        if frame.is_encrypted() {
+            let key = &self.value_keys[usize::from(frame.key_epoch())];
+            (key.decrypt_frame(&mut plain_bytes, &self.config.layout())).unwrap();
+        }
+        let frame = Frame::parse(&plain_bytes).unwrap();
         let run =
             (frame.run_bytes()).map(|bytes| Run::parse(bytes, &self.config.layout()).unwrap());
         if let Some(run) = run {
@@ -172,7 +181,7 @@ impl MockCell {
             let key = CustodyKey::derive(frame.origin(), &get_link_key(frame.origin()));
             let length = match frame.ack_request().needs_receipt_tag {
                 true => encode_tagged_receipt(&frame, &key, &mut reply),
-                false => encode_custody_receipt(&frame, &mut reply),
+                false => encode_custody_receipt(&heard_frame, &mut reply),
             };
             return Some(reply[..length].to_vec());
         }

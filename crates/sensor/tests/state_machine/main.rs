@@ -8,6 +8,7 @@ mod ack_per_frame {
     const BLOCKS_PER_ACK: u8 = 1;
     mod clock;
     mod delivery;
+    mod encryption;
     mod harness;
     mod keys;
     mod outage;
@@ -21,6 +22,7 @@ mod cumulative_acks {
     const BLOCKS_PER_ACK: u8 = 27;
     mod clock;
     mod delivery;
+    mod encryption;
     mod harness;
     mod keys;
     mod outage;
