@@ -155,8 +155,10 @@ fn printed_scenario_reproduces_the_history_of_its_seed() {
         let printed = Scenario::parse(&generated.to_toml().unwrap()).unwrap();
         let [first, second] = [generated, printed].map(|scenario| {
             let path = directory.path().join("history.jsonl");
-            let report =
+            let mut report =
                 simulate_scenario(&scenario, Some(HistoryWriter::create(&path).unwrap())).unwrap();
+            // A history has no backhaul messages.
+            assert!(report.backhaul.take().is_some());
             assert_eq!(check_history(&path).unwrap(), report);
             std::fs::read(path).unwrap()
         });

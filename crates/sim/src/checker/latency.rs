@@ -100,6 +100,12 @@ impl Timeliness {
         second.last_seen_ms = second.last_seen_ms.max(seen_ms.unwrap_or(0));
     }
 
+    /// Counts the samples of the seconds from that of `from_ms` to before that of `to_ms`.
+    pub fn count_samples(&self, from_ms: u64, to_ms: u64) -> u64 {
+        let seconds = self.0.range(from_ms.min(to_ms) / 1000..to_ms / 1000);
+        seconds.map(|(_, second)| second.sample_count).sum()
+    }
+
     /// Returns how long after `time_ms` the last reading taken before it was first seen verified.
     pub fn get_backlog_delay(&self, time_ms: u64) -> Delay {
         let seconds = self.0.range(..time_ms.div_ceil(1000));

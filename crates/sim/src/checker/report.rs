@@ -8,6 +8,7 @@ use serde::Serialize;
 use super::latency::{Delay, Percentiles, Timeliness, VERIFICATION_DEADLINE};
 use super::sensor_log::SensorLog;
 use crate::history::{RadioTraffic, Rule, Setup, Usage};
+use crate::station::Traffic;
 
 /// The number of violations of each rule that a report describes; the rest are only counted.
 const MAX_EXAMPLES_PER_RULE: u64 = 5;
@@ -94,14 +95,14 @@ impl Yield {
             let seen_delay = Delay::between(taken.taken_ms, taken.seen_ms);
             self.taken += 1;
             self.acked += u64::from(taken.acked_ms.is_some());
-            self.verified += u64::from(seen_delay != Delay::NEVER);
+            self.verified += u64::from(taken.is_verified);
             self.certified_within_60s +=
                 u64::from(log.get_certification_delay(taken) <= VERIFICATION_DEADLINE);
             self.verified_within_60s += u64::from(seen_delay <= VERIFICATION_DEADLINE);
             self.verified_within_two_periods += u64::from(seen_delay <= Delay(2 * period_ms));
             let retired_delay = Delay::between(taken.taken_ms, taken.seen_retired_ms);
             self.retired_within_60s +=
-                u64::from(seen_delay == Delay::NEVER && retired_delay <= VERIFICATION_DEADLINE);
+                u64::from(!taken.is_verified && retired_delay <= VERIFICATION_DEADLINE);
             self.lost += u64::from(!taken.is_stored && log.is_final_query_complete);
             self.unread += u64::from(!taken.is_stored && !log.is_final_query_complete);
         }
@@ -134,6 +135,9 @@ pub struct Report {
     /// The longest time between the timestamps of two consecutive readings of a sensor.
     pub max_gap_ms: u64,
     pub radio: RadioTraffic,
+    /// Only the simulator measures it.
+    #[serde(skip)]
+    pub backhaul: Option<Traffic>,
     pub forged_count: u64,
     /// Forged readings that verified legitimately: after the theft and before its declaration.
     pub forged_verified_count: u64,
@@ -172,6 +176,7 @@ impl Report {
             read_bytes_per_reading: 0.0,
             max_gap_ms: 0,
             radio,
+            backhaul: None,
             forged_count: 0,
             forged_verified_count: 0,
             queries,
@@ -331,6 +336,9 @@ impl fmt::Display for Report {
             self.max_gap_ms / 1000,
             (self.all_sensors).to_percent(self.all_sensors.verified_within_two_periods)
         )?;
+        if let Some(traffic) = &self.backhaul {
+            writeln!(formatter, "backhaul per reading  {traffic}")?;
+        }
         writeln!(
             formatter,
             "forged readings       {} sent, {} verified between a theft and its declaration",

@@ -60,7 +60,9 @@ pub(super) struct TakenReading {
     pub acked_ms: Option<u64>,
     /// When a quorum's testimony had reached other stations; `u64::MAX` until then.
     pub certified_ms: u64,
-    /// The end of the first sweep or final query that reported it verified; `u64::MAX` until then.
+    /// Whether a sweep or the final query reported it verified.
+    pub is_verified: bool,
+    /// The end of the first sweep that reported it verified; `u64::MAX` until then.
     pub seen_ms: u64,
     /// Likewise for `retired`.
     pub seen_retired_ms: u64,
@@ -200,6 +202,7 @@ impl SensorLog {
             requested_ms: reading.at_ms,
             acked_ms: None,
             certified_ms: u64::MAX,
+            is_verified: false,
             seen_ms: u64::MAX,
             seen_retired_ms: u64::MAX,
             is_evicted: false,
@@ -274,12 +277,14 @@ impl SensorLog {
         if let Some(taken) = offset.map(|offset| &mut self.taken[offset])
             && taken.key == key
         {
-            if !query.is_point && !query.is_final {
+            taken.is_verified |= row.verdict == Verdict::Verified && !query.is_point;
+            let is_sweep = !query.is_point && !query.is_final;
+            if is_sweep {
                 (taken.has_verdict, taken.is_tainted) = (true, row.verdict == Verdict::Tainted);
             }
-            if row.verdict == Verdict::Verified && !query.is_point {
+            if row.verdict == Verdict::Verified && is_sweep {
                 taken.seen_ms = taken.seen_ms.min(query.at_ms);
-            } else if row.reason == "retired" && !query.is_point {
+            } else if row.reason == "retired" && is_sweep {
                 taken.seen_retired_ms = taken.seen_retired_ms.min(query.at_ms);
             }
         }

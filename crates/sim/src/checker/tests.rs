@@ -162,9 +162,10 @@ fn correct_history_has_yield_and_latency() {
             is_point: true,
             ..create_query(120, rows.clone())
         }),
+        Event::Query(create_query(130, rows.clone())),
         Event::Query(Query {
             is_final: true,
-            ..create_query(130, rows)
+            ..create_query(140, rows)
         }),
     ] {
         checker.observe_event(&event).unwrap();
@@ -178,6 +179,20 @@ fn correct_history_has_yield_and_latency() {
     assert_eq!(report.certification_latency.p50_ms, Delay(10_000));
     assert_eq!(report.verification_latency.p50_ms, Delay(30_010));
     assert_eq!(report.verification_latency.p99_ms, Delay::NEVER);
+}
+
+#[test]
+fn reading_that_only_the_final_query_shows_is_verified_but_never_seen() {
+    let mut checker = start_checker();
+    let query = Query {
+        is_final: true,
+        ..create_query(130, vec![create_row(&create_genuine(), Verdict::Verified)])
+    };
+    checker.observe_event(&Event::Query(query)).unwrap();
+    let report = checker.finish().unwrap();
+    let all = report.all_sensors;
+    assert_eq!((all.verified, all.verified_within_60s), (1, 0));
+    assert_eq!(report.timeliness.get_backlog_delay(110_000), Delay::NEVER);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Interval;
 use crate::checker::{Delay, Report};
+use crate::station::Traffic;
 
 /// The `[expect]` table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,6 +30,8 @@ pub struct Expectations {
     pub max_taint_delay: Option<Interval>,
     /// The bytes of the stations' responses to sweeps, per reading.
     pub max_read_bytes_per_reading: Option<f64>,
+    /// The bytes between stations after the warm-up, per reading. Only the simulator checks it.
+    pub max_backhaul_bytes_per_reading: Option<f64>,
     /// The least number of point queries with a complete answer.
     pub min_point_queries: Option<u64>,
     /// The largest share of point queries that the driver skips, among the skipped and the answered.
@@ -91,6 +94,7 @@ impl Expectations {
             ("max_downlinks_per_reading", self.max_downlinks_per_reading, downlinks),
             ("max_radio_bytes_per_reading", self.max_radio_bytes_per_reading, radio_bytes),
             ("max_read_bytes_per_reading", self.max_read_bytes_per_reading, report.read_bytes_per_reading),
+            ("max_backhaul_bytes_per_reading", self.max_backhaul_bytes_per_reading, report.backhaul.as_ref().map_or(0.0, Traffic::get_bytes_per_reading)),
         ];
         let get_limit = |deadline: Option<Deadline>| deadline.map(|deadline| deadline.within);
         let ack_p99 = (healthy.acked > 0).then_some(report.ack_latency_with_healthy_relay.p99_ms);

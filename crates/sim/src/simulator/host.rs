@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::history::Rule;
 use crate::scenario::FaultKind;
-use crate::station::FaultyStation;
+use crate::station::{FaultyStation, Traffic};
 use crate::timeline::Transition;
 use crate::workload::RunContext;
 
@@ -61,6 +61,8 @@ pub struct Host {
     /// The peers whose packets did not fit in `inbox`.
     overflowed_peers: BTreeSet<StationId>,
     next_timeout_ms: u64,
+    /// What the station has sent from the end of the warm-up to that of the workload.
+    pub traffic: Traffic,
 }
 
 impl Host {
@@ -89,6 +91,7 @@ impl Host {
             inbox: VecDeque::new(),
             overflowed_peers: BTreeSet::new(),
             next_timeout_ms: start_ms,
+            traffic: Traffic::default(),
         };
         host.keys.restore_snapshot(keys);
         host
@@ -146,6 +149,12 @@ impl Host {
         let _span = tracing::error_span!("station", id = self.station.0).entered();
         if let Err(error) = self.run_process(now_ms, outputs) {
             self.handle_fatal_error(now_ms, &error);
+        }
+        let timeline = &self.context.timeline;
+        if let Some(traffic) = self.process.as_mut().map(FaultyStation::take_traffic)
+            && (timeline.warm_up_end_ms..timeline.end_ms).contains(&now_ms)
+        {
+            self.traffic.merge(traffic);
         }
         self.next_timeout_ms = match &self.process {
             _ if self.is_paused => u64::MAX,

@@ -28,6 +28,7 @@ use crate::recorder::Recorder;
 use crate::scenario::{FaultKind, Scenario};
 use crate::schedule::Schedule;
 use crate::settling::list_unsettled_conditions;
+use crate::station::Traffic;
 use crate::timeline::{Timeline, Transition};
 use crate::topology::Topology;
 use crate::workload::{CellReaders, Field, RunContext, issue_sensors};
@@ -96,7 +97,13 @@ pub fn simulate_scenario(scenario: &Scenario, writer: Option<HistoryWriter>) -> 
         world.step()?;
     }
     world.check_hosts()?;
-    world.context.recorder.finish()
+    let mut report = world.context.recorder.finish()?;
+    let (timeline, mut traffic) = (&world.context.timeline, Traffic::default());
+    (world.hosts.into_iter()).for_each(|host| traffic.merge(host.traffic));
+    traffic.reading_count =
+        (report.timeliness).count_samples(timeline.warm_up_end_ms, timeline.end_ms);
+    report.backhaul = Some(traffic);
+    Ok(report)
 }
 
 impl World {

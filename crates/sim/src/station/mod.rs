@@ -9,6 +9,7 @@ mod hostile_relay;
 mod hostile_seals;
 mod slow_disk;
 mod testimony;
+mod traffic;
 mod uplink;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -25,6 +26,7 @@ use crate::schedule::Schedule;
 use crate::timeline::Timeline;
 use adversary::{Adversary, Effect};
 use slow_disk::SlowDisk;
+pub use traffic::Traffic;
 use uplink::Uplink;
 
 /// The transport closes a connection after this long without an acknowledgement.
@@ -78,6 +80,11 @@ impl FaultyStation {
             cut_peers: BTreeMap::new(),
             outputs: VecDeque::new(),
         })
+    }
+
+    /// Returns what the station has sent since the last call.
+    pub fn take_traffic(&mut self) -> Traffic {
+        std::mem::take(&mut self.uplink.traffic)
     }
 
     fn process_input(&mut self, now: Now, input: Input<'_>) -> Result<(), FatalError> {

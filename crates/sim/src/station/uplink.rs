@@ -12,6 +12,7 @@ use pastnet_transport::{
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use super::traffic::{PACKETS, READERS, Traffic};
 use crate::scenario::Link;
 use crate::schedule::Schedule;
 
@@ -40,6 +41,7 @@ pub(super) struct Uplink {
     idle_at_us: u64,
     /// Each with its connection, and the generation of that.
     in_flight: Schedule<(u32, u32, Output)>,
+    pub traffic: Traffic,
 }
 
 #[derive(Default)]
@@ -116,6 +118,7 @@ impl Uplink {
             turns: VecDeque::new(),
             idle_at_us: 0,
             in_flight: Schedule::default(),
+            traffic: Traffic::default(),
         }
     }
 
@@ -230,7 +233,14 @@ impl Uplink {
             now_ms + round_trip_ms + RETRANSMISSION_DELAY_FACTOR * loss_count * path_ms / 2;
         let index = (connection.acknowledgements).partition_point(|entry| entry.0 <= due_ms);
         (connection.acknowledgements).insert(index, (due_ms, payload_bytes, round_trip_ms));
+        match id & READER_FLAG {
+            0 => (self.traffic).add_bytes(PACKETS, bit_count as usize / 8 - payload_bytes),
+            _ => self.traffic.add_bytes(READERS, bit_count as usize / 8),
+        }
         while let Some(output) = pop_output(id, &mut connection.receiver) {
+            if let Output::Peer { message, .. } = &output {
+                self.traffic.add_message(message);
+            }
             (self.in_flight).push(connection.arrival_ms, (id, connection.generation, output));
         }
     }
