@@ -32,6 +32,7 @@ mod save;
 mod seal;
 mod station;
 mod store;
+mod stretch;
 mod sync;
 #[cfg(test)]
 mod test_support;

@@ -14,6 +14,7 @@ pub use crate::endorsement::Endorsement;
 use crate::frame_list::{Receiver, expand_frames};
 pub use crate::ledger::{IndexRange, encode_compact_leaves};
 pub use crate::seal::SealMessage;
+pub use crate::stretch::StretchList;
 pub use crate::sync::{FetchedEvidence, SetKind, SyncBody, SyncMessage, encode_blocks};
 pub use crate::testimony::CompactTestimony;
 
@@ -108,6 +109,31 @@ pub enum PeerMessage<'a> {
     CustodyKeyRequest(Vec<SensorId>),
     /// The answer: the key of each sensor's [`pastnet_protocol::CustodyKey`] for the sender's slot.
     CustodyKeys(Vec<(SensorId, Key)>),
+    /// From a relay to every slot: a list of [`crate::stretch::CoverageQuery`]. Release 0.5.0 ignores it.
+    CoverageQueries {
+        cell: CellId,
+        token: u16,
+        #[serde(with = "serde_bytes")]
+        queries: &'a [u8],
+    },
+    /// The answer: a list of [`crate::stretch::Coverage`].
+    Coverage {
+        token: u16,
+        /// True if further stretches should wait.
+        is_busy: bool,
+        #[serde(with = "serde_bytes")]
+        coverages: &'a [u8],
+    },
+    /// From a relay to every slot, each with its own witnesses.
+    Stretches {
+        cell: CellId,
+        token: u16,
+        list: StretchList,
+    },
+    /// The answer, which only paces the relay.
+    StretchesTaken {
+        token: u16,
+    },
 }
 
 /// What an origin tells a relay about a broadcast frame.
@@ -283,9 +309,13 @@ impl<'a> PeerMessage<'a> {
                 Self::Registry(_) | Self::CustodyKeyRequest(_) | Self::CustodyKeys(_) => {
                     TrafficClass::Records
                 }
-                Self::Backlog { .. } | Self::Spooled { .. } | Self::Orphaned { .. } => {
-                    TrafficClass::Repair
-                }
+                Self::Backlog { .. }
+                | Self::Spooled { .. }
+                | Self::Orphaned { .. }
+                | Self::CoverageQueries { .. }
+                | Self::Coverage { .. }
+                | Self::StretchesTaken { .. } => TrafficClass::Repair,
+                Self::Stretches { .. } => TrafficClass::Bulk,
                 _ => TrafficClass::Save,
             };
         };

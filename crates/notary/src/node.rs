@@ -190,6 +190,8 @@ impl Node {
             }
             PeerMessage::Spooled { cell, .. }
             | PeerMessage::Orphaned { cell, .. }
+            | PeerMessage::CoverageQueries { cell, .. }
+            | PeerMessage::Stretches { cell, .. }
             | PeerMessage::Heard { cell, .. } => cell,
             PeerMessage::Cell { cell, ref message } => {
                 if let CellMessage::Heartbeat(heartbeat) = message
@@ -323,7 +325,7 @@ impl Node {
                 Some(notary) => notary.find_block_state(frame, now),
                 None => Some(BlockState::Missing),
             }
-        });
+        })?;
         let cells = Vec::from_iter(self.notaries.keys().copied());
         for &cell in &cells {
             self.run_notary(cell, Notary::handle_timeout)?;

@@ -34,6 +34,9 @@ pub struct Tuning {
     pub spool_disk_percent: u8,
     /// A further limit of the spool's size.
     pub max_spool_bytes: Option<u64>,
+    /// False sends a long spool through the origins, as whole frames. That takes several times the bytes,
+    /// and halts at the holes of a lost relay. Turn it off only to compare. See `journal/stretches.md`.
+    pub drains_in_stretches: bool,
 }
 
 impl Default for Tuning {
@@ -51,6 +54,7 @@ impl Default for Tuning {
             history_pause_ms: 0,
             spool_disk_percent: 50,
             max_spool_bytes: None,
+            drains_in_stretches: true,
         }
     }
 }

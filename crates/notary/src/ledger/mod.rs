@@ -39,6 +39,7 @@ pub(crate) use self::series::resolved::{
 };
 use self::series::runs::RunBudget;
 pub(crate) use self::series::runs::list_run_rows;
+pub(crate) use self::series::stretches::StretchOutcome;
 pub(crate) use self::series::testimony::SignerScope;
 pub(crate) use self::series::uncertified::{FORK_MARKER, encode_uncertified_leaves};
 use self::series::vouch::UnsignedVouches;
@@ -104,6 +105,8 @@ pub(crate) struct CellState {
     reputation: Reputation,
     run_budget: RunBudget,
     row_count: usize,
+    /// Those of them that are sealed and packed, as of the last pruning.
+    packed_edge_count: usize,
     /// Rows with a certificate and no seal.
     certified_count: usize,
     /// The further raised certificates that a seal may leave in memory.
@@ -141,6 +144,7 @@ impl Ledger {
             reputation: Reputation::default(),
             run_budget: RunBudget::default(),
             row_count: 0,
+            packed_edge_count: 0,
             certified_count: 0,
             raised_quota: 0,
             changed_series: Vec::new(),

@@ -112,6 +112,12 @@ impl Quotas {
         usage.open_vouches < RESERVED_PER_SENSOR.max(free_count)
     }
 
+    /// Returns true if the open vouches leave room for the stretches that are under way. The holes of a
+    /// backlog take at most three quarters.
+    pub fn has_stretch_capacity(&self) -> bool {
+        self.open_vouches < MAX_OPEN_VOUCHES / 8 * 7
+    }
+
     /// Like [`Self::has_vouch_capacity`], for the window with `rows`. Beyond the limit a notary still joins
     /// the vouches of others. Otherwise each slot could spend its quota on other readings, and no
     /// certificate would ever free it. A reading with `k + 1` signers uses no peer's [`MAX_PER_SIGNER`].

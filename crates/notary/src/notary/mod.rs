@@ -18,7 +18,7 @@ use crate::message::{CellMessage, Heartbeat, PeerMessage, SealMessage};
 use crate::packed::iterate_items;
 use crate::registry_store::RegistryStore;
 use crate::replacement::InheritedSecrets;
-use crate::save::{Origin, OriginIo, Route, Saver};
+use crate::save::{Origin, OriginIo, Route, Saver, StretchReceiver};
 use crate::seal::Sealer;
 use crate::station::Station;
 use crate::store::{Store, replay};
@@ -69,6 +69,7 @@ pub(crate) struct Notary {
     /// For fresh frames, and for backlogs.
     origins: [Origin; 2],
     saver: Saver,
+    stretches: StretchReceiver,
     testifier: Testifier,
     alarms: Alarms,
     attester: Attester,
@@ -117,6 +118,7 @@ impl Notary {
             diagnosis: Diagnosis::default(),
             origins: [0, 1].map(|parity| Origin::new((incarnation as u16) << 1 | parity)),
             saver: Saver::default(),
+            stretches: StretchReceiver::default(),
             testifier: Testifier::default(),
             alarms: Alarms::default(),
             attester: Attester::default(),
@@ -244,6 +246,18 @@ impl Notary {
                 let (origins, io) = &mut self.split_origins(context, peer);
                 origins[1].handle_spooled(io, token, &frames);
             }
+            PeerMessage::CoverageQueries { token, queries, .. } => {
+                let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
+                self.stretches.handle_queries(io, (peer, token), queries);
+            }
+            PeerMessage::Stretches { token, list, .. } => {
+                let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
+                if self.stretches.handle_stretches(io, (peer, token), &list) {
+                    // A valid witness proves a backlog as `k + 1` origins do.
+                    (self.testifier.backlog_ms).fill(Some(context.now.monotonic_ms));
+                    self.testifier.schedule_vouching(context.now.monotonic_ms);
+                }
+            }
             PeerMessage::Heard {
                 frames, link_tags, ..
             } => {
@@ -366,6 +380,7 @@ impl Notary {
             self.broadcast_heartbeat(context, true);
         }
         self.saver.run_maintenance();
+        self.stretches.run_maintenance();
         let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
         self.sync
             .run_maintenance(io, self.testifier.has_backlog(context))?;
@@ -415,6 +430,7 @@ impl Notary {
         if self.store.is_committed() {
             self.commit_ms = u64::MAX;
             self.saver.mark_committed();
+            self.stretches.release_answers(&mut self.actions);
             (self.testifier).release_testimony(self.membership.slot, &mut self.actions);
             if std::mem::take(&mut self.is_heartbeat_held) {
                 self.broadcast_heartbeat(context, false);

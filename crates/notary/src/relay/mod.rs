@@ -4,6 +4,7 @@
 
 mod admission;
 mod broadcast;
+mod bulk;
 mod custody_keys;
 mod pacing;
 mod receipts;
@@ -25,6 +26,7 @@ use smallvec::SmallVec;
 
 use self::admission::Admission;
 use self::broadcast::Broadcasts;
+use self::bulk::BulkDrain;
 use self::custody_keys::CustodyKeys;
 use self::pacing::{BacklogWindow, Charge};
 use self::receipts::Receipts;
@@ -115,6 +117,7 @@ pub(crate) struct Relay {
     /// For each cell, when the oldest frame since its last save was sent.
     waiting_since_ms: BTreeMap<CellId, u64>,
     spool: Spool,
+    bulk: BulkDrain,
     custody_keys: CustodyKeys,
     substitutes: Substitutes,
     /// By destination and receiver.
@@ -147,6 +150,7 @@ impl Relay {
                 station.config.tuning,
                 station.now.monotonic_ms,
             )?,
+            bulk: BulkDrain::new(first_token),
             custody_keys: CustodyKeys::open(station.data.clone()),
             substitutes: Substitutes::default(),
             windows: BTreeMap::new(),
@@ -168,12 +172,14 @@ impl Relay {
         let deferred_ms = self.deferred_replies.keys().next().map(|key| key.0);
         (self.commit_ms.min(self.drain_ms).min(self.forward_ms))
             .min(self.broadcasts.get_next_timeout())
+            .min(self.bulk.get_next_timeout())
             .min(deferred_ms.unwrap_or(u64::MAX))
     }
 
     /// Returns false if no frame awaits a reply from `origin`. A long list is not searched.
     pub fn may_await_reply(&self, origin: StationId) -> bool {
         self.pending.len() > MAX_SEARCHED_FRAMES
+            || self.bulk.get_next_timeout() < u64::MAX
             || (self.pending.iter().flatten()).any(|pending| pending.origin == origin)
     }
 
@@ -279,6 +285,9 @@ impl Relay {
             }
             PeerMessage::CustodyKeys(ref keys) => {
                 return self.custody_keys.handle_keys(io, origin, keys);
+            }
+            PeerMessage::Coverage { .. } | PeerMessage::StretchesTaken { .. } => {
+                return self.bulk.handle_answer(io, origin, message);
             }
             PeerMessage::Saved { token, .. }
             | PeerMessage::Downlink { token, .. }
@@ -500,21 +509,27 @@ impl Relay {
         true
     }
 
-    /// Sends each origin or its substitute one message with as many spooled frames as its window allows, if that is due.
+    /// Advances the bulk drain. Otherwise sends each origin or its substitute one message with as many
+    /// spooled frames as its window allows, if that is due.
     /// See [`Spool::take_frames`] for `find_state`.
     pub fn drain_spool(
         &mut self,
         io: &mut RelayIo<'_>,
         mut find_state: impl FnMut(&Frame<'_>) -> Option<BlockState>,
-    ) {
+    ) -> Result<()> {
         let now_ms = io.now.monotonic_ms;
-        if now_ms < self.drain_ms {
-            return;
+        if now_ms < self.drain_ms.min(self.bulk.get_next_timeout()) {
+            return Ok(());
         }
         self.drain_ms = u64::MAX;
         let now_s = (now_ms / 1000) as u32;
         let (mut destinations, mut has_more) = self.spool.list_destinations(now_s);
-        destinations.retain(|_| self.pending.len() < MAX_PENDING_FRAMES);
+        let due_cells = Vec::from_iter(destinations.iter().map(|(cell, _)| *cell));
+        self.bulk.advance(io, &mut self.spool, &due_cells)?;
+        destinations.retain(|(cell, _)| {
+            self.pending.len() < MAX_PENDING_FRAMES
+                && (!self.bulk.is_draining(*cell, now_ms) || self.spool.is_index_blocked(*cell))
+        });
         for destinations in destinations.chunk_by(|left, right| left.0 == right.0) {
             let get_quota = |&key: &Destination| {
                 let receiver = self
@@ -558,6 +573,7 @@ impl Relay {
         if has_more {
             self.drain_ms = now_ms + DRAIN_YIELD_MS;
         }
+        Ok(())
     }
 
     fn push_pending(

@@ -10,11 +10,13 @@ mod rekey;
 mod saver;
 mod spooled;
 mod streamed;
+mod stretches;
 #[cfg(test)]
 mod tests;
 
 pub use self::origin::{Origin, OriginIo, Route};
 pub use self::saver::Saver;
+pub use self::stretches::StretchReceiver;
 
 /// An attempt field of at least this value is a challenge, from whose ack the sensor takes an upper
 /// bound on the time. A lower one counts retransmissions.

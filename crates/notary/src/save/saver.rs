@@ -8,7 +8,7 @@ use pastnet_protocol::{
 };
 use pastnet_storage::Leaf;
 
-use super::backlog_gate::BacklogGate;
+use super::backlog_gate::{BacklogGate, HOLD_QUARTERS, REFUSAL_QUARTERS, has_spooled_capacity};
 use super::pacing::Pacing;
 use super::rekey::Rekeys;
 use super::streamed::StreamedBlocks;
@@ -124,6 +124,9 @@ impl Saver {
                 has_refused_spooled |= !self.store_orphaned_frame(store, &frame, origin, arrival);
                 continue;
             }
+            let frame = frame.filter(|it| {
+                !is_spooled || has_spooled_capacity(store.ledger(), it, REFUSAL_QUARTERS)
+            });
             let admission = frame.as_ref().map_or(Admission::Refused, |frame| {
                 self.admit_frame(store, frame, arrival)
             });
@@ -273,7 +276,9 @@ impl Saver {
     ) -> Option<BlockState> {
         let (ledger, sensor) = (store.ledger(), frame.sensor());
         self.backlog_gate.update_sensors(ledger, now.wall_ms);
-        if !self.backlog_gate.admits_frame(ledger, frame) {
+        if !(self.backlog_gate.admits_frame(ledger, frame)
+            && has_spooled_capacity(ledger, frame, HOLD_QUARTERS))
+        {
             return Some(BlockState::Halted);
         }
         let series = ledger.get_series(sensor);

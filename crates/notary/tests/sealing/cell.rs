@@ -86,6 +86,11 @@ impl TestCell {
             window_length: Some(1),
             ..SensorClass::default()
         };
+        Self::start_with_class(parameters, class)
+    }
+
+    pub fn start_with_class(parameters: Parameters, class: SensorClass) -> Self {
+        let sensor_count = class.count;
         let spec = DeploymentSpec {
             parameters,
             ..DeploymentSpec::generate_with_classes(STATION_COUNT, &[class])

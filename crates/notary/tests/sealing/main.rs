@@ -24,6 +24,7 @@ mod rekey;
 mod replacement;
 mod sessions;
 mod stale_disks;
+mod stretches;
 mod verdicts;
 
 use std::cell::RefCell;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use pastnet_notary::message::{CellMessage, PeerMessage};
+use pastnet_notary::message::{CellMessage, PeerMessage, SetKind};
 
 /// The kind of the packet headers and the retransmissions between stations.
 pub(super) const PACKETS: &str = "packets";
@@ -35,7 +35,10 @@ impl Traffic {
 
     /// Returns the bytes between stations for each reading, with packet headers.
     pub fn get_bytes_per_reading(&self) -> f64 {
-        let counts = self.byte_counts.iter().filter(|(kind, _)| **kind != READERS);
+        let counts = self
+            .byte_counts
+            .iter()
+            .filter(|(kind, _)| **kind != READERS);
         counts.map(|(_, count)| *count).sum::<u64>() as f64 / self.reading_count.max(1) as f64
     }
 }
@@ -61,6 +64,7 @@ fn get_kind(message: &[u8]) -> &'static str {
             CellMessage::Heartbeat(_) => "heartbeats",
             CellMessage::Testimony(_) => "testimony",
             CellMessage::Seal(_) => "seals",
+            CellMessage::Sync(message) if message.set == SetKind::Testimony => "fetched testimony",
             CellMessage::Sync(_) => "repair",
             _ => "other",
         },
@@ -71,6 +75,8 @@ fn get_kind(message: &[u8]) -> &'static str {
             | PeerMessage::Spooled { .. }
             | PeerMessage::Orphaned { .. },
         ) => "backlog frames",
+        Some(PeerMessage::Stretches { .. } | PeerMessage::StretchesTaken { .. }) => "stretches",
+        Some(PeerMessage::CoverageQueries { .. } | PeerMessage::Coverage { .. }) => "coverage",
         _ => "other",
     }
 }

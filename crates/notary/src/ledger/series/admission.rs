@@ -35,7 +35,18 @@ pub(super) enum Form {
     Carrier,
 }
 
+impl CellState {
+    /// Returns the rows that count against [`MAX_ROWS`].
+    pub(super) fn count_limited_rows(&self) -> usize {
+        self.row_count.saturating_sub(self.packed_edge_count)
+    }
+}
+
 impl Ledger {
+    pub(super) fn is_full(&self) -> bool {
+        self.state.count_limited_rows() >= MAX_ROWS
+    }
+
     /// Stores all of `blocks` or none, and leaves `blocks` empty. They ascend strictly and have one source,
     /// whose candidates for one index `max_per_index` bounds. With `None`, as in a replay, no limit applies.
     pub fn admit_blocks(
@@ -63,7 +74,7 @@ impl Ledger {
             if admission == Admission::Duplicate {
                 return admission;
             }
-            let is_cell_full = state.row_count >= MAX_ROWS
+            let is_cell_full = state.count_limited_rows() >= MAX_ROWS
                 && series.count_rows() >= RESERVED_ROWS.max(MAX_ROWS / series_count);
             let is_over_limit = is_cell_full
                 || series.closed_ranges().len() >= MAX_CLOSED_RANGES
@@ -87,6 +98,9 @@ impl Ledger {
         for range in ranges {
             self.update_series(sensor, |series, _| series.closed.insert(*range));
         }
+        self.update_series(sensor, |series, state| {
+            series.pack_sealed_edges(state.rules.quorum)
+        });
     }
 }
 
@@ -97,6 +111,7 @@ impl Series {
     fn find_gap(&mut self, blocks: &[Row]) -> Option<usize> {
         let (first_index, last_index) = (blocks.first()?.index, blocks.last()?.index);
         self.unpack_rows(self.get_first_covered_index(first_index), last_index);
+        self.unpack_sealed_edges(first_index, last_index);
         let row_offset = self.find_row_offset(first_index);
         (self.rows.get(row_offset))
             .is_none_or(|row| row.index > last_index)

@@ -17,6 +17,7 @@ mod refused;
 pub mod repair;
 pub mod resolved;
 pub mod runs;
+pub mod stretches;
 pub mod testimony;
 #[cfg(test)]
 mod tests;
@@ -176,7 +177,9 @@ impl Series {
 
     /// Returns true if `reading` is at a closed index, and only a segment may still hold it.
     pub fn is_pruned(&self, reading: ReadingRef<'_>) -> bool {
-        self.is_closed(reading.index) && self.find_reading(reading).is_err()
+        self.is_closed(reading.index)
+            && self.find_reading(reading).is_err()
+            && !self.has_packed_rows(reading.index, reading.index)
     }
 
     /// Returns true if `index` lies in a window that this notary has not been able to vouch for.

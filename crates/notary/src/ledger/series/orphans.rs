@@ -1,6 +1,7 @@
 //! Decides which spooled blocks an origin passes on: those that the ledger has the space for, and as a
 //! substitute some whose link tags it cannot check.
 
+use pastnet_evidence::SlotId;
 use pastnet_protocol::{ReadingRef, SensorId};
 
 use crate::backlog::BACKLOG_AGE_MS;
@@ -18,7 +19,7 @@ const MAX_COUNTED_SENSOR_VOUCHES: u32 = 2048;
 /// Three quarters of the limits of [`super::admission`].
 const MAX_BACKLOG_ROWS: usize = 1_500_000;
 const MAX_BACKLOG_CLOSED_RANGES: usize = 3072;
-/// A block fills a hole if the ledger has an index at most this far above it.
+/// The farthest that a block in a hole lies from the rows beside it.
 const MAX_HOLE_LENGTH: u32 = 64;
 
 /// What to do with a block whose link tag nobody can check.
@@ -31,7 +32,24 @@ pub enum OrphanAction {
     Discard,
 }
 
+impl Series {
+    pub(super) fn has_backlog_range_capacity(&self) -> bool {
+        self.closed_ranges().len() < MAX_BACKLOG_CLOSED_RANGES
+    }
+}
+
 impl Ledger {
+    /// Returns how many whole quarters of its quota for `sensor` the `origin` has used.
+    pub fn count_candidate_quarters(&self, sensor: SensorId, origin: SlotId) -> u32 {
+        (self.get_series(sensor)).map_or(0, |series| {
+            4 * series.usage.count_candidates(origin) / MAX_PER_SENSOR
+        })
+    }
+
+    pub(super) fn has_backlog_row_capacity(&self) -> bool {
+        self.state.count_limited_rows() < MAX_BACKLOG_ROWS
+    }
+
     /// Returns, in ascending order, the sensors whose backlogs must not advance because of their holes.
     ///
     /// The rows beside a hole stay in memory until a relay delivers the missing block, which may be days
@@ -51,7 +69,7 @@ impl Ledger {
             }
             counts
         };
-        let is_cell_full = self.row_count() >= MAX_BACKLOG_ROWS;
+        let is_cell_full = !self.has_backlog_row_capacity();
         let is_cell_used = is_cell_full || quotas.get_used_rows(rules.slot).count_quarters() >= 2;
         let counts = Vec::from_iter(self.series.iter().map(|series| {
             match is_cell_used || series.usage.count_candidates(rules.slot) >= MAX_PER_SENSOR / 2 {
@@ -73,21 +91,33 @@ impl Ledger {
             halts_all
                 || (halts_some && counts.vouches + counts.candidates > RESERVED_STRANDED_ROWS)
                 || counts.candidates >= MAX_PER_SENSOR / 2
-                || series.closed_ranges().len() >= MAX_BACKLOG_CLOSED_RANGES
+                || !series.has_backlog_range_capacity()
         };
         let halted = self.series.iter().zip(&counts).filter(is_halted);
         Vec::from_iter(halted.map(|(series, _)| series.sensor))
     }
 
-    /// Returns true if a block of `sensor` at `index` does not advance its backlog.
+    /// Returns true if a block of `sensor` at `index` belongs to a hole that has stranded rows already.
+    /// Stretches leave holes without any, and the blocks beside those would only add some.
     pub fn is_in_hole(&self, sensor: SensorId, index: u32) -> bool {
-        let last_index = index.saturating_add(MAX_HOLE_LENGTH);
-        // A seal leaves the first rows of each closed range in memory.
-        self.get_series(sensor).is_some_and(|series| {
-            !series.get_rows(index, last_index).is_empty()
-                || series.has_packed_rows(index, last_index)
-                || series.is_closed(index)
-        })
+        let (Some(series), quorum) = (self.get_series(sensor), self.rules().quorum) else {
+            return false;
+        };
+        let is_settled = |index: &u32| {
+            series.is_closed(*index)
+                || series.has_packed_rows(*index, *index)
+                || (series.get_index_rows(*index).iter()).any(|row| row.is_settled(quorum))
+        };
+        let is_stranded =
+            |index: u32| !series.get_index_rows(index).is_empty() && !is_settled(&index);
+        if is_settled(&index) {
+            return (series.get_first_covered_index(index)..index).any(is_stranded);
+        }
+        let mut higher = index..=index.saturating_add(MAX_HOLE_LENGTH);
+        let lower = (index.saturating_sub(MAX_HOLE_LENGTH)..index).rev();
+        (higher.clone().take_while(|it| !is_settled(it))).any(is_stranded)
+            || (higher.any(|it| is_settled(&it))
+                && lower.take_while(|it| !is_settled(it)).any(is_stranded))
     }
 
     /// Admits only a `reading` that fills a gap or follows a silent sensor's last one, so that a forger

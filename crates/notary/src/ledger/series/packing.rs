@@ -3,6 +3,9 @@
 //! A packed row keeps its reading, vouch and testimony, and loses its witnesses. Rows near an
 //! uncertified index are never packed, so vouching needs no packed row. Any change to an index
 //! unpacks it first, and readers work on an unpacked copy.
+//!
+//! The sealed rows beside a hole are packed too, because a lost relay leaves holes for months. A new
+//! row near them unpacks them.
 
 use std::borrow::Cow;
 
@@ -22,10 +25,11 @@ const PACKING_INTERVAL_AGES: u64 = 3;
 const MIN_CHUNK_ROWS: usize = 4;
 const MAX_CHUNK_ROWS: usize = 256;
 
-/// Certified rows with consecutive indices and one candidate per index.
+/// Certified or sealed rows with consecutive indices and one candidate per index.
 #[derive(Clone)]
 pub struct Chunk {
     pub range: ClosedRange,
+    is_sealed: bool,
     /// A packed list: a leaf of the readings with their certified times, then for each row its
     /// flags and testimony, or an empty item if they equal the previous row's.
     bytes: Box<[u8]>,
@@ -39,7 +43,7 @@ impl Chunk {
             let certified_s = row.get_certified_time(quorum).unwrap_or(0);
             leaf.push(row.reading(), certified_s);
             current.clear();
-            current.push(row.flags & (flag::VOUCHED | flag::INHERITED));
+            current.push(row.flags & (flag::VOUCHED | flag::INHERITED | flag::SEALED));
             push_varint(&mut current, row.attested.bits().into());
             push_varint(&mut current, row.trusted.bits().into());
             for [stated, bounded] in row.list_slot_times() {
@@ -62,6 +66,7 @@ impl Chunk {
         push_item(&mut bytes, leaf.as_bytes());
         Self {
             range: Row::get_span(rows),
+            is_sealed: rows[0].has(flag::SEALED),
             bytes: [bytes, details].concat().into(),
         }
     }
@@ -94,6 +99,10 @@ impl Chunk {
         Some(rows)
     }
 
+    fn count_rows(&self) -> usize {
+        (self.range.last_index - self.range.first_index) as usize + 1
+    }
+
     fn overlaps_indices(&self, first_index: u32, last_index: u32) -> bool {
         self.range.first_index <= last_index && first_index <= self.range.last_index
     }
@@ -111,8 +120,59 @@ impl Series {
 
     /// Returns the number of rows, packed or not.
     pub(super) fn count_rows(&self) -> usize {
-        let count = |chunk: &Chunk| (chunk.range.last_index - chunk.range.first_index) as usize + 1;
-        self.rows.len() + self.chunks.iter().map(count).sum::<usize>()
+        self.rows.len() + self.chunks.iter().map(Chunk::count_rows).sum::<usize>()
+    }
+
+    /// Returns the number of packed rows that are sealed.
+    pub(super) fn count_packed_edges(&self) -> usize {
+        let sealed = self.chunks.iter().filter(|chunk| chunk.is_sealed);
+        sealed.map(Chunk::count_rows).sum()
+    }
+
+    /// Packs the sealed rows that only wait for a hole to be filled. Those of the last closed range stay,
+    /// as do the rows near an unsealed one, and those whose witnesses a window may still need.
+    pub(super) fn pack_sealed_edges(&mut self, quorum: Quorum) {
+        let [_, .., last] = self.closed.as_slice() else {
+            return;
+        };
+        let reach = u32::from(self.layout.get_max_window_length());
+        let is_packable = |row: &Row| {
+            let near_rows = self.get_rows(
+                row.index.saturating_sub(reach),
+                row.index.saturating_add(reach),
+            );
+            row.index < last.first_index
+                && !row.has(flag::HAS_WITNESSES)
+                && (near_rows.iter())
+                    .all(|row| row.flags & (flag::SEALED | flag::USES_QUOTA) == flag::SEALED)
+                && self.get_index_rows(row.index).len() == 1
+        };
+        let mut selection = Vec::from_iter(self.rows.iter().map(is_packable)).into_iter();
+        let rows = Vec::from_iter((self.rows).extract_if(.., |_| selection.next() == Some(true)));
+        let Some(last_row) = rows.last() else {
+            return;
+        };
+        self.packed_end = self.packed_end.max(last_row.index + 1);
+        let runs = rows.chunk_by(|row, next| row.index + 1 == next.index);
+        (self.chunks).extend(runs.map(|rows| Chunk::pack(self.sensor, rows, quorum)));
+        (self.chunks).sort_unstable_by_key(|chunk| chunk.range.first_index);
+        self.last_index = self.rows.last().map(|row| row.index);
+        self.rows.shrink_to(2 * self.rows.len());
+    }
+
+    /// Unpacks the sealed rows that share a window with an index from `first_index` to `last_index`.
+    #[inline]
+    pub(super) fn unpack_sealed_edges(&mut self, first_index: u32, last_index: u32) {
+        let reach = u32::from(self.layout.get_max_window_length()) - 1;
+        let (first_index, last_index) = (
+            first_index.saturating_sub(reach),
+            last_index.saturating_add(reach),
+        );
+        if self.has_packed_rows(first_index, last_index) {
+            self.unpack_chunks(|chunk| {
+                chunk.is_sealed && chunk.overlaps_indices(first_index, last_index)
+            });
+        }
     }
 
     /// Moves the rows from `first_index` to `last_index`, and some around them, back into `rows`.
@@ -198,6 +258,7 @@ impl Series {
         for chunk in chunks {
             let row_offset = self.find_row_offset(chunk.range.first_index);
             let rows = chunk.unpack().expect("a packed chunk is never modified");
+            self.last_index = self.last_index.max(Some(chunk.range.last_index));
             self.rows.splice(row_offset..row_offset, rows);
         }
     }

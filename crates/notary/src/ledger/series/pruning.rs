@@ -40,6 +40,7 @@ impl Ledger {
 
     pub fn prune_sealed(&mut self) {
         (self.series.iter_mut()).for_each(|series| series.prune_sealed(&mut self.state));
+        self.state.packed_edge_count = self.series.iter().map(Series::count_packed_edges).sum();
         self.assert_totals();
     }
 
@@ -67,6 +68,7 @@ impl Ledger {
             let usage = SensorUsage::count_rows(rows, quorum);
             assert!(series.usage == usage, "usage of {sensor:?}");
             row_count += series.count_rows();
+            uncertified_count += series.count_packed_edges();
             uncertified_count += rows.iter().filter(|row| !row.is_certified(quorum)).count();
         }
         assert_eq!(row_count, self.row_count());
@@ -162,6 +164,7 @@ impl Series {
         if had_packed_rows {
             // Otherwise the unpacked rows of all sensors would be in memory at once.
             self.remove_rows(state, Self::is_prunable);
+            self.pack_sealed_edges(quorum);
             self.rows.shrink_to_fit();
             self.packing_due_ms = 0;
             self.pack_rows_if_due(&state.rules);
@@ -175,6 +178,7 @@ impl Series {
         self.remove_rows(state, |series, row| {
             series.is_prunable(row) || (series.is_conflict(row) && !row.needs_uncertified_seal())
         });
+        self.pack_sealed_edges(state.rules.quorum);
     }
 
     /// Treats each uncertified reading from before `expiry_ms` for which `k + 1` slots testified as

@@ -5,7 +5,7 @@ use std::ops::Range;
 use pastnet_protocol::count_skipped_samples;
 
 use super::witness::{Branch, Check, ValidWindow};
-use super::{OpenWindow, Series};
+use super::{OpenWindow, Series, group_by_index};
 use crate::backlog::BACKLOG_AGE_MS;
 use crate::ledger::row::{Row, flag};
 use crate::ledger::{CellState, Ledger, Rules};
@@ -93,15 +93,17 @@ impl Series {
         wall_ms: u64,
     ) -> bool {
         let (first_index, last_index) = (window.first_index, window.last_index);
-        let is_unambiguous = check.is_some();
+        let is_valid = check.as_ref().is_some_and(|check| check.is_valid);
         let mut outcome =
             self.vouch_with_any_secret(state, (first_index, last_index), check, wall_ms);
-        if is_unambiguous && outcome == VouchOutcome::Closed {
+        if is_valid && outcome == VouchOutcome::Closed {
             return false;
         }
-        if outcome == VouchOutcome::AwaitingBlocks
+        if outcome <= VouchOutcome::AwaitingBlocks
             && let Some(double) = self.layout.get_double_window(last_index)
-            && self.may_need_vouch(double, &state.rules)
+            && (self.is_open_double_window(double, &state.rules)
+                || (outcome == VouchOutcome::AwaitingBlocks
+                    && self.may_need_vouch(double, &state.rules)))
         {
             outcome = self.vouch_with_any_secret(state, double, None, wall_ms);
             closed_ranges.extend((outcome == VouchOutcome::Closed).then_some(double));
@@ -113,6 +115,18 @@ impl Series {
             self.detect_forks(state, window);
         }
         outcome != VouchOutcome::Closed
+    }
+
+    /// Returns true if a block has deferred this slot's witness of the first half, and a reading has no
+    /// vouch. A stretch can end anywhere in a double window.
+    fn is_open_double_window(&self, (first_index, last_index): (u32, u32), rules: &Rules) -> bool {
+        let middle_index = last_index.checked_sub(self.layout.window_length.into());
+        let mut middle_rows = middle_index
+            .into_iter()
+            .flat_map(|index| self.get_index_rows(index));
+        let is_open = |rows: &[Row]| !rows.iter().any(|row| row.has(flag::VOUCHED | flag::SEALED));
+        middle_rows.any(|row| self.read_witness(row, rules.slot) == Some(0))
+            && group_by_index(self.get_rows(first_index, last_index)).any(is_open)
     }
 
     /// Returns false if a vouch shows that the double window with the given indices needs no check.

@@ -44,6 +44,13 @@ pub type Destination = (CellId, SlotId);
 /// Frames as their entries, and as a packed list.
 type FrameList = (Vec<SpooledFrame>, Vec<u8>);
 
+/// A frame that is in flight, with its bytes.
+pub struct TakenFrame {
+    pub origin: SlotId,
+    pub entry: SpooledFrame,
+    pub bytes: Vec<u8>,
+}
+
 pub struct Spool {
     data: Arc<dyn FileSystem>,
     station: StationId,
@@ -253,6 +260,77 @@ impl Spool {
             }
         }
         (lists, true)
+    }
+
+    pub fn count_untried_frames(&self, cell: CellId) -> usize {
+        (self.queues.get(&cell)).map_or(0, CellQueue::count_untried_frames)
+    }
+
+    /// Returns true if the frames of `cell` that wait for their origins keep others out of the index.
+    pub fn is_index_blocked(&self, cell: CellId) -> bool {
+        self.queues.get(&cell).is_some_and(|queue| {
+            let tried_count = queue.count_indexed_frames() - queue.count_untried_frames();
+            queue.has_unloaded_frames() && 2 * tried_count >= self.shared.max_frame_count
+        })
+    }
+
+    /// Takes about `max_bytes` of the next sensor's untried frames, whatever their origins.
+    pub fn take_sensor_frames(&mut self, cell: CellId, max_bytes: usize) -> Vec<TakenFrame> {
+        let (queue, mut frames, mut byte_count) = (self.get_queue(cell), Vec::new(), 0);
+        for (origin, entry) in queue.list_next_sensor_frames() {
+            let bytes = queue.read_frame(entry);
+            byte_count += bytes.len();
+            queue.take_frame(origin, entry);
+            frames.push(TakenFrame {
+                origin,
+                entry,
+                bytes,
+            });
+            if byte_count >= max_bytes {
+                break;
+            }
+        }
+        frames
+    }
+
+    /// Leaves `frames` to their origins.
+    pub fn return_frames(&mut self, frames: Vec<TakenFrame>, now_ms: u64) {
+        for frame in frames {
+            self.requeue_frame(frame.origin, frame.entry, (now_ms / 1000) as u32 + 1);
+        }
+    }
+
+    /// Removes those of `frames` that `are_redundant`. Other relays' stretches will certify most of the
+    /// others, so in a long spool they move to its end, unless none was removed. The caller must then commit.
+    pub fn finish_frames(
+        &mut self,
+        frames: Vec<TakenFrame>,
+        are_redundant: &[bool],
+        now_ms: u64,
+    ) -> Result<()> {
+        let has_progress = are_redundant.contains(&true);
+        for (
+            TakenFrame {
+                origin,
+                entry,
+                bytes,
+            },
+            is_redundant,
+        ) in frames.into_iter().zip(are_redundant)
+        {
+            let may_move =
+                has_progress && self.get_queue(entry.sensor.cell()).has_unloaded_frames();
+            match Frame::parse(&bytes) {
+                Ok(frame) if !is_redundant && may_move => self.store_frame(&frame, 0, now_ms)?,
+                Ok(_) if !is_redundant => {
+                    self.requeue_frame(origin, entry, (now_ms / 1000) as u32 + CERTIFICATE_WAIT_S);
+                    continue;
+                }
+                _ => {}
+            }
+            self.remove_frame(entry);
+        }
+        Ok(())
     }
 
     fn get_queue(&mut self, cell: CellId) -> &mut CellQueue {

@@ -30,6 +30,9 @@ const ROTATION_INTERVAL_S: u32 = 2 * 3600;
 /// A frame is recognized as a repetition for one to two times this many frames.
 const MAX_REMEMBERED_FRAMES: usize = 1 << 17;
 
+/// A repetition follows its group by this many turns.
+const REPETITION_TURNS: u32 = 3;
+
 /// The hashes of the sensor and the first index of the recent frames of all cells.
 pub type RecentFrames = RecentMap<u64, (), MAX_REMEMBERED_FRAMES>;
 
@@ -47,6 +50,16 @@ pub struct SpooledFrame {
     sensor_rank: u32,
     pub location: Location,
     pub sensor: SensorId,
+}
+
+impl SpooledFrame {
+    /// Returns a key that follows every frame of this one's turn, and precedes those of the next.
+    fn get_turn_end(self) -> Self {
+        Self {
+            retry_s: u32::MAX,
+            ..self
+        }
+    }
 }
 
 /// The indexed frames for one origin that are not in flight.
@@ -77,6 +90,31 @@ impl OriginQueue {
             retry_s,
             ..entry
         });
+    }
+
+    /// Returns the first frame that has its first position.
+    fn find_untried_frame(&self) -> Option<SpooledFrame> {
+        let mut entry = *self.due.first().filter(|_| self.untried_count > 0)?;
+        while entry.retry_s != 0 {
+            entry = *self.due.range(entry.get_turn_end()..).next()?;
+        }
+        Some(entry)
+    }
+
+    /// Iterates over the untried frames of the sensor of `first` in `turn`.
+    fn list_sensor_frames(
+        &self,
+        first: SpooledFrame,
+        turn: u32,
+    ) -> impl Iterator<Item = SpooledFrame> {
+        let start = SpooledFrame { turn, ..first };
+        let is_near = move |entry: &&SpooledFrame| {
+            (entry.turn, entry.retry_s, entry.sensor_rank) == (turn, 0, first.sensor_rank)
+        };
+        (self.due.range(..start).rev().take_while(is_near))
+            .chain(self.due.range(start..).take_while(is_near))
+            .filter(move |entry| entry.sensor == first.sensor)
+            .copied()
     }
 
     fn iterate_frames(&self) -> impl Iterator<Item = &SpooledFrame> {
@@ -137,7 +175,7 @@ impl Index {
         }
         let entry = SpooledFrame {
             retry_s: 0,
-            turn: 2 * self.group + 3 * u32::from(is_repetition),
+            turn: 2 * self.group + REPETITION_TURNS * u32::from(is_repetition),
             sensor_rank: compute_hash((self.station, sensor)) as u32,
             location,
             sensor,
@@ -210,7 +248,38 @@ impl CellQueue {
         self.index.frame_count as u64 + self.unloaded_counts.iter().sum::<u64>()
     }
 
-    #[cfg(test)]
+    /// Counts the indexed frames that have their first position.
+    pub fn count_untried_frames(&self) -> usize {
+        self.index
+            .queues
+            .iter()
+            .map(|queue| queue.untried_count)
+            .sum()
+    }
+
+    /// Returns true if frames that are not indexed follow the indexed ones.
+    pub fn has_unloaded_frames(&self) -> bool {
+        self.unloaded.is_some()
+    }
+
+    /// Lists the untried frames of the next sensor in its group and their repetitions, in the log's order.
+    pub fn list_next_sensor_frames(&self) -> Vec<(SlotId, SpooledFrame)> {
+        let queues = (0..MAX_SLOTS as u8).map(SlotId).zip(&self.index.queues);
+        let first = (queues
+            .clone()
+            .filter_map(|(_, queue)| queue.find_untried_frame()))
+        .min();
+        let mut frames = Vec::new();
+        for ((origin, queue), first) in queues.filter_map(|queue| Some((queue, first?))) {
+            let turns = [first.turn, first.turn + REPETITION_TURNS].into_iter();
+            let turns = turns.take(if first.turn.is_multiple_of(2) { 2 } else { 1 });
+            let entries = turns.flat_map(|turn| queue.list_sensor_frames(first, turn));
+            frames.extend(entries.map(|entry| (origin, entry)));
+        }
+        frames.sort_unstable_by_key(|(_, entry)| entry.location);
+        frames
+    }
+
     pub fn count_indexed_frames(&self) -> usize {
         self.index.frame_count
     }

@@ -1,0 +1,199 @@
+//! Vouches for a stretch of a backlog, and tells its relay which readings have certificates.
+//!
+//! A stretch is checked on arrival, and its witness is not kept: the relay keeps the frames until `q` slots
+//! hold the certificates. Readings beside a hole get no row, so a hole that stays open uses no quota.
+
+use std::ops::Range;
+
+use pastnet_evidence::is_valid_reading;
+use pastnet_protocol::{KEY_PERIOD_MS, ReadingRef, SensorId, WitnessCursor};
+
+use super::Series;
+use super::witness::ValidWindow;
+use crate::ledger::row::{Row, Source, flag};
+use crate::ledger::{Arrival, CellState, Ledger};
+use crate::stretch::{IndexRuns, Stretch};
+
+/// The steps of one chain from one reading to the next, whatever their distance.
+const MAX_SEEK_STEPS: u64 = 1024;
+/// The chain steps of one stretch, about 20 ms of hashing.
+const MAX_STRETCH_STEPS: u64 = 1 << 18;
+/// A ledger with this many certified rows awaits a seal before it asks for further stretches.
+const BUSY_CERTIFIED_ROWS: usize = 450_000;
+
+/// What a stretch has changed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum StretchOutcome {
+    /// It has no reading that this slot can vouch for now.
+    Skipped,
+    Vouched,
+    /// Its check took this many chain steps, and led to no vouch.
+    Failed(u64),
+}
+
+impl Ledger {
+    /// Returns true if relays should hold further stretches back. Those under way are still taken.
+    pub fn is_busy_with_backlog(&self) -> bool {
+        self.certified_count() >= BUSY_CERTIFIED_ROWS
+            || !self.has_backlog_row_capacity()
+            || !self.state.quotas.has_stretch_capacity()
+    }
+
+    /// Checks `stretch`, and vouches for its certifiable readings. The notary must be ready. `cursor`
+    /// saves the seek between two stretches of one sensor.
+    pub fn vouch_stretch(
+        &mut self,
+        stretch: &Stretch<'_>,
+        cursor: &mut Option<(SensorId, WitnessCursor)>,
+        (arrival, wall_ms): (Arrival, u64),
+    ) -> StretchOutcome {
+        let (is_full, state) = (self.is_full(), &mut self.state);
+        let series = self.series.get_mut(stretch.sensor_number as usize);
+        let Some(series) =
+            series.filter(|series| series.admits_stretch(state, stretch) && !is_full)
+        else {
+            return StretchOutcome::Skipped;
+        };
+        let witnessed = &stretch.readings[stretch.witnessed.clone()];
+        let count_steps = |pair: &[ReadingRef<'_>]| {
+            let distance_ms = pair[1].timestamp_ms.abs_diff(pair[0].timestamp_ms);
+            2 + (distance_ms / KEY_PERIOD_MS).min(MAX_SEEK_STEPS)
+        };
+        let step_count = MAX_SEEK_STEPS + witnessed.windows(2).map(count_steps).sum::<u64>();
+        let is_valid = step_count <= MAX_STRETCH_STEPS
+            && stretch.readings.iter().copied().all(is_valid_reading)
+            && (stretch.readings).is_sorted_by_key(|reading| reading.timestamp_ms)
+            && series.check_stretch(state, witnessed, stretch.witness, cursor);
+        let vouched_count = state.counters.vouched_readings;
+        if is_valid {
+            state.arrival = arrival;
+            series.insert_open_readings(state, &stretch.readings[stretch.certifiable.clone()]);
+            series.vouch_open_readings(state, get_vouchable(stretch), wall_ms);
+        }
+        match state.counters.vouched_readings > vouched_count {
+            true => StretchOutcome::Vouched,
+            false => StretchOutcome::Failed(step_count.min(MAX_STRETCH_STEPS)),
+        }
+    }
+}
+
+/// Returns the readings of `stretch` that are both certifiable and witnessed.
+fn get_vouchable<'a, 'b>(stretch: &'a Stretch<'b>) -> &'a [ReadingRef<'b>] {
+    let (certifiable, witnessed) = (&stretch.certifiable, &stretch.witnessed);
+    let offsets = certifiable.start.max(witnessed.start)..certifiable.end.min(witnessed.end);
+    stretch.readings.get(offsets).unwrap_or_default()
+}
+
+impl Series {
+    /// Returns the certified or closed ones of `indices`.
+    pub fn list_settled_indices(&self, indices: Range<u32>, quorum_size: usize) -> IndexRuns {
+        let chunks = self.chunks.iter().map(|chunk| &chunk.range);
+        let spans = (self.closed_ranges().iter().chain(chunks))
+            .map(|range| range.first_index..range.last_index.saturating_add(1));
+        let rows = self.get_rows(indices.start, indices.end).iter();
+        let certified = (rows.filter(|row| row.attested.len() >= quorum_size))
+            .map(|row| row.index..row.index.saturating_add(1));
+        let clip = |range: Range<u32>| range.start.max(indices.start)..range.end.min(indices.end);
+        let mut ranges = Vec::from_iter(spans.chain(certified).map(clip));
+        ranges.retain(|range| !range.is_empty());
+        ranges.sort_unstable_by_key(|range| range.start);
+        IndexRuns::from_ranges(ranges)
+    }
+
+    fn is_decided(&self, index: u32) -> bool {
+        self.is_closed(index) || self.has_packed_rows(index, index)
+    }
+
+    fn admits_stretch(&self, state: &CellState, stretch: &Stretch<'_>) -> bool {
+        let needs_vouch = |reading: &ReadingRef<'_>| {
+            let mut rows = self.get_index_rows(reading.index).iter();
+            !self.is_decided(reading.index) && !rows.any(|row| row.has(flag::VOUCHED))
+        };
+        self.is_defined
+            && self.has_backlog_range_capacity()
+            && state.quotas.has_vouch_capacity(&self.usage)
+            && (state.quotas).has_capacity(Source::Testimony(state.rules.slot), &self.usage)
+            && get_vouchable(stretch).iter().any(needs_vouch)
+    }
+
+    /// Returns true if the tags of `readings`, which are at least one, XOR to `witness`.
+    fn check_stretch(
+        &mut self,
+        state: &CellState,
+        readings: &[ReadingRef<'_>],
+        witness: u128,
+        cursor: &mut Option<(SensorId, WitnessCursor)>,
+    ) -> bool {
+        let (sensor, first) = (self.sensor, &readings[0]);
+        cursor.take_if(|(other, cursor)| *other != sensor || !cursor.can_reach(first));
+        let (_, cursor) = cursor.get_or_insert_with(|| {
+            (
+                sensor,
+                self.cursors.find_nearest(first, &state.secret, sensor),
+            )
+        });
+        let sum = readings.iter().try_fold(0, |sum, reading| {
+            Some(sum ^ cursor.compute_tag(state.rules.slot.0, sensor, reading)?)
+        });
+        let is_valid = sum.map(|sum| self.layout.truncate_tag(sum)) == Some(witness);
+        self.guesses.record_search(1, is_valid);
+        is_valid
+    }
+
+    /// Gives a row to each of `readings` whose index has none. Until a vouch or the testimony of `k + 1`
+    /// slots, such a row is neither listed nor passed on, because the witness may not cover it.
+    fn insert_open_readings(&mut self, state: &mut CellState, readings: &[ReadingRef<'_>]) {
+        let source = Source::Testimony(state.rules.slot);
+        self.unpack_sealed_edges(readings[0].index, readings[readings.len() - 1].index);
+        let missing = Vec::from_iter(readings.iter().filter(|reading| {
+            !self.is_decided(reading.index) && self.get_index_rows(reading.index).is_empty()
+        }));
+        for run in missing.chunk_by(|left, right| left.index + 1 == right.index) {
+            let stored_s = state.arrival.stored_s;
+            let mut rows =
+                Vec::from_iter(run.iter().map(|it| Row::new(**it, None, source, stored_s)));
+            (rows.iter_mut()).for_each(|row| state.quotas.acquire(row, &mut self.usage));
+            state.counters.stored_blocks += rows.len() as u64;
+            self.insert_rows(state, self.find_row_offset(run[0].index), &mut rows);
+        }
+    }
+
+    /// Vouches for the authenticated `readings`. One that another reading precedes at its index is left
+    /// to the relay's frames, which can prove a fork.
+    fn vouch_open_readings(
+        &mut self,
+        state: &mut CellState,
+        readings: &[ReadingRef<'_>],
+        wall_ms: u64,
+    ) {
+        let (mut row_offsets, mut hint) = (Vec::with_capacity(readings.len()), usize::MAX);
+        for reading in readings.iter().filter(|it| !self.is_decided(it.index)) {
+            let Ok(row_offset) = self.find_reading_near(*reading, hint) else {
+                continue;
+            };
+            hint = row_offset + 1;
+            let mut rows = self.get_index_rows(reading.index).iter();
+            if !self.rows[row_offset].has(flag::VOUCHED)
+                && !rows.any(|row| state.rules.is_binding(row) && row.reading() != *reading)
+            {
+                row_offsets.push((reading.index, row_offset));
+            }
+        }
+        for run in row_offsets.chunk_by(|left, right| left.0 + 1 == right.0) {
+            let ((first_index, _), (last_index, last_offset)) = (run[0], run[run.len() - 1]);
+            let row_offsets = Vec::from_iter(run.iter().map(|(_, row_offset)| *row_offset));
+            if !self.is_consistent(&row_offsets, &state.rules) {
+                continue;
+            }
+            // The rows may be older than the witness, whose arrival is their receive time.
+            self.rows[last_offset].stored_s = state.arrival.stored_s;
+            let vouched_count = state.counters.vouched_readings + run.len() as u64;
+            let window = ValidWindow::new(row_offsets.into(), last_offset);
+            self.vouch_readings(state, &window, wall_ms);
+            if state.counters.vouched_readings == vouched_count {
+                (self.open_windows)
+                    .retain(|open| open.first_index < first_index || open.last_index > last_index);
+            }
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! A slot's side of a bulk drain: takes stretches, and answers which readings have certificates.
+
+use std::collections::{BTreeMap, HashMap};
+
+use pastnet_evidence::is_certified;
+use pastnet_evidence::read::SensorRange;
+use pastnet_protocol::{ReadingRef, StationId};
+
+use crate::context::{Actions, SlotIo};
+use crate::ledger::{Series, StretchOutcome};
+use crate::message::PeerMessage;
+use crate::store::Store;
+use crate::stretch::{
+    Coverage, CoverageQuery, MAX_STRETCH_READINGS, MIN_STRETCH_WITNESS_BYTES, StretchList,
+    contains_index, decode_list, encode_list, hash_readings,
+};
+
+/// The work per second and relay that leads to no vouch. A unit is a chain step, or about the same time.
+const MAX_WORK_PER_SECOND: u64 = 1 << 20;
+/// The work of one message, of one query, and of one reading in either.
+const MESSAGE_WORK: u64 = 4096;
+const QUERY_WORK: u64 = 256;
+const READING_WORK: u64 = 2;
+/// The decoded segment bytes of one query, and those that count as one unit of work.
+const LOOKUP_BUDGET_BYTES: usize = 4 << 20;
+const LOOKUP_BYTES_PER_WORK: usize = 16;
+/// How long an answer waits for others to share its commit.
+const COMMIT_DELAY_MS: u64 = 250;
+
+#[derive(Default)]
+pub struct StretchReceiver {
+    /// The work of each relay in the present second.
+    work: HashMap<StationId, u64>,
+    /// Encoded answers that wait for the commit.
+    held: Vec<(StationId, Vec<u8>)>,
+}
+
+impl StretchReceiver {
+    /// Runs once a second. A relay's excess counts against the following seconds.
+    pub fn run_maintenance(&mut self) {
+        self.work.retain(|_, work| {
+            *work = work.saturating_sub(MAX_WORK_PER_SECOND);
+            *work > 0
+        });
+    }
+
+    /// Vouches for the valid ones of the stretches in `list`. Returns true if that added a vouch.
+    pub fn handle_stretches(
+        &mut self,
+        io: &mut SlotIo<'_>,
+        (relay, token): (StationId, u16),
+        list: &StretchList,
+    ) -> bool {
+        let (context, work) = (io.context, self.work.entry(relay).or_default());
+        (io.actions).send_to_station(relay, &PeerMessage::StretchesTaken { token });
+        let witness_length = context.parameters().witness_length;
+        // Queries stop at half of this, so a relay's own queries cannot void its stretches.
+        let max_work = 2 * MAX_WORK_PER_SECOND;
+        if !context.is_ready() || witness_length < MIN_STRETCH_WITNESS_BYTES || *work >= max_work {
+            return false;
+        }
+        let (mut payloads, mut cursor, mut has_vouched) = (Vec::new(), None, false);
+        let stretches = list.decode(witness_length, &mut payloads);
+        *work += MESSAGE_WORK
+            + stretches
+                .as_ref()
+                .map_or(MAX_STRETCH_READINGS as u64, |_| 0);
+        let time = (context.get_arrival(), context.now.wall_ms);
+        for stretch in stretches.iter().flatten() {
+            match (io.store.ledger_mut()).vouch_stretch(stretch, &mut cursor, time) {
+                StretchOutcome::Vouched => has_vouched = true,
+                StretchOutcome::Skipped => *work += READING_WORK * stretch.readings.len() as u64,
+                StretchOutcome::Failed(step_count) => *work += step_count,
+            }
+            if *work >= max_work {
+                break;
+            }
+        }
+        has_vouched
+    }
+
+    /// Answers the encoded `queries` after the next commit. The relay repeats those that get no answer.
+    pub fn handle_queries(
+        &mut self,
+        io: &mut SlotIo<'_>,
+        (relay, token): (StationId, u16),
+        queries: &[u8],
+    ) {
+        let work = self.work.entry(relay).or_default();
+        if !io.context.is_ready() || *work >= MAX_WORK_PER_SECOND {
+            return;
+        }
+        *work += MESSAGE_WORK;
+        let mut coverages = Vec::new();
+        for query in decode_list::<CoverageQuery>(queries).unwrap_or_default() {
+            if *work >= 2 * MAX_WORK_PER_SECOND {
+                break;
+            }
+            *work += QUERY_WORK;
+            let series = (io.store.ledger().list_series()).get(query.sensor_number as usize);
+            let series = series.filter(|series| series.is_defined());
+            coverages.push(series.map_or_else(Coverage::default, |series| {
+                compute_coverage(io.store, series, &query, work)
+            }));
+        }
+        let message = PeerMessage::Coverage {
+            token,
+            is_busy: io.store.ledger().is_busy_with_backlog(),
+            coverages: &encode_list(&coverages),
+        };
+        self.held.push((relay, message.encode()));
+        io.actions.schedule_commit(COMMIT_DELAY_MS);
+    }
+
+    /// Sends the answers. The log must be committed.
+    pub fn release_answers(&mut self, actions: &mut Actions) {
+        actions.messages.append(&mut self.held);
+    }
+}
+
+fn compute_coverage(
+    store: &Store,
+    series: &Series,
+    query: &CoverageQuery,
+    work: &mut u64,
+) -> Coverage {
+    let (layout, quorum) = (series.layout(), store.ledger().rules().quorum);
+    let mut coverage = Coverage {
+        window_length: layout.window_length,
+        digest: hash_readings([]),
+        ..Coverage::default()
+    };
+    let held = query.held.to_ranges();
+    let (Some(first), Some(last)) = (held.first(), held.last()) else {
+        return coverage;
+    };
+    let first_index = (first.start).saturating_sub(u32::from(layout.get_max_window_length()) - 1);
+    coverage.settled = series.list_settled_indices(first_index..last.end, quorum.size());
+    let view = series.view_indices(first.start, last.end);
+    let rows = view.get_rows(first.start, last.end);
+    let has_closed_index = series.closed_ranges().iter().any(|closed| {
+        let next = held.get(held.partition_point(|range| range.end <= closed.first_index));
+        next.is_some_and(|range| range.start <= closed.last_index)
+    });
+    let range = SensorRange {
+        sensor: series.sensor(),
+        from_ms: query.first_ms,
+        to_ms: (query.first_ms).saturating_add(query.span_ms.saturating_add(1)),
+    };
+    // After a failure the digest differs, and the relay sends its frames.
+    let lookup = has_closed_index.then(|| {
+        store
+            .segments()
+            .find_leaves_cached(range, LOOKUP_BUDGET_BYTES)
+    });
+    let (page, cost_bytes) = lookup.and_then(Result::ok).unwrap_or_default();
+    *work += (cost_bytes / LOOKUP_BYTES_PER_WORK) as u64 + READING_WORK * rows.len() as u64;
+    let sealed = (page.sealed.iter().flat_map(|leaf| leaf.list_entries()))
+        .filter(|(reading, received_s)| {
+            is_certified(*received_s) && series.is_closed(reading.index)
+        })
+        .map(|(reading, _)| reading);
+    let certified = (rows.iter().filter(|row| row.is_settled(quorum))).map(|row| row.reading());
+    let readings: BTreeMap<u32, ReadingRef<'_>> = (sealed.chain(certified))
+        .filter(|reading| contains_index(&held, reading.index))
+        .map(|reading| (reading.index, reading))
+        .collect();
+    coverage.digest = hash_readings(readings.into_values());
+    coverage
+}
