@@ -25,6 +25,7 @@ const STATION_METRICS: &[Metric<StationReport>] = &[
     ("pastnet_key_period", "Unix hour of the signing key.", |report| convert_count(report.status.key_period)),
     ("pastnet_disk_available_bytes", "Free space for the data directory.", |report| convert_count(report.status.disk_available_bytes?)),
     ("pastnet_fsyncs_total", "File and directory synchronizations.", |report| convert_count(report.process.fsyncs)),
+    ("pastnet_fsync_seconds_total", "Time in synchronizations.", |report| Some(report.process.fsync_seconds)),
     ("pastnet_loop_iterations_total", "Event loop iterations.", |report| convert_count(report.loop_iterations)),
     ("pastnet_radio_received_datagrams_total", "Datagrams received.", |report| convert_count(report.radio.received_datagrams)),
     ("pastnet_radio_received_bytes_total", "Datagram payload received.", |report| convert_count(report.radio.received_bytes)),

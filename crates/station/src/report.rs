@@ -50,6 +50,8 @@ pub struct ProcessUsage {
     pub open_descriptors: u64,
     /// Synchronizations of files and directories.
     pub fsyncs: u64,
+    /// The time that they took.
+    pub fsync_seconds: f64,
 }
 
 impl ProcessUsage {
@@ -61,6 +63,7 @@ impl ProcessUsage {
             peak_resident_bytes: read_memory_bytes("VmHWM:"),
             open_descriptors: std::fs::read_dir("/proc/self/fd").map_or(0, Iterator::count) as u64,
             fsyncs: pastnet_storage::get_os_sync_count(),
+            fsync_seconds: pastnet_storage::get_os_sync_time().as_secs_f64(),
         }
     }
 }

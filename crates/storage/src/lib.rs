@@ -13,6 +13,7 @@ mod store;
 
 pub use file_system::{
     File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFileSystem, PowerLoss, get_os_sync_count,
+    get_os_sync_time,
 };
 pub use log::{Location, Log, RECORD_HEADER_BYTES, Recovery};
 pub use segment::{

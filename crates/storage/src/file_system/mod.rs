@@ -6,7 +6,7 @@ mod os;
 use std::io;
 
 pub use memory::{MemoryFileSystem, MemorySnapshot, PowerLoss};
-pub use os::{OsFileSystem, get_os_sync_count};
+pub use os::{OsFileSystem, get_os_sync_count, get_os_sync_time};
 
 /// Suffix of the file that [`FileSystem::replace_file`] writes before it renames it.
 const TEMPORARY_SUFFIX: &str = ".tmp";

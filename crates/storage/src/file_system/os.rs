@@ -5,14 +5,29 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use super::{File, FileSystem};
 
 static SYNC_COUNT: AtomicU64 = AtomicU64::new(0);
+static SYNC_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
 
 /// Returns the number of file and directory syncs of every [`OsFileSystem`] in this process.
 pub fn get_os_sync_count() -> u64 {
     SYNC_COUNT.load(Ordering::Relaxed)
+}
+
+/// Returns the time that the syncs of [`get_os_sync_count`] have taken.
+pub fn get_os_sync_time() -> Duration {
+    Duration::from_nanos(SYNC_NANOSECONDS.load(Ordering::Relaxed))
+}
+
+fn measure_sync(sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let started_at = Instant::now();
+    let result = sync();
+    SYNC_COUNT.fetch_add(1, Ordering::Relaxed);
+    SYNC_NANOSECONDS.fetch_add(started_at.elapsed().as_nanos() as u64, Ordering::Relaxed);
+    result
 }
 
 /// A directory on disk. Errors name the affected path.
@@ -34,8 +49,7 @@ fn add_context<T>(result: io::Result<T>, operation: &str, path: &Path) -> io::Re
 }
 
 fn sync_directory_path(path: &Path) -> io::Result<()> {
-    SYNC_COUNT.fetch_add(1, Ordering::Relaxed);
-    let result = fs::File::open(path).and_then(|directory| directory.sync_all());
+    let result = measure_sync(|| fs::File::open(path)?.sync_all());
     add_context(result, "sync directory", path)
 }
 
@@ -159,8 +173,7 @@ impl File for OsFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        SYNC_COUNT.fetch_add(1, Ordering::Relaxed);
-        add_context(self.file.sync_data(), "sync", &self.path)
+        add_context(measure_sync(|| self.file.sync_data()), "sync", &self.path)
     }
 }
 
