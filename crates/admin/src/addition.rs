@@ -2,27 +2,50 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
+use pastnet_client::list_site_cells;
 use pastnet_deployment::{
     Change, ChangeBuilder, Inventory, PlanReport, QueuedRow, RadioPlan, StationAddresses,
     create_placement_rng,
 };
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{AddressChange, Device, RecordBody, Registry};
-use pastnet_protocol::{SensorId, StationId};
+use pastnet_protocol::{CellId, SensorId, StationId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
-use crate::Session;
+use crate::{Session, Update};
 
 /// Stations and sensors to add to a deployment.
 pub struct Addition {
     pub inventory: Inventory,
     /// How many cells the new stations form; by default as many as the reliable ones fill.
     pub cell_count: Option<usize>,
+    /// The cells without a quorum, which get none of the sensors.
+    pub unreachable_cells: Vec<CellId>,
 }
 
 impl Session {
+    /// Fails if `addition` or `update` concerns one of the unreachable cells. A station concerns every cell.
+    pub fn require_reachable_cells(&self, addition: &Addition, update: &Update) -> Result<()> {
+        let (registry, unreachable) = (self.get_registry(), &addition.unreachable_cells);
+        let Some(first_cell) = unreachable.first() else {
+            return Ok(());
+        };
+        ensure!(
+            addition.inventory.stations.is_empty() && !update.changes_stations(),
+            "cell {first_cell} has no quorum, and every cell must store a station's definition"
+        );
+        let new_sites = addition.inventory.sensors.iter().map(|it| it.site.clone());
+        for site in new_sites.chain(update.list_sites(&registry)) {
+            let cells = list_site_cells(&registry, &[&site]).unwrap_or_default();
+            if let Some(cell) = cells.iter().find(|cell| unreachable.contains(cell)) {
+                bail!("site {site:?} has a device or a record in cell {cell}, which has no quorum");
+            }
+        }
+        Ok(())
+    }
+
     /// Commits `addition` unless `is_dry_run`, and returns the resulting plan. Stations need the
     /// root and authority keys; sensors need the operator key.
     ///
@@ -54,6 +77,7 @@ impl Session {
         let mut planned = None;
         if !rows.is_empty() || !sensors.is_empty() {
             let mut builder = self.start_row_change(change.registry.clone())?;
+            builder.close_cells(&addition.unreachable_cells);
             builder.add_rows(&rows)?;
             builder.add_sensors(&sensors)?;
             planned = Some(builder.finish());
@@ -102,7 +126,7 @@ impl Session {
         // `new_name` and the site's other devices can be in any cell.
         self.try_refresh_all_cells();
         let [sensor] = self.find_sensors(&[name.to_owned()])?[..] else {
-            anyhow::bail!(
+            bail!(
                 "several sensors have the id {name:?}; `pastnet retire` it, and `pastnet add` the new device"
             );
         };
@@ -191,7 +215,7 @@ pub(crate) fn require_free_metrics_port(registry: &Registry, id: StationId) -> R
         return Ok(());
     };
     let suffix = format!(":{}", station.metrics_address.port());
-    anyhow::ensure!(
+    ensure!(
         !(registry.list_backhaul_fallbacks(station).iter()).any(|it| it.ends_with(&suffix)),
         "the metrics address {} of station {:?} has an earlier backhaul port, on which the station \
          still listens; give it another one with --metrics-address, or in the table",
@@ -211,7 +235,7 @@ pub(crate) fn require_distinct_addresses(builder: &ChangeBuilder) -> Result<()> 
     {
         for address in &station.backhaul_addresses {
             if let Some(other_name) = names.insert(address, &station.name) {
-                anyhow::bail!(
+                bail!(
                     "stations {other_name:?} and {:?} both have the host {address}",
                     station.name
                 );

@@ -77,6 +77,27 @@ impl Update {
         })
     }
 
+    pub(crate) fn changes_stations(&self) -> bool {
+        !self.stations.is_empty() || !self.address_changes.is_empty()
+    }
+
+    /// Returns the sites at which the amended sensors have been, and those to which they move.
+    pub(crate) fn list_sites(&self, registry: &Registry) -> Vec<String> {
+        let mut sites = Vec::new();
+        for (id, values) in self.amendments.iter().flat_map(|(_, sensors)| sensors) {
+            sites.extend(
+                registry
+                    .list_sensor_versions(*id)
+                    .map(|(_, it)| it.site.clone()),
+            );
+            sites.extend(values.iter().filter_map(|value| match value {
+                FieldValue::Site(site) => Some(site.clone()),
+                _ => None,
+            }));
+        }
+        sites
+    }
+
     /// Calls [`SiteAmendment::plan`] for the amendments.
     pub fn plan_series(&self, registry: &Registry, keeps_records: bool) -> Result<SiteAmendment> {
         SiteAmendment::plan(

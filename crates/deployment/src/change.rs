@@ -67,6 +67,8 @@ pub struct ChangeBuilder {
     /// How far `now_ms` may be from the stations' time, beyond the clock tolerance.
     pub(crate) clock_error_ms: u64,
     pub(crate) key: RecordKey,
+    /// The cells to which no new sensor is assigned.
+    closed_cells: Vec<CellId>,
 }
 
 impl ChangeBuilder {
@@ -83,6 +85,7 @@ impl ChangeBuilder {
             now_ms,
             clock_error_ms: 0,
             key,
+            closed_cells: Vec::new(),
         }
     }
 
@@ -93,6 +96,11 @@ impl ChangeBuilder {
             clock_error_ms,
             ..self
         }
+    }
+
+    /// Assigns no new sensor to one of `cells`.
+    pub fn close_cells(&mut self, cells: &[CellId]) {
+        self.closed_cells = cells.to_vec();
     }
 
     /// Returns the registry including the records added so far.
@@ -258,7 +266,7 @@ impl ChangeBuilder {
             "{cell_count} cells need {slot_count} stations each, but there are {}",
             stations.len()
         );
-        let groups = form_cells(&candidates, slot_count, cell_count, rng);
+        let groups = form_cells(&candidates, registry.parameters().quorum, cell_count, rng);
         let first_id = registry.list_cells().last().map_or(0, |cell| cell.0 + 1);
         ensure!(
             usize::from(first_id) + groups.len() <= CellId::MAX_COUNT,
@@ -279,8 +287,8 @@ impl ChangeBuilder {
     /// Assigns `sensors` to cells and relays, and returns their ids.
     pub fn add_sensors(&mut self, sensors: &[SensorSpec]) -> Result<Vec<SensorId>> {
         self.check_new_sensors(sensors)?;
-        let assignments =
-            Topology::new(&self.change.registry, &self.change.coverage).assign_sensors(sensors)?;
+        let assignments = Topology::new(&self.change.registry, &self.change.coverage)
+            .assign_sensors(sensors, &self.closed_cells)?;
         let directory = SiteDirectory::new(&self.change.registry);
         let define_sensor = |spec| {
             let mut sensor = self.define_sensor(spec, None);
@@ -338,7 +346,7 @@ impl ChangeBuilder {
                 ..spec.clone()
             };
             let mut topology = Topology::new(registry, &self.change.coverage);
-            relays = topology.assign_sensors(&[spec])?.remove(0).1;
+            relays = topology.assign_sensors(&[spec], &[])?.remove(0).1;
         }
         let assignment = (retired.cell(), relays);
         let definition = Sensor {

@@ -8,6 +8,7 @@ use pastnet_protocol::{CellId, SensorId, StationId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::location::is_same_mast;
 use crate::succession::find_successor;
 
 const VERSION: u8 = 1;
@@ -44,26 +45,32 @@ impl Coverage {
         cell[number] = stations;
     }
 
-    /// Makes every sensor that heard `retired` hear `successor` instead.
-    pub fn replace_station(&mut self, retired: StationId, successor: StationId) {
-        for station in self.cells.values_mut().flatten().flatten() {
-            if *station == retired {
-                *station = successor;
-            }
-        }
-    }
-
     /// Applies the replacements of stations and sensors in `registry`, which other machines may have made.
+    /// The sensors that heard a retired station hear its successor, or else another station on its mast.
     pub(crate) fn apply_replacements(&mut self, registry: &Registry) {
         let mut successors = BTreeMap::new();
+        let stations = Vec::from_iter(registry.list_stations());
         // A successor has a higher id than its predecessor, so descending order resolves a chain of them.
-        for station in Vec::from_iter(registry.list_stations()).into_iter().rev() {
-            if registry.is_key_revoked(&station.transport_key)
-                && let Some(successor) = find_successor(registry, station.id)
-            {
+        for station in stations
+            .iter()
+            .rev()
+            .filter(|it| registry.is_key_revoked(&it.transport_key))
+        {
+            let successor =
+                find_successor(registry, station.id).and_then(|id| registry.get_station(id));
+            let successor = successor
+                .filter(|it| is_same_mast(it, station) != Some(false))
+                .or_else(|| {
+                    let mut others = stations
+                        .iter()
+                        .copied()
+                        .filter(|it| registry.is_station_in_service(it.id));
+                    others.find(|it| is_same_mast(it, station) == Some(true))
+                });
+            if let Some(successor) = successor {
                 successors.insert(
                     station.id,
-                    *successors.get(&successor).unwrap_or(&successor),
+                    *successors.get(&successor.id).unwrap_or(&successor.id),
                 );
             }
         }

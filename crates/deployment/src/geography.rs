@@ -25,6 +25,50 @@ pub fn convert_to_point(coordinates: Coordinates) -> Point {
     ]
 }
 
+/// Returns the length of the chord, which below 500 km is within 0.03% of the great-circle distance.
+pub fn get_distance_km(left: Point, right: Point) -> f64 {
+    let squares = (left.iter().zip(right)).map(|(left, right)| (left - right).powi(2));
+    EARTH_RADIUS_KM * squares.sum::<f64>().sqrt()
+}
+
+/// Returns the radius of the smallest disc that holds `count` of `points`, if it is below `limit_km`.
+pub fn get_enclosing_radius_km(points: &[Point], count: usize, limit_km: f64) -> Option<f64> {
+    const ROUNDING_KM: f64 = 1e-6;
+    let mut smallest_km = limit_km;
+    // That disc has one, two or three points on its boundary, and its centre is a weighted mean of them.
+    for (first_index, first) in points.iter().enumerate() {
+        for (second_index, second) in points.iter().enumerate().skip(first_index) {
+            if get_distance_km(*first, *second) >= 2.0 * smallest_km {
+                continue;
+            }
+            for third in &points[second_index..] {
+                let corners = [*first, *second, *third];
+                let [a, b, c] = [(1, 2), (0, 2), (0, 1)]
+                    .map(|(from, to)| get_distance_km(corners[from], corners[to]).powi(2));
+                let weights = match third == second {
+                    true => [1.0, 1.0, 0.0],
+                    false => [a * (b + c - a), b * (a + c - b), c * (a + b - c)],
+                };
+                let sum: f64 = weights.iter().sum();
+                let centre = [0, 1, 2].map(|axis| {
+                    (0..3)
+                        .map(|it| weights[it] * corners[it][axis])
+                        .sum::<f64>()
+                        / sum
+                });
+                // Collinear corners give no number, which compares as false.
+                let radius_km = get_distance_km(centre, *first);
+                let is_inside =
+                    |point: &&Point| get_distance_km(centre, **point) <= radius_km + ROUNDING_KM;
+                if radius_km < smallest_km && points.iter().filter(is_inside).count() >= count {
+                    smallest_km = radius_km;
+                }
+            }
+        }
+    }
+    (smallest_km < limit_km).then_some(smallest_km)
+}
+
 /// Answers nearest-neighbour queries over indexed points.
 pub struct SpatialIndex(RTree<GeomWithData<Point, usize>>);
 
@@ -41,6 +85,12 @@ impl SpatialIndex {
     pub fn find_nearest(&self, point: Point, count: usize) -> Vec<usize> {
         let neighbours = self.0.nearest_neighbor_iter(&point);
         neighbours.take(count).map(|entry| entry.data).collect()
+    }
+
+    /// Iterates over the indices of the points within `radius_km` of `point`.
+    pub fn find_within(&self, point: Point, radius_km: f64) -> impl Iterator<Item = usize> {
+        let squared_radius = (radius_km / EARTH_RADIUS_KM).powi(2);
+        (self.0.locate_within_distance(point, squared_radius)).map(|entry| entry.data)
     }
 }
 
@@ -118,6 +168,33 @@ mod tests {
     fn nearest_neighbour_crosses_the_antimeridian() {
         let index = SpatialIndex::new(&create_points(&[170.0, -179.5, 0.0]));
         assert_eq!(index.find_nearest(create_points(&[179.5])[0].1, 2), [1, 0]);
+    }
+
+    #[test]
+    fn enclosing_radius_is_that_of_the_smallest_disc() {
+        let get_radius_km = |offsets_km: &[(f64, f64)], count| {
+            let convert = |(north, east): &(f64, f64)| {
+                convert_to_point(Coordinates {
+                    latitude: (north / EARTH_RADIUS_KM).to_degrees(),
+                    longitude: (east / EARTH_RADIUS_KM).to_degrees(),
+                })
+            };
+            let points = Vec::from_iter(offsets_km.iter().map(convert));
+            get_enclosing_radius_km(&points, count, 100.0)
+                .map(|radius| (radius * 100.0).round() / 100.0)
+        };
+        let acute = [(0.0, -12.0), (0.0, 12.0), (18.0, 0.0), (500.0, 0.0)];
+        assert_eq!(get_radius_km(&acute, 3), Some(13.0));
+        assert_eq!(get_radius_km(&acute, 4), None);
+        assert_eq!(
+            get_radius_km(&[(1.0, 0.0), (0.0, -12.0), (0.0, 12.0)], 3),
+            Some(12.0)
+        );
+        assert_eq!(
+            get_radius_km(&[(0.0, 0.0), (0.0, 10.0), (0.0, 30.0)], 3),
+            Some(15.0)
+        );
+        assert_eq!(get_radius_km(&[(5.0, 5.0); 3], 3), Some(0.0));
     }
 
     #[test]

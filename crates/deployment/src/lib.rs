@@ -12,6 +12,7 @@ mod geography;
 pub mod import;
 mod issuer;
 mod labels;
+mod location;
 mod migration;
 mod outbox;
 mod planner;
@@ -36,11 +37,15 @@ pub use deployment::Deployment;
 pub use editor::DeploymentEditor;
 pub use geography::{MAX_RADIO_RANGE_KM, list_distant_sensors};
 pub use issuer::{SensorIssuer, create_sensor_config};
+pub use location::{Location, PortAllocator, compute_distance_km, is_same_mast};
 pub use outbox::{UnpublishedChange, list_new_cells};
 pub use pastnet_evidence::{SigningHistory, get_exposure_limit, list_station_cells};
 pub use pastnet_storage::config_files::{Seed, generate_seed, read_key_file, write_key_file};
 pub use pastnet_storage::{ListenAddresses, LoraSettings, StationDirectory};
-pub use planner::{CaptureRisk, MAX_CELLS_PER_RELAY, PlanReport, RadioPlan, RadioSettings};
+pub use planner::{
+    CaptureRisk, FireReport, Layout, MAX_CELLS_PER_RELAY, MIN_NOTARY_RELIABILITY, PlanReport,
+    RadioPlan, RadioSettings, SMALL_FIRE_KM, Swap,
+};
 pub use provision::{Provisioned, create_placement_rng, provision};
 pub use queued_rows::{QUEUED_ROWS_FILE, QueuedRow};
 pub use rekeys::list_sensors_without_rekeys;

@@ -172,6 +172,7 @@ impl ChangeBuilder {
             });
             self.add_slot_changes(issuer, cell, body)?;
         }
+        (self.change.coverage).apply_replacements(&self.change.registry);
         Ok(successor)
     }
 
@@ -214,6 +215,7 @@ impl ChangeBuilder {
             reason: reason.to_owned(),
         };
         self.add_slot_changes(issuer, cell, RecordBody::Recovery(recovery))?;
+        (self.change.coverage).apply_replacements(&self.change.registry);
         Ok(successors)
     }
 
@@ -287,9 +289,6 @@ impl ChangeBuilder {
     ) -> Result<StationId> {
         self.revoke_station(succession.retired, reason)?;
         let successor = self.add_stations(std::slice::from_ref(&succession.successor), rng)?[0];
-        self.change
-            .coverage
-            .replace_station(succession.retired, successor);
         Ok(successor)
     }
 

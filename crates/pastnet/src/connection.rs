@@ -61,6 +61,39 @@ impl Connection {
         })
     }
 
+    /// Fetches every record about the sensor `sensor_name` or the site `site`.
+    pub fn refresh_sensor_records(
+        &self,
+        sensor_name: Option<&str>,
+        site: Option<&str>,
+    ) -> Result<Arc<Registry>, ClientError> {
+        self.refresh_required_cells(|registry| {
+            let sensors =
+                sensor_name.map_or_else(Vec::new, |name| registry.list_named_sensors(name));
+            let cells = list_sensor_cells(registry, sensor_name.as_slice())?;
+            Some(
+                [
+                    cells,
+                    Vec::from_iter(registry.list_home_cells(sensors)),
+                    list_site_cells(registry, site.as_slice())?,
+                ]
+                .concat(),
+            )
+        })
+    }
+
+    /// Asks every cell for its records. Needs a quorum of those in which the station `name` has held a
+    /// slot, or of any one cell if there is none.
+    pub fn refresh_station_cells(&self, name: &str) -> Result<Arc<Registry>, ClientError> {
+        self.runtime
+            .block_on(self.client.refresh_all_cells(|registry| {
+                let mut cells = registry.list_cells();
+                let station = registry.find_station(name)?;
+                cells.retain(|cell| registry.get_tenure(*cell, station).is_some());
+                Some(cells)
+            }))
+    }
+
     /// Asks, once, the other cells that store ratings or annotations of the sites of `sensors`. After an
     /// error the verdicts are still right, but derived and corrected values can be outdated.
     pub fn refresh_remote_homes(&self, sensors: &[SensorId]) -> Result<(), ClientError> {

@@ -3,9 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use pastnet_evidence::Station;
+use pastnet_evidence::{Coordinates, Station};
+use pastnet_protocol::Quorum;
 use rand::Rng;
 use rand::seq::SliceRandom;
+
+use super::fire::FireModel;
 
 /// The reliability of a station whose row states none.
 pub const DEFAULT_RELIABILITY: f64 = 0.98;
@@ -16,6 +19,7 @@ pub const MIN_NOTARY_RELIABILITY: f64 = 0.9;
 #[derive(Clone, Copy)]
 pub struct Candidate<'a> {
     pub region: &'a str,
+    pub coordinates: Option<Coordinates>,
     pub reliability: f64,
 }
 
@@ -23,6 +27,7 @@ impl<'a> From<&'a Station> for Candidate<'a> {
     fn from(station: &'a Station) -> Self {
         Self {
             region: &station.region,
+            coordinates: station.coordinates,
             reliability: station.reliability.unwrap_or(DEFAULT_RELIABILITY),
         }
     }
@@ -41,16 +46,17 @@ pub fn choose_cell_count(stations: &[Candidate<'_>], slot_count: usize) -> usize
 ///
 /// An unreliable station gets a slot only if the others are too few. Apart from that, a cell repeats
 /// a region only if the region sizes force it, and a region gives its most reliable stations. Among
-/// equals the choice is random, which is what the capture probabilities assume.
+/// equals it minimizes the risk of a fire.
 pub fn form_cells(
     stations: &[Candidate<'_>],
-    slot_count: usize,
+    quorum: Quorum,
     cell_count: usize,
     rng: &mut impl Rng,
 ) -> Vec<Vec<usize>> {
     if cell_count == 0 {
         return Vec::new();
     }
+    let slot_count = quorum.slot_count();
     let mut stations_by_region = BTreeMap::<&str, Vec<usize>>::new();
     for (station_index, station) in stations.iter().enumerate() {
         stations_by_region
@@ -84,8 +90,19 @@ pub fn form_cells(
     }
     // Round-robin assignment gives each cell at most ceil(size / cell_count) of a region's stations.
     let mut cells = vec![Vec::with_capacity(slot_count); cell_count];
-    for (rank, station_index) in groups.into_iter().flatten().enumerate() {
-        cells[rank % cell_count].push(station_index);
+    for (rank, station_index) in groups.iter().flatten().enumerate() {
+        cells[rank % cell_count].push(*station_index);
+    }
+    if cell_count > 1 {
+        // Swaps within these groups keep each cell's regions, and its number of unreliable members.
+        let split_group = |group: Vec<usize>| -> [Vec<usize>; 2] {
+            let is_reliable =
+                |index: &usize| stations[*index].reliability >= MIN_NOTARY_RELIABILITY;
+            group.into_iter().partition(is_reliable).into()
+        };
+        let groups = Vec::from_iter(groups.into_iter().flat_map(split_group));
+        let coordinates = Vec::from_iter(stations.iter().map(|station| station.coordinates));
+        FireModel::for_search(&coordinates, quorum.f.into()).spread_cells(&mut cells, &groups, rng);
     }
     for cell in &mut cells {
         cell.sort_unstable();
@@ -99,10 +116,56 @@ mod tests {
     use std::collections::BTreeSet;
 
     use proptest::prelude::*;
-    use rand::SeedableRng;
+    use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+    use crate::planner::assign_regions;
+    use crate::spec::StationSpec;
+
+    /// The fires are independent of the planner's.
+    #[test]
+    fn fires_rarely_stop_a_cell_of_a_random_basin() {
+        for seed in 0..4 {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            // A degree at the equator has 111 km.
+            let draw_location = |rng: &mut ChaCha8Rng| Coordinates {
+                latitude: rng.random(),
+                longitude: rng.random(),
+            };
+            let specs = Vec::from_iter((0..300).map(|_| StationSpec {
+                coordinates: Some(draw_location(&mut rng)),
+                ..StationSpec::default()
+            }));
+            let regions = assign_regions(&specs, 7);
+            let stations =
+                Vec::from_iter(
+                    (specs.iter().zip(&regions)).map(|(spec, region)| Candidate {
+                        region,
+                        coordinates: spec.coordinates,
+                        reliability: 1.0,
+                    }),
+                );
+            let cells = form_cells(&stations, Quorum { f: 3, k: 2 }, 42, &mut rng);
+            let centres = Vec::from_iter((0..10_000).map(|_| draw_location(&mut rng)));
+            let count_stopping_fires = |radius_km: f64| {
+                let stops_cell = |centre: &Coordinates, members: &[usize]| {
+                    let locations = members
+                        .iter()
+                        .filter_map(|member| specs[*member].coordinates);
+                    let offsets = locations.map(|it| {
+                        (it.latitude - centre.latitude).hypot(it.longitude - centre.longitude)
+                    });
+                    offsets.filter(|offset| 111.2 * offset <= radius_km).count() >= 3
+                };
+                (centres.iter())
+                    .filter(|centre| cells.iter().any(|members| stops_cell(centre, members)))
+                    .count()
+            };
+            assert_eq!(count_stopping_fires(20.0), 0, "seed {seed}");
+            assert!(count_stopping_fires(30.0) < 500, "seed {seed}");
+        }
+    }
 
     proptest! {
         #[test]
@@ -111,8 +174,8 @@ mod tests {
             seed: u64,
         ) {
             let regions: Vec<&str> = names.iter().map(String::as_str).collect();
-            let stations = Vec::from_iter(regions.iter().map(|region| Candidate { region, reliability: 1.0 }));
-            let cells = form_cells(&stations, 7, choose_cell_count(&stations, 7), &mut ChaCha8Rng::seed_from_u64(seed));
+            let stations = Vec::from_iter(regions.iter().map(|region| Candidate { region, coordinates: None, reliability: 1.0 }));
+            let cells = form_cells(&stations, Quorum { f: 3, k: 2 }, choose_cell_count(&stations, 7), &mut ChaCha8Rng::seed_from_u64(seed));
             prop_assert_eq!(cells.len(), regions.len() / 7);
             let members: BTreeSet<_> = cells.iter().flatten().collect();
             prop_assert_eq!(members.len(), cells.len() * 7);

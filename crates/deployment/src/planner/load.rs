@@ -14,6 +14,8 @@ const ADDITION_TOLERANCE: f64 = 1.05;
 pub struct LoadTable {
     cell_loads: Vec<f64>,
     relay_cells: Vec<Vec<usize>>,
+    /// The cells that take no further sensor.
+    pub closed_cells: Vec<usize>,
 }
 
 impl LoadTable {
@@ -22,6 +24,7 @@ impl LoadTable {
         Self {
             cell_loads: vec![0.0; cell_count],
             relay_cells: vec![Vec::new(); relay_count],
+            closed_cells: Vec::new(),
         }
     }
 
@@ -52,7 +55,7 @@ impl LoadTable {
     }
 
     /// Chooses the cell of a sensor that joins a running deployment: one that its relays already
-    /// serve and that stays below `target_load`, else the least loaded. The table must have a cell.
+    /// serve and that stays below `target_load`, else the least loaded. The table must have an open cell.
     pub fn choose_cell(&self, rate: f64, relays: &[usize], target_load: f64) -> usize {
         let count_links = |cell: &usize| {
             let is_linked = |relay: &&usize| self.relay_cells[**relay].contains(cell);
@@ -67,11 +70,13 @@ impl LoadTable {
         let compare_loads = |left: &usize, right: &usize| {
             self.cell_loads[*left].total_cmp(&self.cell_loads[*right])
         };
+        let is_open = |cell: &usize| !self.closed_cells.contains(cell);
         let linked_cells = relays
             .iter()
             .flat_map(|relay| &self.relay_cells[*relay])
-            .copied();
-        let all_cells = 0..self.cell_loads.len();
+            .copied()
+            .filter(is_open);
+        let all_cells = (0..self.cell_loads.len()).filter(is_open);
         linked_cells
             .filter(|cell| self.cell_loads[*cell] + rate / 2.0 <= target_load)
             .filter(is_within_limit)
@@ -83,6 +88,6 @@ impl LoadTable {
                     .min_by(compare_loads)
             })
             .or_else(|| all_cells.min_by(compare_loads))
-            .expect("a load table has at least one cell")
+            .expect("a load table has at least one open cell")
     }
 }

@@ -3,6 +3,8 @@
 mod availability;
 mod capture;
 mod cells;
+mod fire;
+mod layout;
 mod load;
 mod radio;
 mod report;
@@ -16,7 +18,9 @@ use pastnet_protocol::{CellId, StationId};
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
-pub use cells::{Candidate, choose_cell_count, form_cells};
+pub use cells::{Candidate, MIN_NOTARY_RELIABILITY, choose_cell_count, form_cells};
+pub use fire::SMALL_FIRE_KM;
+pub use layout::{FireReport, Layout, Swap};
 use load::LoadTable;
 pub use load::MAX_CELLS_PER_RELAY;
 pub use radio::{RadioPlan, RadioSettings};
@@ -97,9 +101,20 @@ impl<'a> Topology<'a> {
         }
     }
 
-    /// Returns the cell and the audible stations of each of `sensors`.
-    pub fn assign_sensors(&mut self, sensors: &[SensorSpec]) -> Result<Vec<(CellId, StationList)>> {
-        ensure!(!self.cells.is_empty(), "the deployment has no cell");
+    /// Returns the cell and the audible stations of each of `sensors`. None joins one of `closed_cells`.
+    pub fn assign_sensors(
+        &mut self,
+        sensors: &[SensorSpec],
+        closed_cells: &[CellId],
+    ) -> Result<Vec<(CellId, StationList)>> {
+        let indices = 0..self.cells.len();
+        self.loads.closed_cells = indices
+            .filter(|it| closed_cells.contains(&self.cells[*it]))
+            .collect();
+        ensure!(
+            self.loads.closed_cells.len() < self.cells.len(),
+            "the deployment has no cell that can take sensors"
+        );
         let points = list_points(self.stations.iter().map(|station| station.coordinates));
         let relays = self.find_relays(sensors, &points)?;
         let get_rate = |index: usize| compute_rate(sensors[index].sample_period_ms);
@@ -126,7 +141,7 @@ impl<'a> Topology<'a> {
             for index in area {
                 // In a new deployment each area becomes one cell's.
                 let cell_index = match self.sensor_count {
-                    0 => area_index,
+                    0 if closed_cells.is_empty() => area_index,
                     _ => self
                         .loads
                         .choose_cell(get_rate(index), &relays[index], target_load),

@@ -10,7 +10,7 @@ use pastnet_table::abbreviate;
 use super::availability::compute_no_quorum_probability;
 use super::capture::compute_capture_probability;
 use super::cells::{Candidate, DEFAULT_RELIABILITY, MIN_NOTARY_RELIABILITY};
-use super::{MAX_CELLS_PER_RELAY, Topology};
+use super::{FireReport, Layout, MAX_CELLS_PER_RELAY, Topology};
 use crate::coverage::Coverage;
 use crate::time::format_duration;
 
@@ -44,6 +44,7 @@ pub struct PlanReport {
     /// The number of cells without a quorum while all unreliable stations are off, as at night.
     pub dark_cell_count: usize,
     pub risks: Vec<CaptureRisk>,
+    pub fires: FireReport,
 }
 
 impl PlanReport {
@@ -112,6 +113,7 @@ impl PlanReport {
                 .filter(|cell| topology.has_shared_region(**cell))
                 .count(),
             risks: captured_counts.into_iter().map(compute_risk).collect(),
+            fires: Layout::new(registry).report_fires(coverage),
         }
     }
 }
@@ -178,6 +180,7 @@ impl fmt::Display for PlanReport {
             100.0 * probabilities.clone().copied().fold(0.0, f64::max),
             100.0 * (1.0 - probabilities.map(|value| 1.0 - value).product::<f64>())
         )?;
+        writeln!(formatter, "{}", self.fires)?;
         if self.dark_cell_count > 0 {
             writeln!(
                 formatter,

@@ -78,9 +78,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         true => Session::open(&deployment)?,
         false => Session::open_offline(&deployment)?,
     };
+    let mut unreachable_cells = Vec::new();
     if is_online {
-        session
-            .refresh_all_scopes()
+        unreachable_cells = session
+            .refresh_reachable_cells()
             .context("start the stations, or pass --offline")?;
         if !deployment.load_queued_rows()?.is_empty() {
             session.publish_additions()?;
@@ -94,6 +95,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .cells
             .map(usize::from)
             .or(arguments.relay_only.then_some(0)),
+        unreachable_cells,
     };
     let from_ms = resolve_time(arguments.from, registry.get_time_zone())?.unwrap_or(0);
     let correction = arguments.correct_past.then_some(Correction {
@@ -101,6 +103,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         overwrites_amendments: arguments.overwrite_amendments,
     });
     let update = session.extract_update(&mut addition, correction)?;
+    session.require_reachable_cells(&addition, &update)?;
     if update.kept_count > 0 {
         eprintln!(
             "{} fields keep the values that they had before an amendment; --overwrite-amendments replaces those too.",
@@ -108,7 +111,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         );
     }
     let (existing_count, changed_count) = (update.existing_count, update.differences.len());
-    let existing_sensors = update.existing_sensors.clone();
+    let mut existing_sensors = update.existing_sensors.clone();
+    existing_sensors.retain(|sensor| !addition.unreachable_cells.contains(&sensor.cell()));
     let (station_count, sensor_count) = (
         addition.inventory.stations.len(),
         addition.inventory.sensors.len(),
@@ -140,14 +144,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         if !arguments.dry_run {
             require_confirmation("Sign and send it?", arguments.yes)?;
             if !arguments.yes {
-                session.refresh_all_scopes()?;
+                addition.unreachable_cells = session.refresh_reachable_cells()?;
+                session.require_reachable_cells(&addition, &update)?;
             }
             session.commit_update(update, arguments.keep_records, &arguments.reason)?;
             // A new device's list must include those that the amendments move to its site.
             session.publish_changes()?;
             // Another machine may have used the next ids during the wait for the attestation.
             if station_count + sensor_count > 0 {
-                session.refresh_all_scopes()?;
+                addition.unreachable_cells = session.refresh_reachable_cells()?;
+                session.require_reachable_cells(&addition, &Update::default())?;
             }
         }
     }

@@ -26,7 +26,7 @@ Examples:
   pastnet log --sensor sensor-7
   pastnet log --json | jq 'select(.kind == \"declaration\" and .state == \"effective\")'
 
-Without a quorum of every cell, the records that can be reached are printed and the exit code is 1.";
+Without a quorum of each cell concerned, the records that can be reached are printed and the exit code is 1.";
 
 /// Show who changed the registry, when and why
 #[derive(clap::Args)]
@@ -50,7 +50,13 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let connection = Connection::open(&arguments.deployment.directory)?;
-    let refresh_result = connection.refresh_registry();
+    let refresh_result = match (&arguments.sensor, &arguments.site, &arguments.station) {
+        (None, None, None) => connection.refresh_registry(),
+        (.., Some(name)) => connection.refresh_station_cells(name),
+        (sensor, site, None) => {
+            connection.refresh_sensor_records(sensor.as_deref(), site.as_deref())
+        }
+    };
     let registry = connection.client.get_registry();
     let list_sensor_records = |sensor| {
         let lists = [
