@@ -11,6 +11,8 @@ from typing import Any
 
 NEVER_MS = 2**62
 DEADLINE_MS = 60_000
+# A receive time is rounded down to a second.
+ROUNDING_MS = 500
 SENSOR_NUMBER = re.compile(rb'"sensor":"sensor-(\d+)"')
 
 
@@ -63,8 +65,17 @@ def summarize_delays(delays_ms: list[int]) -> dict[str, float]:
     return figures | {"timely": sum(delay_ms <= DEADLINE_MS for delay_ms in delays_ms) / len(delays_ms)}
 
 
+def find_quorum_index(setup: dict[str, Any], window_length: int, index: int) -> int:
+    """Returns the index of the block that completes a quorum of witnesses for the reading `index`."""
+    slot_count = len(setup["cells"][0])
+    ends = (slot * window_length // slot_count for slot in range(slot_count))
+    distances = sorted((end - index) % window_length for end in ends)
+    quorum_size: int = (slot_count + setup["k"] + 1) // 2
+    return index + distances[quorum_size - 1]
+
+
 def measure_requests(history: History, start_ms: int, end_ms: int) -> dict[str, Any]:
-    """Splits the wait of each reading that was taken in the range at the receipt of its last witness."""
+    """Splits the wait of each reading that was taken in the range at the sample and at the receipt that complete its witnesses."""
     phases: dict[str, list[int]] = defaultdict(list)
     cells: dict[int, list[int]] = defaultdict(list)
     for log in history.sensors.values():
@@ -74,11 +85,11 @@ def measure_requests(history: History, start_ms: int, end_ms: int) -> dict[str, 
             seen_ms = log.seen_ms.get(index, NEVER_MS)
             phases["seen"].append(seen_ms - taken_ms)
             cells[log.cell].append(seen_ms - taken_ms)
-            last_index = index + log.window_length - 1
-            if last_index in log.taken_ms and last_index in log.received_ms:
-                saved_ms = max(log.received_ms.get(other, 0) for other in range(index, last_index + 1))
+            last_index = find_quorum_index(history.setup, log.window_length, index)
+            if last_index in log.taken_ms and index in log.received_ms:
+                saved_ms = log.received_ms[index] + ROUNDING_MS
                 phases["witnesses"].append(log.taken_ms[last_index] - taken_ms)
-                phases["save"].append(saved_ms - log.taken_ms[last_index])
+                phases["radio and save"].append(saved_ms - log.taken_ms[last_index])
                 phases["testimony and read"].append(seen_ms - saved_ms)
     return {
         "range_s": [start_ms / 1000, end_ms / 1000],

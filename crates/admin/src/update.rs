@@ -84,7 +84,7 @@ impl Update {
     /// Returns the sites at which the amended sensors have been, and those to which they move.
     pub(crate) fn list_sites(&self, registry: &Registry) -> Vec<String> {
         let mut sites = Vec::new();
-        for (id, values) in self.amendments.iter().flat_map(|(_, sensors)| sensors) {
+        for (id, values) in self.amendments.values().flatten() {
             sites.extend(
                 registry
                     .list_sensor_versions(*id)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use pastnet_client::{Client, ClientError, Page, Query, list_sensor_cells, list_site_cells};
 use pastnet_deployment::Deployment;
-use pastnet_evidence::{Record, Registry};
+use pastnet_evidence::{Record, Registry, Scope};
 use pastnet_protocol::{CellId, SensorId, StationId};
 use tokio::runtime::Runtime;
 
@@ -61,37 +61,20 @@ impl Connection {
         })
     }
 
-    /// Fetches every record about the sensor `sensor_name` or the site `site`.
-    pub fn refresh_sensor_records(
+    /// Like [`Self::refresh_registry`], with a quorum only of the cells that `list_cells` returns; see
+    /// [`Client::refresh_required_cells`].
+    pub fn refresh_cell_records(
         &self,
-        sensor_name: Option<&str>,
-        site: Option<&str>,
+        list_cells: impl Fn(&Registry) -> Option<Vec<CellId>>,
     ) -> Result<Arc<Registry>, ClientError> {
-        self.refresh_required_cells(|registry| {
-            let sensors =
-                sensor_name.map_or_else(Vec::new, |name| registry.list_named_sensors(name));
-            let cells = list_sensor_cells(registry, sensor_name.as_slice())?;
-            Some(
-                [
-                    cells,
-                    Vec::from_iter(registry.list_home_cells(sensors)),
-                    list_site_cells(registry, site.as_slice())?,
-                ]
-                .concat(),
-            )
-        })
-    }
-
-    /// Asks every cell for its records. Needs a quorum of those in which the station `name` has held a
-    /// slot, or of any one cell if there is none.
-    pub fn refresh_station_cells(&self, name: &str) -> Result<Arc<Registry>, ClientError> {
-        self.runtime
-            .block_on(self.client.refresh_all_cells(|registry| {
-                let mut cells = registry.list_cells();
-                let station = registry.find_station(name)?;
-                cells.retain(|cell| registry.get_tenure(*cell, station).is_some());
-                Some(cells)
-            }))
+        let registry = self
+            .runtime
+            .block_on(self.client.refresh_all_cells(&list_cells))?;
+        let scopes = Vec::from_iter(list_cells(&registry).into_iter().flatten().map(Scope::Cell));
+        match scopes.is_empty() {
+            true => Ok(registry),
+            false => (self.runtime).block_on(self.client.refresh_and_write_back(&scopes)),
+        }
     }
 
     /// Asks, once, the other cells that store ratings or annotations of the sites of `sensors`. After an

@@ -5,11 +5,11 @@ use std::io::{self, BufWriter, Write};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use pastnet_client::get_station_name;
 use pastnet_client::rows::format_timestamp;
+use pastnet_client::{get_station_name, list_sensor_cells, list_site_cells};
 use pastnet_deployment::time::format_duration;
 use pastnet_evidence::{Device, Record, RecordBody, Registry, SensorChange, SlotChange, Subject};
-use pastnet_protocol::SensorId;
+use pastnet_protocol::{CellId, SensorId};
 use serde_json::json;
 
 use crate::arguments::DeploymentArgument;
@@ -48,14 +48,28 @@ pub struct Arguments {
     json: bool,
 }
 
+/// Returns the cells that store the records about the selected sensor, site or station, or `None` if `registry` lacks it.
+fn list_selected_cells(registry: &Registry, arguments: &Arguments) -> Option<Vec<CellId>> {
+    let mut cells = list_site_cells(registry, arguments.site.as_slice())?;
+    if let Some(name) = &arguments.sensor {
+        cells.extend(list_sensor_cells(registry, &[name])?);
+        cells.extend(registry.list_home_cells(registry.list_named_sensors(name)));
+    }
+    if let Some(name) = &arguments.station {
+        let station = registry.find_station(name)?;
+        let has_station = |cell: &CellId| registry.get_tenure(*cell, station).is_some();
+        cells.extend(registry.list_cells().into_iter().filter(has_station));
+    }
+    cells.sort_unstable();
+    cells.dedup();
+    Some(cells)
+}
+
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let connection = Connection::open(&arguments.deployment.directory)?;
     let refresh_result = match (&arguments.sensor, &arguments.site, &arguments.station) {
         (None, None, None) => connection.refresh_registry(),
-        (.., Some(name)) => connection.refresh_station_cells(name),
-        (sensor, site, None) => {
-            connection.refresh_sensor_records(sensor.as_deref(), site.as_deref())
-        }
+        _ => connection.refresh_cell_records(|registry| list_selected_cells(registry, &arguments)),
     };
     let registry = connection.client.get_registry();
     let list_sensor_records = |sensor| {
