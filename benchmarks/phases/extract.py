@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Reduces a scenario's history to the time of each phase, by cell, and prints it as JSON for `report.py`."""
+"""Reduces a scenario's history to the time of each phase by cell, as JSON for `report.py`."""
 
 import argparse
 import json
@@ -44,7 +44,9 @@ def read_history(path: Path, stride: int) -> History:
                 case "setup":
                     history.setup = event
                 case "sensor":
-                    history.sensors[event["sensor"]] = SensorLog(event["cell"], event["window_length"])
+                    history.sensors[event["sensor"]] = SensorLog(
+                        event["cell"], event["window_length"]
+                    )
                 case "fault" if "BackhaulOutage" in event["description"]:
                     history.outage_ms.append(event["at_ms"])
                 case "taken":
@@ -61,12 +63,17 @@ def read_history(path: Path, stride: int) -> History:
 def summarize_delays(delays_ms: list[int]) -> dict[str, float]:
     """Returns nearest-rank percentiles in seconds, and the share within the deadline."""
     delays_ms.sort()
-    figures = {f"p{rank}": delays_ms[(len(delays_ms) * rank - 1) // 100] / 1000 for rank in (50, 90, 99, 100)}
-    return figures | {"timely": sum(delay_ms <= DEADLINE_MS for delay_ms in delays_ms) / len(delays_ms)}
+    figures = {
+        f"p{rank}": delays_ms[(len(delays_ms) * rank - 1) // 100] / 1000
+        for rank in (50, 90, 99, 100)
+    }
+    return figures | {
+        "timely": sum(delay_ms <= DEADLINE_MS for delay_ms in delays_ms) / len(delays_ms)
+    }
 
 
 def find_quorum_index(setup: dict[str, Any], window_length: int, index: int) -> int:
-    """Returns the index of the block that completes a quorum of witnesses for the reading `index`."""
+    """Returns the index of the block that completes a quorum of witnesses for `index`."""
     slot_count = len(setup["cells"][0])
     ends = (slot * window_length // slot_count for slot in range(slot_count))
     distances = sorted((end - index) % window_length for end in ends)
@@ -75,7 +82,7 @@ def find_quorum_index(setup: dict[str, Any], window_length: int, index: int) -> 
 
 
 def measure_requests(history: History, start_ms: int, end_ms: int) -> dict[str, Any]:
-    """Splits the wait of each reading that was taken in the range at the sample and at the receipt that complete its witnesses."""
+    """Splits the wait of each reading of the range where its witnesses were made, and received."""
     phases: dict[str, list[int]] = defaultdict(list)
     cells: dict[int, list[int]] = defaultdict(list)
     for log in history.sensors.values():
@@ -100,11 +107,15 @@ def measure_requests(history: History, start_ms: int, end_ms: int) -> dict[str, 
 
 
 def measure_drain(history: History, start_ms: int, end_ms: int) -> dict[str, Any]:
-    """Returns when each cell had saved, and had shown, the readings of the outage, in seconds after it."""
-    cells: dict[int, dict[str, float]] = defaultdict(lambda: {"count": 0, "unseen": 0, "saved": 0, "seen": 0})
+    """Returns the seconds after the outage until each cell had saved, and shown, its readings."""
+    cells: dict[int, dict[str, float]] = defaultdict(
+        lambda: {"count": 0, "unseen": 0, "saved": 0, "seen": 0}
+    )
     for log in history.sensors.values():
         cell = cells[log.cell]
-        for index in (index for index, taken_ms in log.taken_ms.items() if start_ms <= taken_ms < end_ms):
+        for index in (
+            index for index, taken_ms in log.taken_ms.items() if start_ms <= taken_ms < end_ms
+        ):
             cell["count"] += 1
             cell["unseen"] += index not in log.seen_ms
             cell["saved"] = max(cell["saved"], (log.received_ms.get(index, 0) - end_ms) / 1000)
@@ -124,7 +135,9 @@ def main() -> None:
         "stride": options.stride,
         "members": history.setup["cells"],
         "requests": measure_requests(history, history.setup["warm_up_end_ms"], steady_end_ms),
-        "drain": measure_drain(history, min(history.outage_ms), max(history.outage_ms)) if history.outage_ms else None,
+        "drain": measure_drain(history, min(history.outage_ms), max(history.outage_ms))
+        if history.outage_ms
+        else None,
     }
     print(json.dumps(result))
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints where the time of a scenario went, as Markdown, from the outputs of `extract.py` and `sample.py`."""
+"""Prints where a scenario's time went, from the outputs of `extract.py` and `sample.py`."""
 
 import argparse
 import json
@@ -10,7 +10,7 @@ from pathlib import Path
 from statistics import mean
 from typing import Any
 
-# A frame to its origin, and for each of six other members a value and its own witnesses. See README.md.
+# A frame to its origin, and for each of six other members a value and its own witnesses.
 LEAST_BYTES_PER_READING = 60
 TAIL_CELL_COUNT = 4
 NEVER_S = 1e9
@@ -24,11 +24,14 @@ class Station:
     samples: list[dict[str, float]] = field(default_factory=list)
 
     def measure_shares(self, start_s: float, end_s: float) -> dict[str, float] | None:
-        """Returns the share of the range that each resource was busy, or None if the station was off."""
+        """Returns each resource's busy share of the range, or None if the station was off."""
         samples = [sample for sample in self.samples if start_s <= sample["time_s"] <= end_s]
         if len(samples) < 2:
             return None
-        rates = {key: (samples[-1][key] - value) / (samples[-1]["time_s"] - samples[0]["time_s"]) for key, value in samples[0].items()}
+        rates = {
+            key: (samples[-1][key] - value) / (samples[-1]["time_s"] - samples[0]["time_s"])
+            for key, value in samples[0].items()
+        }
         return {
             "computing": rates["cpu_s"],
             "in fsync": rates["fsync_s"],
@@ -40,7 +43,14 @@ class Station:
         """Returns the time until under 1% of the spool's peak was left."""
         samples = [sample for sample in self.samples if sample["time_s"] >= start_s]
         peak = max(sample["spooled_frames"] for sample in samples)
-        return next((sample["time_s"] - start_s for sample in samples if sample["spooled_frames"] <= peak / 100), math.inf)
+        return next(
+            (
+                sample["time_s"] - start_s
+                for sample in samples
+                if sample["spooled_frames"] <= peak / 100
+            ),
+            math.inf,
+        )
 
 
 def read_stations(paths: list[Path]) -> dict[str, Station]:
@@ -77,8 +87,13 @@ def print_shares(stations: list[Station], start_s: float, end_s: float) -> None:
     for share in shares:
         share["waiting"] = max(0, 1 - sum(share.values()))
     columns = {name: [share[name] for share in shares] for name in shares[0]}
-    rows = [[name, f"{mean(values):.1%}", f"{get_percentile(values, 90):.1%}", f"{max(values):.1%}"] for name, values in columns.items()]
-    print_table([f"Share of {end_s - start_s:.0f} s", "Mean station", "90th percentile", "Largest"], rows)
+    rows = [
+        [name, f"{mean(values):.1%}", f"{get_percentile(values, 90):.1%}", f"{max(values):.1%}"]
+        for name, values in columns.items()
+    ]
+    print_table(
+        [f"Share of {end_s - start_s:.0f} s", "Mean station", "90th percentile", "Largest"], rows
+    )
 
 
 def describe_members(members: list[Station], start_s: float, end_s: float) -> list[str]:
@@ -91,33 +106,60 @@ def describe_members(members: list[Station], start_s: float, end_s: float) -> li
     ]
 
 
-def print_requests(requests: dict[str, Any], cells: list[list[Station]], stations: list[Station]) -> None:
-    print(f"{requests['count']} scored readings, {requests['phases']['seen']['timely']:.3%} seen within 60 s.\n")
-    rows = [[name, *(format_seconds(delay[key]) for key in ("p50", "p99"))] for name, delay in requests["phases"].items()]
+def print_requests(
+    requests: dict[str, Any], cells: list[list[Station]], stations: list[Station]
+) -> None:
+    print(
+        f"{requests['count']} scored readings, "
+        f"{requests['phases']['seen']['timely']:.3%} seen within 60 s.\n"
+    )
+    rows = [
+        [name, *(format_seconds(delay[key]) for key in ("p50", "p99"))]
+        for name, delay in requests["phases"].items()
+    ]
     print_table(["Phase of a reading, s", "Median", "p99"], rows)
     tails = {int(cell): delay["p99"] for cell, delay in requests["cells"].items()}
-    print_table(["Cells, s", "Half", "90%", "Last"], [format_progress("p99 until seen", list(tails.values()))])
+    print_table(
+        ["Cells, s", "Half", "90%", "Last"],
+        [format_progress("p99 until seen", list(tails.values()))],
+    )
     print_shares(stations, *requests["range_s"])
     last_cells = sorted(tails, key=tails.__getitem__)[-TAIL_CELL_COUNT:]
-    rows = [[format_seconds(tails[cell]), *describe_members(cells[cell], *requests["range_s"])] for cell in last_cells]
+    rows = [
+        [format_seconds(tails[cell]), *describe_members(cells[cell], *requests["range_s"])]
+        for cell in last_cells
+    ]
     print_table(["Last cells: p99, s", "Links", "Faults", "Busiest uplink"], rows)
 
 
 def compute_drain_limit(reading_count: float, outage_s: float, members: list[Station]) -> float:
-    """Returns the drain time if the working members' uplinks carry only the least bytes, fresh readings included."""
+    """Returns the drain time if each backlog or fresh reading costs the uplinks the least bytes."""
     bytes_per_s = sum(125 * member.uplink_kbit for member in members if member.samples)
     return reading_count / (bytes_per_s / LEAST_BYTES_PER_READING - reading_count / outage_s)
 
 
-def print_drain(drain: dict[str, Any], stride: int, cells: list[list[Station]], stations: list[Station]) -> None:
+def print_drain(
+    drain: dict[str, Any], stride: int, cells: list[list[Station]], stations: list[Station]
+) -> None:
     start_s, end_s = drain["range_s"]
     results = {int(cell): result for cell, result in drain["cells"].items()}
-    count, unseen_count = (sum(result[key] for result in results.values()) for key in ("count", "unseen"))
-    print(f"{count} scored readings of an outage of {end_s - start_s:.0f} s, of which {unseen_count} were not seen.\n")
-    limits = {cell: compute_drain_limit(stride * result["count"], end_s - start_s, cells[cell]) for cell, result in results.items()}
+    count, unseen_count = (
+        sum(result[key] for result in results.values()) for key in ("count", "unseen")
+    )
+    print(
+        f"{count} scored readings of an outage of {end_s - start_s:.0f} s, "
+        f"of which {unseen_count} were not seen.\n"
+    )
+    limits = {
+        cell: compute_drain_limit(stride * result["count"], end_s - start_s, cells[cell])
+        for cell, result in results.items()
+    }
     seen_s = [result["seen"] for result in results.values()]
     rows = [
-        format_progress("Stations: spool 99% empty", [it.measure_spool_delay(end_s) for it in stations if it.samples]),
+        format_progress(
+            "Stations: spool 99% empty",
+            [it.measure_spool_delay(end_s) for it in stations if it.samples],
+        ),
         format_progress("Cells: all saved", [result["saved"] for result in results.values()]),
         format_progress("Cells: all seen", seen_s),
         format_progress("Cells: limit", list(limits.values())),
@@ -125,8 +167,14 @@ def print_drain(drain: dict[str, Any], stride: int, cells: list[list[Station]], 
     print_table(["Drain, s", "Half", "90%", "Last"], rows)
     print_shares(stations, end_s, end_s + get_percentile(seen_s, 90))
     rows = [
-        [f"{result['seen']:.0f}", f"{limits[cell]:.0f}", *describe_members(cells[cell], end_s, end_s + result["seen"])]
-        for cell, result in sorted(results.items(), key=lambda item: item[1]["seen"])[-TAIL_CELL_COUNT:]
+        [
+            f"{result['seen']:.0f}",
+            f"{limits[cell]:.0f}",
+            *describe_members(cells[cell], end_s, end_s + result["seen"]),
+        ]
+        for cell, result in sorted(results.items(), key=lambda item: item[1]["seen"])[
+            -TAIL_CELL_COUNT:
+        ]
     ]
     print_table(["Last cells: all seen, s", "Limit", "Links", "Faults", "Busiest uplink"], rows)
 
@@ -141,7 +189,9 @@ def main() -> None:
     print_requests(phases["requests"], cells, list(stations.values()))
     if phases["drain"]:
         print_drain(phases["drain"], phases["stride"], cells, list(stations.values()))
-    peak_bytes = max(sample["resident_bytes"] for station in stations.values() for sample in station.samples)
+    peak_bytes = max(
+        sample["resident_bytes"] for station in stations.values() for sample in station.samples
+    )
     print(f"The largest station had {peak_bytes / 1e6:.0f} MB.")
 
 

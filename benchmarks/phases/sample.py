@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints the counters of a running scenario's stations on this machine as JSON Lines, for `report.py`."""
+"""Prints the counters of this machine's stations in a running scenario, for `report.py`."""
 
 import argparse
 import csv
@@ -31,10 +31,15 @@ def read_counters(metrics_address: str) -> dict[str, float]:
 def describe_station(station_directory: Path) -> dict[str, Any]:
     """Returns the modelled link and the lasting faults of a station."""
     timeline = json.loads((station_directory / "timeline.json").read_text())
-    faults = [fault["kind"] for fault in timeline["faults"] if fault["end_ms"] > timeline["deadline_ms"]]
+    faults = [
+        fault["kind"] for fault in timeline["faults"] if fault["end_ms"] > timeline["deadline_ms"]
+    ]
     return {
         "link": timeline["links"][station_directory.name.removeprefix("station-")],
-        "faults": ["inject" if "inject_candidates" in kind.get("behaviours", []) else kind["kind"] for kind in faults],
+        "faults": [
+            "inject" if "inject_candidates" in kind.get("behaviours", []) else kind["kind"]
+            for kind in faults
+        ],
     }
 
 
