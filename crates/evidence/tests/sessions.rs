@@ -74,6 +74,7 @@ fn poll_ranges([follower, station]: &mut [SummaryMirror; 2], ranges: &[SensorRan
         ranges: follower.compute_range_changes(ranges),
         pushed_slots: 0,
         requested_numbers: Vec::new(),
+        record_digests: Vec::new(),
     });
     let Ok(Request::Poll(poll)) = Request::decode(&request.encode()) else {
         panic!("the poll cannot be decoded");

@@ -14,6 +14,8 @@ use rangemap::RangeSet;
 use smallvec::SmallVec;
 
 use super::Proof;
+use super::outliers::RowAllowance;
+use super::receive_times::ReceiveTimes;
 
 /// Beyond its share of this many, the unread changes of a slot and sensor are merged.
 const MAX_UNREAD_CHANGES: usize = 32_768;
@@ -47,6 +49,7 @@ pub(super) struct SlotLog {
     pub replenished_at_ms: u64,
     /// The sensor of the last such change.
     last_sensor: Option<SensorId>,
+    pub row_allowance: RowAllowance,
 }
 
 /// A range in which some slots have unread changes.
@@ -65,6 +68,7 @@ pub(super) struct ChangeLogs {
     /// The **gaps**: the ranges that are not polled and in which a reading can still be added. The rest
     /// of what is not polled lies between final readings with consecutive indices.
     gaps_ms: BTreeMap<SensorId, RangeSet<u64>>,
+    pub receive_times: ReceiveTimes,
 }
 
 fn is_overlapping(first: &Range<u64>, second: &Range<u64>) -> bool {
@@ -84,6 +88,7 @@ fn is_shown(registry: &Registry, sensor: SensorId, kind: ChangeKind) -> bool {
 
 /// Merges at least half of the neighbors of one kind, those with the smallest distances.
 fn merge_unread_changes(changes: &mut Vec<UnreadChange>) {
+    (changes.iter_mut()).for_each(|change| change.kind = change.kind.generalize());
     changes.sort_by_key(|change| (change.kind, change.range_ms.start));
     let get_distance_ms = |earlier: &UnreadChange, later: &UnreadChange| {
         (earlier.kind == later.kind)
@@ -202,7 +207,9 @@ impl ChangeLogs {
 
     /// Records what the slot `slot_index` has named since [`SlotLog::proof`].
     pub fn add_change(&mut self, slot_index: usize, change: Change) {
-        if change.kind != ChangeKind::Added || self.has_gap(change.range) {
+        if (change.kind != ChangeKind::Added || self.has_gap(change.range))
+            && !self.receive_times.is_known(change)
+        {
             let log = &mut self.logs[slot_index];
             log.add_change(change, log.proof);
         }
@@ -242,14 +249,18 @@ impl ChangeLogs {
         (self.logs.iter().rev()).fold(0, |slots, log| slots << 1 | u16::from(has_change(log)))
     }
 
-    /// Drops the added readings that lie in no gap any more.
+    /// Drops the added readings that lie in no gap any more, and the lowered times that the caller has.
     pub fn drop_known_changes(&mut self) {
         for log in &mut self.logs {
             log.unread.retain(|sensor, changes| {
                 let gaps_ms = self.gaps_ms.get(sensor);
                 changes.retain(|change| {
-                    change.kind != ChangeKind::Added
-                        || gaps_ms.is_some_and(|gaps_ms| gaps_ms.overlaps(&change.range_ms))
+                    let (kind, Range { start, end }) = (change.kind, change.range_ms.clone());
+                    let range = SensorRange::new(*sensor, start, end);
+                    match kind {
+                        ChangeKind::Added => gaps_ms.is_some_and(|own| own.overlaps(&(start..end))),
+                        _ => !self.receive_times.is_known(Change { kind, range }),
+                    }
                 });
                 !changes.is_empty()
             });

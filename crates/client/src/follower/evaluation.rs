@@ -11,6 +11,7 @@ use pastnet_protocol::{MAX_SLOTS, SensorId};
 use smallvec::SmallVec;
 
 use super::change_logs::ChangeLogs;
+use super::outliers::{RETRY_INTERVAL_MS, RowAllowance, compute_listing_cost};
 use super::pool::Pool;
 use super::ranges::{MAX_MERGED_WEIGHT, OpenRange, OpenRanges, SensorRanges, merge_ranges};
 use super::slot::Slot;
@@ -55,9 +56,12 @@ struct Prefix {
     /// Whether `proof` is over `MAX_PREFIX_LAG_MS` older than the cell's.
     is_stale: bool,
     weight: usize,
+    /// Whether a slot has readings that it may not add yet; see [`super::outliers`].
+    has_deferred_rows: bool,
 }
 
 /// One slot's listing of the prefix of a range that ends at `to_ms`.
+#[derive(Clone, Copy)]
 struct CoveringListing<'a> {
     slot: &'a Slot,
     to_ms: u64,
@@ -117,8 +121,12 @@ impl Evaluator<'_> {
                 open.fetched_slots &= !listed.slot.get_bit();
             }
         }
-        let prefix = self.evaluate_best_prefix(open, &covering);
+        let mut allowances = Vec::new();
+        let prefix = self.evaluate_best_prefix(open, &covering, &mut allowances);
         drop(covering);
+        for (slot_index, allowance) in allowances {
+            self.change_logs.logs[slot_index].row_allowance = allowance;
+        }
         self.listings = buffers;
         let Some(prefix) = prefix else {
             // The pool may have evicted the merged signatures.
@@ -168,6 +176,10 @@ impl Evaluator<'_> {
             }),
             _ => vec![range],
         };
+        (self.change_logs.receive_times).add_readings(range.sensor, &open.readings, is_anchor);
+        if open.has_settled_ends != [false; 2] {
+            self.refute_settled_readings(open, &parts);
+        }
         let is_reported = std::mem::replace(&mut open.is_reported, true);
         self.has_progress |= match is_whole {
             true => !is_reported,
@@ -197,6 +209,22 @@ impl Evaluator<'_> {
         ranges.insert_many(index, narrowed);
         ranges.shrink_to_fit();
         index + part_count
+    }
+
+    /// Marks the uncertified readings outside `parts` as refuted. They lie between readings with consecutive
+    /// indices, which the range need not include, and which a captured lister does not name.
+    fn refute_settled_readings(&self, open: &mut OpenRange, parts: &[SensorRange]) {
+        let is_settled = |reading: &&mut Reading| {
+            !reading.is_certified() && !parts.iter().any(|part| part.contains(reading.timestamp_ms))
+        };
+        for reading in open.readings.iter_mut().filter(is_settled) {
+            if let Some(mut facts) = reading.facts.take() {
+                facts.is_refuted = true;
+                *reading = VerdictContext::new(self.registry, open.range.sensor, self.as_of_ms)
+                    .evaluate(&facts);
+                reading.facts = Some(facts);
+            }
+        }
     }
 
     /// Returns whether `prefix` has a reading that a counted slot's evidence may yet verify. It must not
@@ -318,11 +346,13 @@ impl Evaluator<'_> {
     }
 
     /// Returns the evaluation with a quorum that has the most final readings. A listing that covers
-    /// less than `q` others do, or is an outlier, matters only if one of those does not count or omits a certificate.
+    /// less than `q` others do, or is an outlier, matters only if one of those does not count or omits a certificate,
+    /// or if it has further readings. `allowances` gets what remains to the slots that have added some.
     fn evaluate_best_prefix(
         &self,
         open: &mut OpenRange,
         covering: &[CoveringListing<'_>],
+        allowances: &mut Vec<(usize, RowAllowance)>,
     ) -> Option<Prefix> {
         let range = open.range;
         let excerpts = match covering
@@ -336,22 +366,62 @@ impl Evaluator<'_> {
                 ..range
             }),
         };
-        let (mut best, mut count) = (None::<Prefix>, 0);
+        let (mut best, mut count) = (None::<(Prefix, usize)>, 0);
         for rank in covering.chunk_by(|left, right| left.get_rank() == right.get_rank()) {
             count += rank.len();
             if count >= self.registry.parameters().quorum.size()
                 && let Some(prefix) = self.evaluate_prefix(open, &covering[..count], &excerpts)
                 && best
                     .as_ref()
-                    .is_none_or(|best| prefix.get_score() > best.get_score())
+                    .is_none_or(|(best, _)| prefix.get_score() > best.get_score())
             {
-                if prefix.evaluation.unstable_readings.is_empty() && !prefix.is_stale {
-                    return Some(prefix);
+                let is_final = prefix.evaluation.unstable_readings.is_empty() && !prefix.is_stale;
+                best = Some((prefix, count));
+                if is_final {
+                    break;
                 }
-                best = Some(prefix);
             }
         }
-        best
+        let (mut best, count) = best?;
+        let mut admitted = Vec::new();
+        for listed in &covering[count..] {
+            let (index, to_ms) = (usize::from(listed.slot.index), listed.to_ms.min(best.to_ms));
+            let cost = compute_listing_cost(
+                (listed.listing, SensorRange { to_ms, ..range }),
+                (&best.evaluation.readings, &open.readings),
+                to_ms < best.to_ms,
+            );
+            let allowance = self.change_logs.logs[index].row_allowance;
+            match cost.map(|cost| allowance.charge_readings(self.requested_at_ms, cost)) {
+                Some(Some(allowance)) => {
+                    allowances.push((index, allowance));
+                    admitted.push(*listed);
+                }
+                Some(None) => best.has_deferred_rows = true,
+                None => {}
+            }
+        }
+        if admitted.is_empty() {
+            return Some(best);
+        }
+        let weights = admitted.iter().map(CoveringListing::get_weight);
+        let weight = weights.fold(best.weight, usize::max);
+        admitted.extend(&covering[..count]);
+        let has_deferred_rows = best.has_deferred_rows;
+        let extended = (self.evaluate_prefix(open, &admitted, &excerpts)).filter(|prefix| {
+            prefix.evaluation.unstable_readings.len() <= best.evaluation.unstable_readings.len()
+        });
+        Some(extended.map_or(
+            Prefix {
+                has_deferred_rows: true,
+                ..best
+            },
+            |prefix| Prefix {
+                weight,
+                has_deferred_rows,
+                ..prefix
+            },
+        ))
     }
 
     /// Evaluates the prefix of `open` that all of `covering` cover, and records the undelivered slots.
@@ -385,6 +455,7 @@ impl Evaluator<'_> {
             counted_slots,
             proof,
             is_stale: proof.requested_at_ms + MAX_PREFIX_LAG_MS < self.requested_at_ms,
+            has_deferred_rows: false,
             weight: self.get_honest_maximum(covering.iter().map(CoveringListing::get_weight)),
         })
     }
@@ -458,7 +529,12 @@ impl Evaluator<'_> {
             .map(|reading| reading.timestamp_ms.saturating_add(retention_ms))
             .filter(|expiry_ms| *expiry_ms >= prefix.evaluation.as_of_ms);
         let unlisted_ms = has_new_certificate.then_some(self.as_of_ms);
-        open.expiry_ms = expiries_ms.chain(unlisted_ms).min().unwrap_or(u64::MAX);
+        let retry_ms = (prefix.has_deferred_rows).then_some(self.as_of_ms + RETRY_INTERVAL_MS);
+        open.expiry_ms = expiries_ms
+            .chain(unlisted_ms)
+            .chain(retry_ms)
+            .min()
+            .unwrap_or(u64::MAX);
         let previous = std::mem::replace(&mut open.readings, readings);
         // The other facts of an uncertified reading change its row only through a declaration.
         let needs_facts = has_new_records && self.has_declarations(open.range.sensor);

@@ -8,8 +8,10 @@
 mod change_logs;
 mod driver;
 mod evaluation;
+mod outliers;
 mod pool;
 mod ranges;
+mod receive_times;
 mod repair;
 mod rounds;
 mod slot;
@@ -255,6 +257,7 @@ impl CellFollower {
     pub fn open_range(&mut self, range: SensorRange) {
         if range.sensor.cell() == self.cell {
             self.change_logs.remove_gaps(range);
+            self.change_logs.receive_times.remove_sensor(range.sensor);
             self.ranges.open_range(range, self.now_ms);
             self.mark_polls_incomplete();
         }

@@ -1,6 +1,9 @@
 //! When a follower polls each slot, and for what.
 
-use pastnet_evidence::read::{MAX_LEASE_MS, MAX_SESSION_RANGES, Request, SensorRange, SummaryPoll};
+use pastnet_evidence::read::{
+    MAX_LEASE_MS, MAX_SESSION_RANGES, RecordBuckets, Request, SensorRange, SummaryPoll,
+    list_session_record_ids,
+};
 use rand::Rng;
 
 use super::slot::Slot;
@@ -146,7 +149,12 @@ impl CellFollower {
         };
         let pushes_all = pushed_slots != 0 && self.latency_ms > PUSH_ALL_LATENCY_MS;
         let pushed_slots = if pushes_all { u16::MAX } else { pushed_slots };
+        if slot.session.next_sequence == 0 {
+            let ids = list_session_record_ids(&self.view.0, self.cell);
+            slot.session.record_buckets = RecordBuckets::new(ids, None);
+        }
         let poll = SummaryPoll {
+            record_digests: slot.session.record_buckets.list_digests(),
             cell: self.cell,
             session_id: slot.session_id,
             sequence: slot.session.next_sequence,

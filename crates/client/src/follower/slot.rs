@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use pastnet_evidence::read::{
-    Announcement, DecodedUpdate, Listing, SensorRange, SummaryMirror, SummaryPoll, SummaryUpdate,
+    Announcement, DecodedUpdate, Listing, RecordBuckets, SensorRange, SummaryMirror, SummaryPoll,
+    SummaryUpdate,
 };
 use pastnet_evidence::{Registry, SignatureVerifier, SlotId, SlotListing};
 use pastnet_protocol::StationId;
@@ -30,6 +31,8 @@ pub(super) struct Session {
     pub announcements: VecDeque<Announcement>,
     /// The pending poll, and when it was sent.
     pub poll: Option<(SummaryPoll, u64)>,
+    /// The records whose digests the pending first poll has.
+    pub record_buckets: RecordBuckets,
     /// Whether that poll may lack an open range, which `mirror` then stops covering without a change.
     pub is_poll_incomplete: bool,
 }
@@ -144,6 +147,8 @@ impl Slot {
         session
             .mirror
             .apply_range_changes(poll.cell, &poll.ranges)?;
+        let shared_ids = take(&mut session.record_buckets).list_ids(&update.shared_buckets);
+        session.mirror.add_record_ids(&shared_ids);
         let mut decoded = session.mirror.apply_update(update)?;
         if decoded.signature.station != self.station {
             return Err(Failure::Unexpected);

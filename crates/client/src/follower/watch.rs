@@ -78,12 +78,13 @@ impl CellFollower {
                 && range.sensor.cell() == self.cell
                 && range.sensor.number() < registry.get_next_sensor_number(self.cell)
         };
-        for change in report.changes.iter().filter(is_valid).copied().chain(added) {
+        for mut change in report.changes.iter().filter(is_valid).copied().chain(added) {
             let sensor = change.range.sensor;
             // A seal may have replaced the testimony, and its signers decide the verdict.
-            if change.kind == ChangeKind::Revised
+            if change.kind.generalize() == ChangeKind::Revised
                 && VerdictContext::new(registry, sensor, 0).needs_proofs()
             {
+                change.kind = ChangeKind::Revised;
                 self.pool.remove_testimony(sensor);
                 (self.ranges.get_sensor_ranges_mut(sensor).iter_mut())
                     .for_each(|open| open.evidence_search = None);
@@ -146,6 +147,9 @@ impl CellFollower {
     /// Opens ranges for the unread changes, before a round.
     pub(super) fn open_named_ranges(&mut self) {
         self.change_logs.drop_known_changes();
+        self.change_logs
+            .receive_times
+            .expire_generation(self.now_ms);
         let Some(proof) = self.proof else {
             return;
         };

@@ -17,6 +17,19 @@ pub enum ChangeKind {
     Revised,
     /// A certified reading refutes an uncertified one. Default output shows that only for a declared sensor.
     Refuted,
+    /// Like [`Self::Revised`], where only the listed time has fallen, to this Unix second. That is no news
+    /// for a follower that has it already.
+    Lowered(u32),
+}
+
+impl ChangeKind {
+    /// Returns the kind without a time, under which more changes merge.
+    pub fn generalize(self) -> Self {
+        match self {
+            Self::Lowered(_) => Self::Revised,
+            kind => kind,
+        }
+    }
 }
 
 /// A range that includes a change. It can include unchanged readings too.
@@ -80,6 +93,11 @@ pub fn merge_changes(changes: &mut Vec<Change>, max_count: usize) {
     };
     changes.sort();
     merge_neighbors(changes, 0);
+    if changes.len() > max_count {
+        (changes.iter_mut()).for_each(|change| change.kind = change.kind.generalize());
+        changes.sort();
+        merge_neighbors(changes, 0);
+    }
     if let Some(excess_index) = changes.len().checked_sub(max_count.saturating_add(1)) {
         let pairs = changes.windows(2);
         let mut gaps_ms = Vec::from_iter(pairs.filter_map(|pair| get_gap_ms(&pair[0], &pair[1])));

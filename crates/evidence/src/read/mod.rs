@@ -7,6 +7,7 @@ mod columns;
 mod excerpt_list;
 mod leaf_columns;
 mod leaf_edits;
+mod record_digests;
 mod session;
 mod statements;
 mod status;
@@ -22,6 +23,7 @@ pub use changes::{
 };
 pub use excerpt_list::ExcerptList;
 pub use leaf_columns::LeafColumns;
+pub use record_digests::{BucketDigest, RecordBuckets, list_session_record_ids};
 pub use session::*;
 pub use statements::{StatementCursor, StatementQuery};
 pub use status::*;

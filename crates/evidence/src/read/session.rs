@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::columns::{CompressedColumn, decompress_columns};
 use super::leaf_edits::{COLUMN_COUNT, EditReader, EditWriter, HEADERS};
-use super::{ChangeCursor, ChangeReport, Listing, ListingRef, SensorRange, wire};
+use super::{BucketDigest, ChangeCursor, ChangeReport, Listing, ListingRef, SensorRange, wire};
 use crate::hash::hash_parts;
 use crate::{
     Error, Hash, KEY_PROOF_BYTES, Result, RootFingerprint, Signature, get_leaf_sensor, push_varint,
@@ -44,6 +44,8 @@ pub struct SummaryPoll {
     pub sequence: u32,
     /// In the first poll, the position from which the session reports the slot's changes.
     pub cursor: Option<ChangeCursor>,
+    /// In the first poll, [`super::RecordBuckets::list_digests`] of the follower's records.
+    pub record_digests: Vec<BucketDigest>,
     pub nonce: [u8; 16],
     /// As in [`super::Request::Summary`].
     pub lease_ms: u64,
@@ -101,6 +103,10 @@ pub struct SummaryUpdate {
     pub as_of_ms: u64,
     /// The further records that the station holds, of the global scope and of the cell's.
     pub record_ids: Vec<Hash>,
+    /// In the first update, the buckets of [`SummaryPoll::record_digests`] that the station has too. Both
+    /// sides pass their ids to [`SummaryMirror::add_record_ids`] before the update.
+    #[serde(with = "serde_bytes")]
+    pub shared_buckets: Vec<u8>,
     changed_range_count: u32,
     /// The new `sealed` of the ranges with [`HAS_SEALED`].
     sealed: Vec<Vec<Hash>>,
@@ -204,6 +210,8 @@ pub struct SummaryMirror<T = ()> {
     ranges: Vec<MirroredRange<T>>,
     listings: ListingBuffer,
     record_ids: Vec<Hash>,
+    /// A hash chain over `record_ids`, so that a poll does not cost more in an old registry.
+    records_digest: Hash,
     key_proofs: BTreeMap<StationId, Vec<u8>>,
 }
 
@@ -229,6 +237,14 @@ impl<T: Default> SummaryMirror<T> {
 
     pub fn get_record_ids(&self) -> &[Hash] {
         &self.record_ids
+    }
+
+    /// Adds `ids` to the records that the summary names.
+    pub fn add_record_ids(&mut self, ids: &[Hash]) {
+        if !ids.is_empty() {
+            self.record_ids.extend(ids);
+            self.records_digest = hash_parts(&[&self.records_digest, ids.as_flattened()]);
+        }
     }
 
     /// Returns the index of the range of `sensor` if each sensor had as many, or `None` without ranges.
@@ -362,7 +378,7 @@ impl<T: Default> SummaryMirror<T> {
             &as_of_ms.to_be_bytes(),
             &(self.record_ids.len() as u32).to_be_bytes(),
             &(self.ranges.len() as u32).to_be_bytes(),
-            self.record_ids.as_flattened(),
+            &self.records_digest,
             bounds.as_flattened().as_flattened(),
             &self.listings.0,
         ])
@@ -380,7 +396,7 @@ impl<T: Default> SummaryMirror<T> {
         let columns = decompress_columns(&update.edits, 4 * MAX_SESSION_BYTES)?;
         let mut reader = EditReader::new(&columns, 4 * MAX_SESSION_BYTES);
         let changed_ranges = self.decode_listings(update, &mut reader)?;
-        self.record_ids.extend(&update.record_ids);
+        self.add_record_ids(&update.record_ids);
         if self.record_ids.len() > MAX_RECORD_IDS {
             return None;
         }
@@ -565,11 +581,12 @@ impl<T: Default> UpdateWriter<'_, T> {
         (announcements, report): (Vec<Announcement>, ChangeReport),
         sign_digest: impl FnOnce(&Hash) -> Signature,
     ) -> SummaryUpdate {
-        self.mirror.record_ids.extend(&record_ids);
+        self.mirror.add_record_ids(&record_ids);
         let signature = sign_digest(&self.mirror.compute_digest(fingerprint, nonce, as_of_ms));
         SummaryUpdate {
             as_of_ms,
             record_ids,
+            shared_buckets: Vec::new(),
             changed_range_count: self.changed_range_count,
             sealed: self.sealed,
             testimony: self.testimony,

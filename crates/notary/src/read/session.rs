@@ -5,10 +5,11 @@ use std::io;
 
 use pastnet_evidence::read::{
     Announcement, Change, ChangeKind, ChangeReport, Listing, ListingRef, MAX_SESSION_BYTES,
-    MAX_SESSION_RANGES, MirroredRange, Refusal, SensorRange, SummaryMirror, SummaryPoll,
-    SummaryUpdate, TestimonyId, UpdateWriter, merge_listed_leaves,
+    MAX_SESSION_RANGES, MirroredRange, RecordBuckets, Refusal, SensorRange, SummaryMirror,
+    SummaryPoll, SummaryUpdate, TestimonyId, UpdateWriter, list_session_record_ids,
+    merge_listed_leaves,
 };
-use pastnet_evidence::{Hash, Scope, hash_leaf, list_leaf_entries};
+use pastnet_evidence::{Hash, hash_leaf, list_leaf_entries};
 use pastnet_protocol::SensorId;
 use pastnet_storage::{Leaf, SegmentScan};
 
@@ -267,6 +268,7 @@ impl Sessions {
         (session.mirror)
             .apply_range_changes(context.membership.cell, &poll.ranges)
             .map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let shared_buckets = session.share_record_ids(context, poll);
         let record_ids = session.list_new_record_ids(context);
         let mut report = session.create_report(store.ledger().change_log());
         let mut changed_sensors =
@@ -284,12 +286,13 @@ impl Sessions {
         let mut writer = mirror.start_update(|range, listed| lister.update_range(range, listed));
         remove_listed_changes(&mut report.changes, writer.get_mirror());
         let announcements = add_testimony(io, poll, next_number, &mut writer);
-        let update = writer.finish(
+        let mut update = writer.finish(
             &context.registry.fingerprint(),
             (&poll.nonce, context.get_as_of_ms(), record_ids),
             (announcements, report),
             |digest| context.signer.sign(digest),
         );
+        update.shared_buckets = shared_buckets;
         let oldest = self.0.iter().min_by_key(|(_, session)| session.polled_ms);
         if let Some((&session_id, _)) = oldest.filter(|_| self.0.len() >= MAX_SESSIONS) {
             self.0.remove(&session_id);
@@ -324,13 +327,26 @@ impl Session {
         }
     }
 
+    /// In the first poll, names the records that the follower has too. Returns their buckets.
+    fn share_record_ids(&mut self, context: &Context<'_>, poll: &SummaryPoll) -> Vec<u8> {
+        if poll.sequence != 0 || poll.record_digests.is_empty() {
+            return Vec::new();
+        }
+        let ids = list_session_record_ids(context.registry, context.membership.cell);
+        let buckets = RecordBuckets::new(ids, Some(poll.record_digests.len()));
+        let shared_buckets = buckets.find_shared_buckets(&poll.record_digests);
+        let shared_ids = buckets.list_ids(&shared_buckets);
+        self.mirror.add_record_ids(&shared_ids);
+        self.sent_record_ids.extend(shared_ids);
+        shared_buckets
+    }
+
     fn list_new_record_ids(&mut self, context: &Context<'_>) -> Vec<Hash> {
         let registry = context.registry;
         if std::mem::replace(&mut self.registry_length, registry.len()) == registry.len() {
             return Vec::new();
         }
-        let scopes = [Scope::Global, Scope::Cell(context.membership.cell)];
-        let ids = (scopes.into_iter()).flat_map(|scope| registry.list_record_ids(scope));
+        let ids = list_session_record_ids(registry, context.membership.cell).into_iter();
         ids.filter(|id| self.sent_record_ids.insert(*id)).collect()
     }
 }

@@ -41,6 +41,7 @@ impl Session {
             ranges,
             pushed_slots: u16::MAX,
             requested_numbers: Vec::new(),
+            record_digests: Vec::new(),
         };
         self.next_sequence += 1;
         match cell.send_request(0, &Request::Poll(poll)) {
@@ -143,6 +144,7 @@ fn poll_changes(
         ranges: RangeChanges::default(),
         pushed_slots: 0,
         requested_numbers: Vec::new(),
+        record_digests: Vec::new(),
     };
     match cell.send_request(station_index, &Request::Poll(poll)) {
         Response::Update(update) => update.report,

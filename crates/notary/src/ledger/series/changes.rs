@@ -160,7 +160,14 @@ impl Series {
     pub(super) fn log_revised_reading(&self, state: &mut CellState, index: u32, timestamp_ms: u64) {
         let mut runs = self.changes.certified_indices.iter();
         if !runs.any(|(first, last)| (*first..=*last).contains(&index)) {
-            self.log_reading(state, ChangeKind::Revised, timestamp_ms);
+            let rows = self.get_index_rows(index).iter();
+            let times_s = (rows.filter(|row| row.timestamp_ms == timestamp_ms))
+                .filter_map(|row| row.get_receive_time(state.rules.quorum));
+            let kind = match times_s.map(|time| time.signed_s).min() {
+                Some(time_s) if !state.needs_proofs => ChangeKind::Lowered(time_s),
+                _ => ChangeKind::Revised,
+            };
+            self.log_reading(state, kind, timestamp_ms);
         }
     }
 
