@@ -224,6 +224,7 @@ impl RangeLister<'_> {
         if is_full && stored.until_ms > range.from_ms || is_history && scan.is_exhausted() {
             return Ok(());
         }
+        scan.set_sealed_span(self.io.get_sealed_span_ms(range.sensor));
         let page =
             scan.find_leaves(SensorRange::new(range.sensor, stored.until_ms, range.to_ms))?;
         for leaf in page.sealed {

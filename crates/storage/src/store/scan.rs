@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::io;
+use std::ops::Range;
 
 use pastnet_evidence::Excerpt;
 use pastnet_evidence::read::SegmentId;
@@ -57,6 +58,8 @@ pub struct SegmentScan<'a> {
     store: &'a SegmentStore,
     pub(super) budget_bytes: usize,
     cache: ScanCache,
+    /// See [`Self::set_sealed_span`].
+    sealed_span_ms: Range<u64>,
 }
 
 /// The directory listings and the open segments of a scan.
@@ -85,6 +88,7 @@ impl<'a> SegmentScan<'a> {
             store,
             budget_bytes,
             cache,
+            sealed_span_ms: 0..u64::MAX,
         })
     }
 
@@ -94,6 +98,12 @@ impl<'a> SegmentScan<'a> {
             self.cache.readers.clear();
         }
         self.cache
+    }
+
+    /// Makes the next lookups skip the intact signed segments that do not overlap `span_ms`, outside which
+    /// the caller expects or needs no sealed reading.
+    pub fn set_sealed_span(&mut self, span_ms: Range<u64>) {
+        self.sealed_span_ms = span_ms;
     }
 
     /// Returns whether the budget is spent, so that the response should end.
@@ -217,17 +227,20 @@ impl<'a> SegmentScan<'a> {
         from_ms: u64,
         to_ms: u64,
     ) -> io::Result<Vec<SegmentId>> {
-        let mut ids = Vec::new();
+        let (mut ids, Range { start, end }) = (Vec::new(), self.sealed_span_ms.clone());
+        let is_needed = |id: &&SegmentId| {
+            id.first_ms < to_ms
+                && id.last_ms >= from_ms
+                && (!id.is_signed
+                    || id.first_ms < end && id.last_ms >= start
+                    || self.store.is_damaged(id))
+        };
         for &partition in partitions {
             let listing = match self.cache.listings.entry(partition) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => entry.insert(self.store.list_partition(partition)?),
             };
-            ids.extend(
-                listing
-                    .iter()
-                    .filter(|id| id.first_ms < to_ms && id.last_ms >= from_ms),
-            );
+            ids.extend(listing.iter().filter(is_needed));
         }
         ids.sort_unstable();
         Ok(ids)
