@@ -3,7 +3,6 @@
 //! The times in this module only trade memory against requests. A released range is as current as an open
 //! one, because the logs name whatever changes in it.
 
-use pastnet_evidence::VerdictContext;
 use pastnet_evidence::read::{Change, ChangeKind, ChangeReport, SensorRange};
 use pastnet_protocol::SensorId;
 
@@ -68,6 +67,7 @@ impl CellFollower {
             self.change_logs.reset_log(slot_index);
             (self.ranges.iter_mut()).for_each(|open| open.unread_slots |= bit);
         }
+        let trusted_from_ms = registry.get_trusted_from_ms(self.cell);
         let tails = (changed_ranges.iter()).filter(|range| range.to_ms == u64::MAX);
         let added = tails.map(|&range| Change {
             kind: ChangeKind::Added,
@@ -82,7 +82,7 @@ impl CellFollower {
             let sensor = change.range.sensor;
             // A seal may have replaced the testimony, and its signers decide the verdict.
             if change.kind.generalize() == ChangeKind::Revised
-                && VerdictContext::new(registry, sensor, 0).needs_proofs()
+                && change.range.from_ms < trusted_from_ms
             {
                 change.kind = ChangeKind::Revised;
                 self.pool.remove_testimony(sensor);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use pastnet_protocol::{CellId, MAX_SLOTS, StationId};
 
 use super::{Registry, Tenure};
-use crate::{DeliveryLimit, Inheritance, get_key_period};
+use crate::{DeliveryLimit, Inheritance, KEY_PERIOD_MS, get_key_period};
 
 /// The secret of an earlier holder of a slot, as a later holder may use it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -111,6 +111,30 @@ impl Registry {
                 declared_until_ms[MAX_SLOTS - 1 - usize::from(self.parameters.quorum.k)];
         }
         exposures
+    }
+
+    /// Returns the timestamp from which no signature for a reading rests on the keys or the secret of `tenure`.
+    pub fn get_signing_end_ms(&self, cell: CellId, tenure: &Tenure) -> u64 {
+        let is_successor =
+            |it: &&Tenure| it.slot == tenure.slot && it.generation == tenure.generation + 1;
+        let successor = self.list_tenures(cell).iter().find(is_successor);
+        let inherited_ms = successor.and_then(|it| it.inheritance).map_or(0, |it| it.until_ms);
+        let until_ms = tenure.until_ms.unwrap_or(u64::MAX);
+        until_ms.saturating_add(KEY_PERIOD_MS).max(inherited_ms)
+    }
+
+    /// Returns the timestamp from which at most `k` slots of `cell` can have given a reading a declared
+    /// signature, so that each of its proofs is trusted with its signed time.
+    pub fn get_trusted_from_ms(&self, cell: CellId) -> u64 {
+        let mut ends_ms = [0; MAX_SLOTS];
+        for tenure in self.list_tenures(cell) {
+            if self.get_capture_period(tenure.station).is_some() {
+                let end_ms = &mut ends_ms[tenure.slot];
+                *end_ms = self.get_signing_end_ms(cell, tenure).max(*end_ms);
+            }
+        }
+        ends_ms.sort_unstable();
+        ends_ms[MAX_SLOTS - 1 - usize::from(self.parameters.quorum.k)]
     }
 
     /// Returns the earliest time of the declarations in force of `station`. A slot secret does not

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io::ErrorKind;
 
 use pastnet_evidence::read::{SegmentId, SensorRange};
-use pastnet_evidence::{LeafRef, Signature, SlotSet, Statement, Tenure};
+use pastnet_evidence::{LeafRef, Signature, SlotSet, Statement};
 use pastnet_protocol::MAX_SLOTS;
 use pastnet_storage::{Leaves, Segment, SegmentReader};
 use serde::{Deserialize, Serialize};
@@ -179,10 +179,10 @@ pub(super) fn log_uncertified_seals(io: &mut SlotIo<'_>) -> Result<()> {
 /// Prunes from memory what the `leaves` of a stored seal replace. Returns the number of certificates.
 pub(super) fn apply_leaves(io: &mut SlotIo<'_>, is_certified: bool, leaves: impl Leaves) -> usize {
     let (registry, ledger) = (io.context.registry, &mut io.store.ledger);
-    let is_declared = |tenure: &&Tenure| registry.get_capture_period(tenure.station).is_some();
-    let tenures = registry.list_tenures(io.context.membership.cell);
-    // With at most `k` declared stations no certificate is raised, so the scan would find none.
-    if is_certified && tenures.iter().filter(is_declared).count() > io.context.quorum().k.into() {
+    // Otherwise no certificate is raised, so the scan would find none, and no seal changes a reading's trust.
+    if is_certified
+        && registry.get_trusted_from_ms(io.context.membership.cell) > io.context.get_expiry_ms()
+    {
         ledger.renew_raised_quota();
     }
     let previous_count = ledger.certified_count();
