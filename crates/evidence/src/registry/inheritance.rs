@@ -118,7 +118,9 @@ impl Registry {
         let is_successor =
             |it: &&Tenure| it.slot == tenure.slot && it.generation == tenure.generation + 1;
         let successor = self.list_tenures(cell).iter().find(is_successor);
-        let inherited_ms = successor.and_then(|it| it.inheritance).map_or(0, |it| it.until_ms);
+        let inherited_ms = successor
+            .and_then(|it| it.inheritance)
+            .map_or(0, |it| it.until_ms);
         let until_ms = tenure.until_ms.unwrap_or(u64::MAX);
         until_ms.saturating_add(KEY_PERIOD_MS).max(inherited_ms)
     }
