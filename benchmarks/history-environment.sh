@@ -17,3 +17,14 @@ measure_command() {
 build_history() {
     ${HISTORY_BUILDER:-target/release/examples/build_history} "$PASTNET_DEPLOYMENT" "$@" | awk '{ print $NF }'
 }
+
+# Waits until the archive $1 proves a history of $2 days of one cell: each closed month, and the hours after them.
+wait_until_archived() {
+    local month_s=$((30 * 86400)) now_s
+    now_s=$(date +%s)
+    local start_s=$((now_s - $2 * 86400)) closed_s=$(((now_s - 7 * 86400) / month_s * month_s))
+    local month_count=$((closed_s / month_s - start_s / month_s))
+    [ "$month_count" -le 0 ] || start_s=$closed_s
+    until [ "$(find "$1" -name '*.checkpoint' 2>/dev/null | wc -l)" -ge $(((now_s - start_s) / 3600 - 3)) ] &&
+        [ "$(find "$1" -name '*.0.month' | wc -l)" -ge "$month_count" ]; do sleep 1; done
+}

@@ -25,7 +25,7 @@ done
 range=(--from "$(date -u -d "-$((days - 1)) days" +%F)" --to "$(date -u -d '-36 hours' +%F)")
 
 archive=$PASTNET_DEPLOYMENT/gateway/archive
-until [ "$(find "$archive" -name '*.checkpoint' 2>/dev/null | wc -l)" -ge $((24 * days - 3)) ]; do sleep 1; done
+wait_until_archived "$archive" "$days"
 
 declare -A first_sites=([rate]=0 [stage]=20 [counter]=40)
 

@@ -5,7 +5,7 @@
 use libfuzzer_sys::fuzz_target;
 use pastnet_evidence::LeafRef;
 use pastnet_protocol::SensorId;
-use pastnet_storage::{Segment, SegmentReader};
+use pastnet_storage::{Leaf, Segment, SegmentReader};
 
 const PREFIX_BYTES: usize = 16;
 const GROUP_ENTRY_BYTES: usize = 44;
@@ -23,6 +23,7 @@ fn repair_checksums(file: &mut [u8]) -> Option<()> {
 }
 
 fn read_file(file: &[u8]) {
+    let _ = Leaf::decompress_series(SensorId(0), file);
     if let Ok(mut reader) = SegmentReader::from_bytes(file) {
         let _ = (
             reader.read_excerpt(SensorId(u32::MAX)),
@@ -41,6 +42,10 @@ fuzz_target!(|input: (Vec<(u16, u8)>, &[u8])| {
     {
         file = segment.to_bytes();
         assert_eq!(Segment::parse(&file).unwrap().1, [data]);
+        let mut series = Vec::new();
+        Leaf::compress_series(&[data, data], &mut series).unwrap();
+        let leaves = Leaf::decompress_series(leaf.sensor(), &series).unwrap();
+        assert!(leaves.iter().map(|leaf| &leaf.bytes).eq([data, data]));
         for (offset, byte) in changes {
             let length = file.len();
             file[length - 1 - usize::from(offset) % length] = byte;

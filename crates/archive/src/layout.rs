@@ -22,6 +22,13 @@ pub struct CheckpointId {
 }
 
 impl CheckpointId {
+    /// The `seal_root` of a month checkpoint.
+    pub const MONTH_ROOT: Hash = [0xff; 32];
+
+    pub fn is_month(&self) -> bool {
+        self.seal_root == Self::MONTH_ROOT
+    }
+
     pub fn get_range_ms(&self) -> Range<u64> {
         self.first_ms..self.last_ms.saturating_add(1)
     }
@@ -37,6 +44,29 @@ impl CheckpointId {
     pub fn get_replacement_root(&self) -> Hash {
         let times = [self.first_ms, self.last_ms, self.as_of_ms].map(u64::to_be_bytes);
         hash_leaf(&[times.as_flattened(), &self.seal_root].concat())
+    }
+}
+
+/// Names a month checkpoint, or the empty object that marks a month as finished. The `seal_root` of that is
+/// a hash of the month's segments and sensors.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct MonthName(pub CheckpointId);
+
+/// Names a pack of the signed seals whose `last_ms` is from `first_ms` to `last_ms`, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PackId {
+    pub first_ms: u64,
+    pub last_ms: u64,
+    pub created_ms: u64,
+    pub index_hash: Hash,
+}
+
+impl PackId {
+    /// Returns the one of `packs` in which readers look for the seal `id`.
+    pub fn select_newest(packs: &[Self], id: &SegmentId) -> Option<Self> {
+        let packs =
+            (packs.iter()).filter(|pack| (pack.first_ms..=pack.last_ms).contains(&id.last_ms));
+        packs.max_by_key(|pack| pack.created_ms).copied()
     }
 }
 
@@ -93,6 +123,11 @@ pub trait ObjectName: Sized {
 fn parse_pair(text: &str) -> Option<(u64, u64)> {
     let (first, last) = text.split_once('-')?;
     Some((first.parse().ok()?, last.parse().ok()?))
+}
+
+/// Returns the earliest time at which an object of the directory called `partition` can end.
+pub fn get_partition_end_ms(partition: &str) -> Option<u64> {
+    parse_pair(partition)?.1.checked_mul(1 << BUCKET_BITS)
 }
 
 /// Returns whether the directory called `partition` can hold an object that overlaps `range_ms`.
@@ -158,11 +193,57 @@ impl ObjectName for CheckpointId {
     }
 
     fn from_parts(first_ms: u64, last_ms: u64, seal_root: Hash, suffix: &str) -> Option<Self> {
-        Some(Self {
+        let id = Self {
             first_ms,
             last_ms,
             seal_root,
             as_of_ms: suffix.strip_suffix(".checkpoint")?.parse().ok()?,
+        };
+        Some(id).filter(|id| !id.is_month())
+    }
+}
+
+impl ObjectName for MonthName {
+    const KIND: &str = "months";
+
+    fn to_parts(&self) -> (u64, u64, Hash, String) {
+        let Self(id) = self;
+        (
+            id.first_ms,
+            id.last_ms,
+            id.seal_root,
+            format!("{}.month", id.as_of_ms),
+        )
+    }
+
+    fn from_parts(first_ms: u64, last_ms: u64, seal_root: Hash, suffix: &str) -> Option<Self> {
+        Some(Self(CheckpointId {
+            first_ms,
+            last_ms,
+            seal_root,
+            as_of_ms: suffix.strip_suffix(".month")?.parse().ok()?,
+        }))
+    }
+}
+
+impl ObjectName for PackId {
+    const KIND: &str = "packs";
+
+    fn to_parts(&self) -> (u64, u64, Hash, String) {
+        (
+            self.first_ms,
+            self.last_ms,
+            self.index_hash,
+            format!("{}.pack", self.created_ms),
+        )
+    }
+
+    fn from_parts(first_ms: u64, last_ms: u64, index_hash: Hash, suffix: &str) -> Option<Self> {
+        Some(Self {
+            first_ms,
+            last_ms,
+            created_ms: suffix.strip_suffix(".pack")?.parse().ok()?,
+            index_hash,
         })
     }
 }

@@ -6,7 +6,10 @@
 
 mod checkpoint;
 mod layout;
+mod month;
+mod pack;
 mod records;
+mod sections;
 mod sensor_reader;
 mod store;
 
@@ -14,6 +17,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use pastnet_anchor::Token;
 use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{RootFingerprint, hash_leaf};
@@ -22,11 +26,15 @@ use pastnet_storage::Segment;
 
 pub use checkpoint::{Checkpoint, CheckpointPage};
 use layout::ObjectName;
-pub use layout::{CheckpointId, TokenId};
+pub use layout::{CheckpointId, PackId, TokenId};
+pub use month::MonthPage;
+pub use pack::PackBuilder;
 pub use records::DamagedRecord;
-pub use sensor_reader::{SensorEvidence, SensorReader};
+pub use sensor_reader::{CellListing, SensorEvidence, SensorReader};
 use store::Store;
 pub use store::get_tls_provider;
+
+const CONCURRENT_LISTING_COUNT: usize = 16;
 
 /// One deployment's archive. Its methods need a tokio runtime.
 #[derive(Clone)]
@@ -50,6 +58,20 @@ fn compute_content_id(bytes: &[u8]) -> Option<u64> {
         .first_chunk()
         .copied()
         .map(u64::from_be_bytes)
+}
+
+/// Returns those of a cell's `checkpoints` that are named after none of its `seals`.
+pub fn select_certificate_checkpoints(
+    seals: &[SegmentId],
+    checkpoints: &[CheckpointId],
+) -> Vec<CheckpointId> {
+    let roots: HashSet<_> = seals.iter().map(|id| id.root).chain([[0; 32]]).collect();
+    Vec::from_iter(
+        checkpoints
+            .iter()
+            .copied()
+            .filter(|id| !roots.contains(&id.seal_root)),
+    )
 }
 
 impl Archive {
@@ -86,6 +108,15 @@ impl Archive {
         range_ms: Range<u64>,
     ) -> Result<Vec<SegmentId>> {
         self.list_names(cell, range_ms).await
+    }
+
+    /// Like [`Self::list_segments`], with the size of each object.
+    pub async fn list_segment_sizes(
+        &self,
+        cell: CellId,
+        range_ms: Range<u64>,
+    ) -> Result<Vec<(SegmentId, u64)>> {
+        self.list_sizes(cell, range_ms).await
     }
 
     /// Returns a segment file, unchecked.
@@ -139,6 +170,30 @@ impl Archive {
         Ok(ids)
     }
 
+    /// Returns a current checkpoint, hourly or of a month, that ends last. It lists only the last partitions.
+    pub async fn find_last_checkpoint(&self, cell: CellId) -> Result<Option<CheckpointId>> {
+        let partitions = (self
+            .store
+            .list_directories(&CheckpointId::format_directory(cell)))
+        .await?;
+        let ends_ms = partitions
+            .iter()
+            .filter_map(|name| layout::get_partition_end_ms(name));
+        let mut ids = Vec::new();
+        // The last partition can be empty.
+        for from_ms in [ends_ms.max().unwrap_or(0), 0] {
+            if ids.is_empty() {
+                ids = self
+                    .list_current_checkpoints(cell, from_ms..u64::MAX)
+                    .await?;
+            }
+        }
+        let end_ms = ids.iter().map(|id| id.get_range_ms().end).max();
+        ids.extend((self.list_month_checkpoints(cell, end_ms.unwrap_or(0)..u64::MAX)).await?);
+        ids.retain(|id| id.as_of_ms > 0);
+        Ok(ids.into_iter().max_by_key(|id| id.last_ms))
+    }
+
     /// Returns a checkpoint file, unchecked.
     pub async fn read_checkpoint_file(&self, cell: CellId, id: &CheckpointId) -> Result<Vec<u8>> {
         self.store.read_object(&id.format_path(cell)).await
@@ -170,10 +225,8 @@ impl Archive {
     /// Returns the checkpoints of `cell` that were taken for certificates which no seal can replace.
     pub async fn list_certificate_checkpoints(&self, cell: CellId) -> Result<Vec<CheckpointId>> {
         let seals = self.list_segments(cell, 0..u64::MAX).await?;
-        let roots: HashSet<_> = seals.iter().map(|id| id.root).chain([[0; 32]]).collect();
-        let mut ids = self.list_checkpoints(cell, 0..u64::MAX).await?;
-        ids.retain(|id| !roots.contains(&id.seal_root));
-        Ok(ids)
+        let ids = self.list_checkpoints(cell, 0..u64::MAX).await?;
+        Ok(select_certificate_checkpoints(&seals, &ids))
     }
 
     /// Stores the `token` of `authority` for `seal`, beside any other token of that seal.
@@ -216,21 +269,29 @@ impl Archive {
         cell: CellId,
         range_ms: Range<u64>,
     ) -> Result<Vec<N>> {
+        let objects = self.list_sizes(cell, range_ms).await?;
+        Ok(objects.into_iter().map(|(name, _)| name).collect())
+    }
+
+    async fn list_sizes<N: ObjectName + Ord>(
+        &self,
+        cell: CellId,
+        range_ms: Range<u64>,
+    ) -> Result<Vec<(N, u64)>> {
         let directory = N::format_directory(cell);
+        let mut partitions = self.store.list_directories(&directory).await?;
+        partitions.retain(|partition| layout::is_partition_in_range(partition, &range_ms));
+        let list_partition = |partition| {
+            let path = format!("{directory}/{partition}");
+            async move { self.store.list_object_sizes(&path).await }
+        };
+        let mut listings = (stream::iter(partitions).map(list_partition))
+            .buffer_unordered(CONCURRENT_LISTING_COUNT);
         let mut names = Vec::new();
-        for partition in self.store.list_directories(&directory).await? {
-            if layout::is_partition_in_range(&partition, &range_ms) {
-                let objects = self
-                    .store
-                    .list_objects(&format!("{directory}/{partition}"))
-                    .await?;
-                names.extend(
-                    objects
-                        .iter()
-                        .filter_map(|name| N::parse_name(name))
-                        .filter(|name| name.overlaps(&range_ms)),
-                );
-            }
+        while let Some(objects) = listings.try_next().await? {
+            let parsed = (objects.iter())
+                .filter_map(|(name, size_bytes)| Some((N::parse_name(name)?, *size_bytes)));
+            names.extend(parsed.filter(|(name, _)| name.overlaps(&range_ms)));
         }
         names.sort();
         Ok(names)

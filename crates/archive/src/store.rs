@@ -1,7 +1,8 @@
-//! Whole-object reads, writes and listings over `object_store`.
+//! Reads, writes and listings over `object_store`.
 
 mod objects;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
 use tokio::sync::OnceCell;
 
 /// The largest object that is read, before and after decompression.
@@ -87,8 +88,14 @@ impl Store {
     }
 
     pub async fn write_object(&self, path: &str, bytes: Vec<u8>) -> Result<()> {
+        self.write_parts(path, vec![bytes]).await
+    }
+
+    /// Writes the concatenation of `parts`, without copying them.
+    pub async fn write_parts(&self, path: &str, parts: Vec<Vec<u8>>) -> Result<()> {
+        let payload = PutPayload::from_iter(parts.into_iter().flat_map(PutPayload::from));
         self.writer
-            .put(&self.resolve_path(path).await?, bytes.into())
+            .put(&self.resolve_path(path).await?, payload)
             .await
             .with_context(|| format!("cannot write {path} to the archive"))?;
         Ok(())
@@ -108,8 +115,31 @@ impl Store {
         Ok(object.bytes().await?.into())
     }
 
+    /// Returns the bytes `range` of an object, or fewer if it ends within them.
+    pub async fn read_range(&self, path: &str, range: Range<u64>) -> Result<Vec<u8>> {
+        let length = range.end - range.start;
+        ensure!(
+            length <= MAX_OBJECT_BYTES as u64,
+            "a part of {path} has {length} bytes; the limit is {MAX_OBJECT_BYTES}"
+        );
+        if length == 0 {
+            return Ok(Vec::new());
+        }
+        let bytes = (self
+            .reader
+            .get_range(&self.resolve_path(path).await?, range))
+        .await;
+        Ok((bytes.with_context(|| format!("cannot read {path} from the archive"))?).into())
+    }
+
     /// Returns the names of the objects directly inside `directory`.
     pub async fn list_objects(&self, directory: &str) -> Result<Vec<String>> {
+        let objects = self.list_object_sizes(directory).await?;
+        Ok(objects.into_iter().map(|(name, _)| name).collect())
+    }
+
+    /// Like [`Self::list_objects`], with the size of each.
+    pub async fn list_object_sizes(&self, directory: &str) -> Result<Vec<(String, u64)>> {
         let listing = self
             .reader
             .list_with_delimiter(Some(&self.resolve_path(directory).await?))
@@ -117,7 +147,7 @@ impl Store {
         Ok(listing
             .objects
             .iter()
-            .filter_map(|object| object.location.filename().map(str::to_owned))
+            .filter_map(|object| Some((object.location.filename()?.to_owned(), object.size)))
             .collect())
     }
 

@@ -19,7 +19,7 @@ use crate::Archiver;
 /// The pause after each request and after the start. Sectigo's public service asks for this much.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_BATCH_SEALS: usize = 1024;
-/// Older seals leave the queue, and the daily pass over the whole history finds them again.
+/// Older seals leave the queue, and the audit of their month finds them again.
 const MAX_QUEUED_SEALS: usize = 65_536;
 
 /// The seals that lack one authority's token.
@@ -74,14 +74,18 @@ impl Authority {
 }
 
 impl Archiver {
-    /// Queues the seals of `cell` from `from_ms` on with each authority whose token they lack.
-    pub(crate) async fn queue_unanchored_seals(&self, cell: CellId, from_ms: u64) -> Result<()> {
+    /// Queues the seals of `cell` that overlap `range_ms` with each authority whose token they lack.
+    pub(crate) async fn queue_unanchored_seals(
+        &self,
+        cell: CellId,
+        range_ms: Range<u64>,
+    ) -> Result<()> {
         if self.authorities.is_empty() {
             return Ok(());
         }
-        let tokens = self.archive.list_tokens(cell, from_ms..u64::MAX).await?;
+        let tokens = self.archive.list_tokens(cell, range_ms.clone()).await?;
         let anchored: BTreeSet<_> = tokens.iter().map(|id| (id.seal, &id.authority)).collect();
-        let segments = self.archive.list_segments(cell, from_ms..u64::MAX).await?;
+        let segments = self.archive.list_segments(cell, range_ms).await?;
         for authority in &self.authorities {
             let SealQueue {
                 seals,

@@ -13,7 +13,8 @@ use pastnet_evidence::{
 use pastnet_protocol::{CellId, SensorId, StationId};
 use rangemap::RangeSet;
 
-use crate::checkpoints::get_coverage_end_ms;
+use crate::checkpoints::{get_coverage_end_ms, list_covered_sensors};
+use crate::months::ClosedMonths;
 use crate::signatures::count_trusted_signatures;
 use crate::{Archiver, RECENT_SEAL_INTERVALS};
 
@@ -37,14 +38,14 @@ pub(crate) struct AuditQueue {
 }
 
 /// What a registry says about the validity of one cell's archived objects.
-struct RegistryState {
+pub(crate) struct RegistryState {
     /// For each station with an exposed key, the first such key period, and whether it is a member.
     exposed_stations: BTreeMap<StationId, (u32, bool)>,
     installation_times_ms: BTreeMap<SensorId, u64>,
 }
 
 impl RegistryState {
-    fn new(registry: &Registry, cell: CellId) -> Self {
+    pub fn new(registry: &Registry, cell: CellId) -> Self {
         let exposed_stations = registry.list_tenures(cell).iter().filter_map(|tenure| {
             let capture_period = registry.get_capture_period(tenure.station);
             let period = capture_period.into_iter().chain(tenure.retirement_period);
@@ -58,16 +59,21 @@ impl RegistryState {
         }
     }
 
-    /// Returns the earliest time that the differences from `previous` concern.
-    fn find_first_change_ms(&self, previous: &Self) -> Option<u64> {
+    /// Returns the earliest as-of time of an object whose signatures the differences from `previous` can void.
+    pub fn find_first_exposure_ms(&self, previous: &Self) -> Option<u64> {
         // An object is signed after the time that it covers.
-        let exposure_times = (self.exposed_stations.iter())
+        (self.exposed_stations.iter())
             .filter(|(station, state)| previous.exposed_stations.get(station) != Some(state))
-            .map(|(_, (period, _))| get_period_start_ms(*period).saturating_sub(3 * KEY_PERIOD_MS));
-        let installation_times = (self.installation_times_ms.iter())
+            .map(|(_, (period, _))| get_period_start_ms(*period).saturating_sub(3 * KEY_PERIOD_MS))
+            .min()
+    }
+
+    /// Returns the earliest installation that `previous` lacks.
+    pub fn find_first_installation_ms(&self, previous: &Self) -> Option<u64> {
+        (self.installation_times_ms.iter())
             .filter(|(sensor, time_ms)| previous.installation_times_ms.get(sensor) != Some(time_ms))
-            .map(|(_, time_ms)| *time_ms);
-        exposure_times.chain(installation_times).min()
+            .map(|(_, time_ms)| *time_ms)
+            .min()
     }
 }
 
@@ -85,7 +91,7 @@ impl AuditQueue {
         &mut self,
         (registry, cell): (&Registry, CellId),
         checkpoints: &[CheckpointId],
-        is_full: bool,
+        (months, is_full): (ClosedMonths, bool),
     ) {
         let (state, end_ms) = (
             RegistryState::new(registry, cell),
@@ -94,7 +100,16 @@ impl AuditQueue {
         let recent_ms =
             (registry.parameters().seal_interval_ms).saturating_mul(RECENT_SEAL_INTERVALS);
         let from_ms = match &self.known_state {
-            Some(previous) => state.find_first_change_ms(previous),
+            Some(previous) => {
+                // Month checkpoints cover a sensor that was installed in closed time.
+                let installed_ms =
+                    (state.find_first_installation_ms(previous)).map(|it| it.max(months.end_ms));
+                (state
+                    .find_first_exposure_ms(previous)
+                    .into_iter()
+                    .chain(installed_ms))
+                .min()
+            }
             None => Some(end_ms.saturating_sub(recent_ms)),
         };
         self.known_state = Some(state);
@@ -107,7 +122,10 @@ impl AuditQueue {
         }
         if is_full && self.history_ranges_ms.is_empty() && start_ms < end_ms {
             // With a fixed start, a gateway that restarts often would never reach the same part.
-            let split_ms = checkpoints[rand::random_range(0..checkpoints.len())].first_ms;
+            let split_ms = match months.end_ms {
+                0 => checkpoints[rand::random_range(0..checkpoints.len())].first_ms,
+                _ => rand::random_range(months.get_start_ms()..=months.end_ms).min(end_ms),
+            };
             self.history_ranges_ms = vec![split_ms..end_ms, 0..split_ms];
             (self.history_ranges_ms).retain(|range_ms| !range_ms.is_empty());
         }
@@ -116,17 +134,21 @@ impl AuditQueue {
 
 impl Archiver {
     /// Audits the next windows of `queue`. A window that fails is audited again in the next pass.
-    /// The pass has covered the time from `from_ms` on.
+    /// The pass has covered the time from `from_ms` on, which `is_full` if that is all after the closed months.
     pub(crate) async fn audit_cell(
         &self,
         cell: CellId,
-        from_ms: u64,
+        (from_ms, is_full): (u64, bool),
         queue: &mut AuditQueue,
     ) -> Result<()> {
         let checkpoints = (self.archive.list_checkpoints(cell, from_ms..u64::MAX)).await?;
         if !checkpoints.is_empty() {
             let registry = self.client.get_registry();
-            queue.plan_ranges((&registry, cell), &checkpoints, from_ms == 0);
+            queue.plan_ranges(
+                (&registry, cell),
+                &checkpoints,
+                (self.get_closed_months(), is_full),
+            );
         }
         let mut windows_ms = Vec::new();
         let result = self.take_windows(cell, queue, &mut windows_ms).await;
@@ -175,8 +197,17 @@ impl Archiver {
             (registry.parameters().seal_interval_ms).saturating_mul(WINDOW_SEAL_INTERVALS);
         let end_ms = range_ms.end;
         let shortest_ms = end_ms.saturating_sub(length_ms).max(range_ms.start)..end_ms;
-        let mut start_ms = range_ms.start;
-        for searched_ms in [shortest_ms.clone(), range_ms.clone()] {
+        let months = self.get_closed_months();
+        // A closed month can have seals without hourly checkpoints.
+        if (months.get_start_ms() + 1..=months.end_ms).contains(&end_ms) {
+            range_ms.end = shortest_ms.start;
+            return Ok(shortest_ms);
+        }
+        let mut start_ms = match end_ms > months.end_ms {
+            true => range_ms.start.max(months.end_ms),
+            false => range_ms.start,
+        };
+        for searched_ms in [shortest_ms.clone(), start_ms..end_ms] {
             let ids = (self.archive.list_checkpoints(cell, searched_ms.clone())).await?;
             let bounds = ids
                 .iter()
@@ -208,7 +239,7 @@ impl Archiver {
                 if count_trusted_signatures(&registry, cell, &id.root, segment.signatures())
                     <= registry.parameters().quorum.k.into()
                 {
-                    (self.merge_signatures(cell, id, &segment.to_bytes(), stations)).await?;
+                    (self.merge_signatures(cell, &[id], stations)).await?;
                 }
                 Ok(())
             };
@@ -244,13 +275,13 @@ impl Archiver {
             };
             add_coverage(&mut coverage, &checkpoint);
         }
-        let mut gaps_ms = BTreeMap::new();
-        for (sensor, definition) in registry.list_cell_sensors(cell) {
+        let (mut gaps_ms, closed_until_ms) = (BTreeMap::new(), self.get_closed_months().end_ms);
+        for (sensor, installed_at_ms) in list_covered_sensors(&registry, cell) {
             let covered_ms = coverage.remove(&sensor).unwrap_or_default();
             let first_ms = covered_ms
                 .first()
                 .map_or(u64::MAX, |range_ms| range_ms.start);
-            let from_ms = (definition.installed_at_ms.min(first_ms)).max(window_ms.start);
+            let from_ms = (installed_at_ms.min(first_ms)).max(window_ms.start.max(closed_until_ms));
             let required_ms = from_ms.min(window_ms.end)..window_ms.end;
             let gaps = covered_ms.gaps(&required_ms);
             let hull_ms = gaps.reduce(|first, last| first.start..last.end);
@@ -275,8 +306,8 @@ impl Archiver {
                 .collect(),
             Err(error) => {
                 self.report_damage("checkpoint", format_args!("replacing the archived checkpoint of {range_ms:?} ms of cell {}: {error:#}", cell.0));
-                (registry.list_cell_sensors(cell))
-                    .filter(|(_, sensor)| sensor.installed_at_ms < range_ms.end.max(id.as_of_ms))
+                (list_covered_sensors(&registry, cell).into_iter())
+                    .filter(|(_, installed_ms)| *installed_ms < range_ms.end.max(id.as_of_ms))
                     .map(|(sensor, _)| sensor)
                     .collect()
             }
@@ -340,13 +371,7 @@ fn needs_trusted_summaries(
     id: &CheckpointId,
     checkpoint: &Checkpoint,
 ) -> bool {
-    let (quorum, members) = (
-        registry.parameters().quorum,
-        registry.get_members(cell).unwrap_or_default(),
-    );
-    let declared_count = (members.iter())
-        .filter(|member| registry.get_capture_period(member.station).is_some())
-        .count();
+    let quorum = registry.parameters().quorum;
     let is_untrusted = checkpoint.pages.iter().any(|page| {
         let signatures = page.summaries.iter().map(|summary| &summary.signature);
         // A replacement lists no summary, so any root gives the same answer.
@@ -355,7 +380,18 @@ fn needs_trusted_summaries(
     // A recovered cell can lack readings that the checkpoint has.
     let precedes_recovery =
         (registry.list_recoveries(cell)).any(|recovery| recovery.at_ms >= id.as_of_ms);
-    is_untrusted && !precedes_recovery && declared_count + usize::from(quorum.k) < quorum.size()
+    is_untrusted && !precedes_recovery && can_give_trusted_summaries(registry, cell)
+}
+
+/// Returns whether every quorum of the present members has more than `k` that are not declared.
+pub(crate) fn can_give_trusted_summaries(registry: &Registry, cell: CellId) -> bool {
+    let (quorum, members) = (
+        registry.parameters().quorum,
+        registry.get_members(cell).unwrap_or_default(),
+    );
+    let declared =
+        (members.iter()).filter(|member| registry.get_capture_period(member.station).is_some());
+    declared.count() + usize::from(quorum.k) < quorum.size()
 }
 
 #[cfg(test)]

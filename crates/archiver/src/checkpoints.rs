@@ -11,6 +11,7 @@ use pastnet_evidence::read::{SensorRange, Summary};
 use pastnet_evidence::{Hash, Registry, StatementKind};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_storage::SegmentReader;
+use rangemap::RangeSet;
 
 use crate::Archiver;
 use crate::records::RecordProof;
@@ -18,6 +19,19 @@ use crate::segments::is_near_replacement;
 
 /// Added to two seal intervals, the age at which a seal with no successor gets its checkpoint.
 const SETTLING_DELAY_MS: u64 = 10_000;
+
+/// A stolen operator key can have defined any number of devices.
+const MAX_COVERED_VOID_SENSORS: usize = 1024;
+
+/// Returns, ascending, the sensors that checkpoints of `cell` cover, each with its installation time. A voided
+/// device is among them, because a total states its volume.
+pub(crate) fn list_covered_sensors(registry: &Registry, cell: CellId) -> BTreeMap<SensorId, u64> {
+    let voided = registry
+        .list_void_cell_sensors(cell)
+        .take(MAX_COVERED_VOID_SENSORS);
+    let sensors = registry.list_cell_sensors(cell).chain(voided);
+    (sensors.map(|(id, sensor)| (id, sensor.installed_at_ms))).collect()
+}
 
 /// Returns whether a retirement has voided a summary of `pages`.
 pub(crate) fn has_void_summary(
@@ -35,11 +49,12 @@ impl Archiver {
     pub(crate) async fn take_checkpoints(
         &self,
         cell: CellId,
-        from_ms: u64,
+        (from_ms, closed_until_ms): (u64, u64),
         proof: &mut RecordProof,
     ) -> Result<()> {
+        let from_ms = from_ms.max(closed_until_ms);
         let mut seals = self.archive.list_segments(cell, from_ms..u64::MAX).await?;
-        let mut checkpoints = self
+        let checkpoints = self
             .archive
             .list_checkpoints(
                 cell,
@@ -66,16 +81,16 @@ impl Archiver {
         seals.retain(|id| {
             !finished_roots.contains(&id.root) && id.last_ms < newest_ms.max(settled_ms)
         });
-        if checkpoints.is_empty() && !seals.is_empty() {
-            checkpoints = self.archive.list_checkpoints(cell, 0..u64::MAX).await?;
-        }
         let mut covered_until_ms = get_coverage_end_ms(&checkpoints);
+        if checkpoints.is_empty() && !seals.is_empty() {
+            covered_until_ms = self.find_coverage_end_ms(cell).await?;
+        }
+        covered_until_ms = covered_until_ms.max(closed_until_ms);
         seals.sort_by_key(|id| id.last_ms);
-        let mut stations = self.list_member_stations(cell);
+        // Every station has its copy by now, and each seal's checkpoint records that this step is done.
+        (self.merge_signatures(cell, &seals, &mut self.list_member_stations(cell))).await?;
         for seal in seals {
             let file = self.read_intact_segment(cell, seal).await?;
-            // Every station has its copy by now, and the checkpoint records that this step is done.
-            (self.merge_signatures(cell, seal, &file, &mut stations)).await?;
             let leaves = list_leaf_ranges(&file)?;
             // An uncertified seal has few sensors, so a time that is covered is read for those only.
             let overlap_ms = seal_interval_ms * u64::from(seal.is_signed);
@@ -89,7 +104,7 @@ impl Archiver {
                 )
                 .await?;
         }
-        self.cover_unsealable_ranges(cell, settled_ms, proof)
+        self.cover_unsealable_ranges(cell, (closed_until_ms, settled_ms), proof)
             .await?;
         (self.cover_skipped_indices(cell, finished_seals, &checkpoints)).await
     }
@@ -98,16 +113,25 @@ impl Archiver {
     async fn cover_unsealable_ranges(
         &self,
         cell: CellId,
-        to_ms: u64,
+        (closed_until_ms, to_ms): (u64, u64),
         proof: &mut RecordProof,
     ) -> Result<()> {
         let ranges = self.list_unsealable_ranges(cell, to_ms).await?;
         if ranges.is_empty() {
             return Ok(());
         }
-        let checkpoints = self.archive.list_checkpoints(cell, 0..u64::MAX).await?;
-        let names = BTreeSet::from_iter(checkpoints.iter().map(|id| id.seal_root));
-        let mut covered_until_ms = get_coverage_end_ms(&checkpoints);
+        let (mut names, mut listed_ms) = (BTreeSet::new(), RangeSet::new());
+        // The checkpoint with a range's name has its start, or continues the coverage with its end.
+        listed_ms.extend(
+            (ranges.iter())
+                .map(|(range, _)| range.from_ms..range.to_ms)
+                .filter(|it| !it.is_empty()),
+        );
+        for range_ms in listed_ms {
+            let ids = self.archive.list_checkpoints(cell, range_ms).await?;
+            names.extend(ids.iter().map(|id| id.seal_root));
+        }
+        let mut covered_until_ms = self.find_coverage_end_ms(cell).await?.max(closed_until_ms);
         for (range, name) in ranges.into_iter().filter(|(_, name)| !names.contains(name)) {
             // This overlap keeps a range that ends after the coverage in the one checkpoint with `name`.
             let overlap_ms =
@@ -117,6 +141,12 @@ impl Archiver {
                 .await?;
         }
         Ok(())
+    }
+
+    /// Returns the end of the last checkpoint of `cell`, or 0.
+    pub(crate) async fn find_coverage_end_ms(&self, cell: CellId) -> Result<u64> {
+        let last = self.archive.find_last_checkpoint(cell).await?;
+        Ok(last.map_or(0, |id| id.get_range_ms().end))
     }
 
     /// Takes the checkpoints that [`plan_reads`] plans, and returns the new `covered_until_ms`.
@@ -139,7 +169,7 @@ impl Archiver {
         // Only the last checkpoint written names `root`, so an interrupted call is repeated.
         (self.take_checkpoint(cell, Hash::default(), late_queries)).await?;
         let registry = self.client.get_registry();
-        let sensors = registry.list_cell_sensors(cell).map(|(id, _)| id).collect();
+        let sensors = list_covered_sensors(&registry, cell).into_keys().collect();
         let query = Query::new(sensors, main_range_ms.start, main_range_ms.end);
         let checkpoint = self.take_checkpoint(cell, root, vec![query]).await?;
         if main_range_ms.end >= covered_until_ms {
@@ -246,7 +276,7 @@ impl Archiver {
         );
         // A checkpoint is usable only with every seal and record that its summaries list.
         if !self.has_seals(cell, first_ms..to_ms, &needed_roots).await? {
-            self.copy_segments(cell, first_ms).await?;
+            self.copy_segments(cell, first_ms..u64::MAX).await?;
             ensure!(
                 self.has_seals(cell, first_ms..to_ms, &needed_roots).await?,
                 "a seal that the stations list is not archived yet"
@@ -271,6 +301,9 @@ impl Archiver {
         self.save_new_records().await?;
         self.archive.save_checkpoint(cell, id, checkpoint).await?;
         self.count_object("checkpoint");
+        if id.first_ms < self.get_closed_months().end_ms {
+            self.request_history_update(id.first_ms);
+        }
         Ok(())
     }
 

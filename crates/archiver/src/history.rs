@@ -34,7 +34,11 @@ impl Archiver {
             if listed_at.elapsed() >= MAX_PASS_INTERVAL {
                 self.request_history_update(u64::MAX);
             }
-            let from_ms = self.history_from_ms.send_replace(None);
+            // A new archive is filled newest month first, and the table grows from its oldest day.
+            let from_ms = match self.is_filling() {
+                true => None,
+                false => self.history_from_ms.send_replace(None),
+            };
             let previous_count =
                 std::mem::replace(&mut record_count, self.client.get_registry().len());
             if from_ms.is_none() && previous_count == record_count {

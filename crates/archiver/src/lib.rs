@@ -8,7 +8,11 @@ mod anchoring;
 mod audit;
 mod checkpoints;
 mod history;
+mod month_checkpoints;
+mod month_tasks;
+mod months;
 mod object_audit;
+mod packing;
 mod records;
 mod segments;
 mod signatures;
@@ -37,6 +41,7 @@ use tokio::time::sleep;
 
 pub use crate::anchoring::{Authority, TimestampTransport};
 use crate::audit::AuditQueue;
+use crate::month_tasks::SharedSignals;
 use crate::records::RecordProof;
 use crate::skipped_indices::SkippedIndexTracker;
 
@@ -44,7 +49,7 @@ const MIN_PASS_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(300);
 /// A regular pass looks this many seal intervals further back than the delivery limit.
 const RECENT_SEAL_INTERVALS: u64 = 48;
-/// How often a pass covers the whole history, which finds segments that hold only `late` readings.
+/// How often the time beyond the lookback is covered, which finds segments that hold only `late` readings.
 const FULL_PASS_INTERVAL_MS: u64 = 86_400_000;
 const CONCURRENT_CELL_COUNT: usize = 4;
 
@@ -75,6 +80,9 @@ pub struct Archiver {
     records_audited_ms: AtomicU64,
     /// The earliest time of the checkpoints that the history table may lack.
     history_from_ms: watch::Sender<Option<u64>>,
+    month_signals: SharedSignals,
+    /// Held while a pack is in memory.
+    pack_permit: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -108,11 +116,24 @@ impl Archiver {
             skipped_index_trackers: Default::default(),
             records_audited_ms: Default::default(),
             history_from_ms: Default::default(),
+            month_signals: Default::default(),
+            pack_permit: Default::default(),
         }
     }
 
+    /// Runs the passes, and beside them the work on closed months and on the history table.
     pub async fn run_forever(self) {
-        tokio::join!(self.run_passes(), self.write_history_forever());
+        let archiver = Arc::new(self);
+        let (shared, mut tasks) = (archiver.clone(), tokio::task::JoinSet::new());
+        tasks.spawn(async move {
+            sleep(MIN_PASS_INTERVAL).await;
+            shared.run_month_tasks_forever().await
+        });
+        tokio::select! {
+            () = archiver.run_passes() => {}
+            () = archiver.write_history_forever() => {}
+            _ = tasks.join_all() => {}
+        }
     }
 
     /// Runs a pass twice per seal interval, within the limits above. Failed steps are retried in the next.
@@ -160,7 +181,7 @@ impl Archiver {
         let save_registry = async {
             if self.restore_lost_records().await? {
                 // The storage has lost objects, so any time may lack some.
-                (cells.values_mut()).for_each(|progress| progress.last_full_pass_ms = 0);
+                self.handle_loss(cells);
             }
             self.save_new_records().await?;
             ensure!(
@@ -172,7 +193,7 @@ impl Archiver {
         let mut is_complete = self.report_step("registry", None, save_registry.await);
         let audit = self.audit_records().await;
         if matches!(audit, Ok(1..)) {
-            (cells.values_mut()).for_each(|progress| progress.last_full_pass_ms = 0);
+            self.handle_loss(cells);
         }
         is_complete &= self.report_step("audit", None, audit.map(drop));
         let jobs = Vec::from_iter(
@@ -188,7 +209,16 @@ impl Archiver {
             is_complete &= is_cell_complete;
             cells.insert(cell, progress);
         }
+        self.wake_month_tasks();
         is_complete
+    }
+
+    /// Compares all time with the stations again.
+    fn handle_loss(&self, cells: &mut BTreeMap<CellId, CellProgress>) {
+        for (cell, progress) in cells {
+            progress.last_full_pass_ms = 0;
+            self.update_signals(*cell, |signals| signals.has_loss = true);
+        }
     }
 
     /// Returns whether every step for `cell` succeeded.
@@ -196,40 +226,42 @@ impl Archiver {
         let now_ms = get_wall_time_ms();
         let is_full = now_ms >= progress.last_full_pass_ms + FULL_PASS_INTERVAL_MS;
         let lookback_ms = get_lookback_ms(&self.client.get_registry(), cell);
-        let from_ms = match is_full {
-            true => 0,
-            false => progress.last_pass_ms.saturating_sub(lookback_ms),
-        };
-        let is_copied = (self.archive_cell(cell, from_ms, &mut progress.record_proof)).await;
+        let closed_until_ms = self.get_closed_months().end_ms;
+        let mut from_ms = progress.last_pass_ms.saturating_sub(lookback_ms);
+        if is_full || !self.update_signals(cell, |signals| signals.has_copied_months) {
+            from_ms = closed_until_ms;
+        }
+        let times_ms = (from_ms, closed_until_ms);
+        let is_copied = (self.archive_cell(cell, times_ms, &mut progress.record_proof)).await;
         if is_copied {
             progress.last_pass_ms = now_ms;
             if is_full {
                 progress.last_full_pass_ms = now_ms;
             }
         }
-        let audit = (self.audit_cell(cell, from_ms, &mut progress.audit_queue)).await;
-        self.request_history_update(from_ms);
+        let times = (from_ms.max(closed_until_ms), is_full);
+        let audit = (self.audit_cell(cell, times, &mut progress.audit_queue)).await;
+        self.request_history_update(from_ms.max(closed_until_ms));
         is_copied & self.report_step("audit", Some(cell), audit)
     }
 
-    /// Archives what overlaps the time from `from_ms` on. A failed step does not stop the others.
-    async fn archive_cell(&self, cell: CellId, from_ms: u64, proof: &mut RecordProof) -> bool {
-        let mut is_complete = self.report_step(
-            "segments",
-            Some(cell),
-            self.copy_segments(cell, from_ms).await,
-        );
-        if let Ok(replica) = self.replica.get_cell(cell) {
-            replica.has_archived_seals.send_replace(true);
-        }
-        is_complete &= self.report_step(
-            "tokens",
-            Some(cell),
-            self.queue_unanchored_seals(cell, from_ms).await,
-        );
+    /// Archives what overlaps the time from `from_ms` on. The time before `closed_until_ms` gets no hourly
+    /// checkpoints. A failed step does not stop the others.
+    async fn archive_cell(
+        &self,
+        cell: CellId,
+        (from_ms, closed_until_ms): (u64, u64),
+        proof: &mut RecordProof,
+    ) -> bool {
+        let copying = self.copy_segments(cell, from_ms..u64::MAX).await;
+        let mut is_complete = self.report_step("segments", Some(cell), copying);
+        self.update_signals(cell, |signals| signals.has_copied_recent_time = true);
+        let queueing = self.queue_unanchored_seals(cell, from_ms..u64::MAX).await;
+        is_complete &= self.report_step("tokens", Some(cell), queueing);
         let take_checkpoints = async {
-            self.take_checkpoints(cell, from_ms, proof).await?;
-            self.renew_record_proof(cell, from_ms, proof).await
+            self.take_checkpoints(cell, (from_ms, closed_until_ms), proof)
+                .await?;
+            self.renew_record_proof(cell, proof).await
         };
         is_complete & self.report_step("checkpoints", Some(cell), take_checkpoints.await)
     }

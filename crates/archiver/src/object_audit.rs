@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
-use pastnet_archive::{Checkpoint, CheckpointId, SensorReader};
+use pastnet_archive::{CellListing, Checkpoint, CheckpointId, SensorReader};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{Registry, SignatureVerifier};
 use pastnet_protocol::CellId;
@@ -68,15 +68,9 @@ impl Archiver {
         let group_size =
             (MAX_LOADED_EXCERPTS / seal_count.max(1)).max(SensorReader::MAX_SENSOR_COUNT);
         let mut verifier = SignatureVerifier::default();
+        let listing = CellListing::load(&self.archive, cell, id.get_range_ms(), vec![id]).await?;
         for sensors in sensors.chunks(group_size) {
-            let mut reader = SensorReader::open_checkpoints(
-                &self.archive,
-                cell,
-                sensors,
-                id.get_range_ms(),
-                vec![id],
-            )
-            .await?;
+            let mut reader = listing.create_reader(sensors, id.get_range_ms());
             while let Some(evidence) = reader.read_next().await? {
                 let page = EvidencePage {
                     range: evidence.range,

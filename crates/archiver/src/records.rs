@@ -11,7 +11,7 @@ use pastnet_evidence::Hash;
 use pastnet_protocol::{CellId, SensorId};
 
 use crate::Archiver;
-use crate::checkpoints::get_coverage_end_ms;
+use crate::checkpoints::list_covered_sensors;
 
 /// A cell that gets no checkpoint for this long, because it has no readings to seal, gets one anyway.
 const MAX_AGE_SEAL_INTERVALS: u64 = 2;
@@ -48,11 +48,10 @@ impl Archiver {
     pub(crate) async fn renew_record_proof(
         &self,
         cell: CellId,
-        from_ms: u64,
         proof: &mut RecordProof,
     ) -> Result<()> {
         let registry = self.client.get_registry();
-        let sensors: Vec<SensorId> = registry.list_cell_sensors(cell).map(|(id, _)| id).collect();
+        let sensors: Vec<SensorId> = list_covered_sensors(&registry, cell).into_keys().collect();
         let max_age_ms =
             (registry.parameters().seal_interval_ms).saturating_mul(MAX_AGE_SEAL_INTERVALS);
         let is_expired = get_wall_time_ms().abs_diff(proof.taken_at_ms) > max_age_ms;
@@ -60,13 +59,7 @@ impl Archiver {
         if !is_expired && relevant_ids.iter().all(|id| proof.record_ids.contains(id)) {
             return Ok(());
         }
-        let mut end_ms = 0;
-        for from_ms in [from_ms, 0] {
-            if end_ms == 0 {
-                let ids = (self.archive.list_checkpoints(cell, from_ms..u64::MAX)).await?;
-                end_ms = get_coverage_end_ms(&ids);
-            }
-        }
+        let end_ms = self.find_coverage_end_ms(cell).await?;
         if end_ms == 0 || sensors.is_empty() {
             return Ok(());
         }

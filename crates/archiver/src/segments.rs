@@ -1,10 +1,13 @@
 //! Copies segments from a cell's stations, trusting none of them, and returns those that the cell has lost.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use pastnet_client::{SegmentDelivery, get_station_name};
 use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{Registry, SignatureVerifier, Statement};
@@ -19,16 +22,20 @@ use pastnet_replica::{download_segment_file, list_station_segments};
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 /// After this many failed downloads, a station is not asked again in the pass.
 const MAX_STATION_FAILURES: usize = 3;
+/// The segments of one cell that are copied at a time: about two from each member.
+pub(crate) const CONCURRENT_SEGMENT_COUNT: usize = 14;
+
+/// The failed downloads of each station.
+type FailureCounts = Mutex<BTreeMap<StationId, usize>>;
 
 impl Archiver {
-    pub(crate) async fn copy_segments(&self, cell: CellId, from_ms: u64) -> Result<()> {
+    /// Compares the segments that overlap `range_ms` in the cell and in the archive, and copies those that one lacks.
+    pub(crate) async fn copy_segments(&self, cell: CellId, range_ms: Range<u64>) -> Result<()> {
         let registry = self.client.get_registry();
         let members = registry.get_members(cell).unwrap_or_default();
-        let listings = join_all(
-            members
-                .iter()
-                .map(|member| list_station_segments(&self.client, member.station, cell, from_ms)),
-        )
+        let listings = join_all(members.iter().map(|member| {
+            list_station_segments(&self.client, member.station, cell, range_ms.clone())
+        }))
         .await;
         let answering: Vec<StationId> = (members.iter().zip(&listings))
             .filter_map(|(member, ids)| ids.is_ok().then_some(member.station))
@@ -42,7 +49,7 @@ impl Archiver {
         }
         let quorum = registry.parameters().quorum;
         let mut lost_ids = Vec::new();
-        for id in self.archive.list_segments(cell, from_ms..u64::MAX).await? {
+        for id in self.archive.list_segments(cell, range_ms.clone()).await? {
             // With an honest holder, the members repair each other.
             if holders.get(&id).map_or(0, Vec::len) <= usize::from(quorum.k) {
                 lost_ids.push(id);
@@ -52,23 +59,36 @@ impl Archiver {
             }
         }
 
-        let mut failure_counts: BTreeMap<StationId, usize> = BTreeMap::new();
-        let mut missing_count = 0;
-        for (id, mut stations) in holders {
-            let rotation = usize::from(id.root[0]) % stations.len();
+        let (failure_counts, closed_until_ms) =
+            (&FailureCounts::default(), self.get_closed_months().end_ms);
+        let first_rotation = usize::from(rand::random::<u8>());
+        let copy_segment = |(index, (id, mut stations)): (usize, (SegmentId, Vec<StationId>))| async move {
+            let rotation = index.wrapping_add(first_rotation) % stations.len();
             stations.rotate_left(rotation);
-            match self
-                .download_from_any(cell, id, &stations, &mut failure_counts)
+            let Some(segment) = self
+                .download_from_any(cell, id, &stations, failure_counts)
                 .await
-            {
-                Some(segment) => {
-                    self.archive.save_segment(cell, &segment).await?;
-                    self.count_object("segment");
-                }
+            else {
                 // Captured stations can list segments that do not exist.
-                None => missing_count += usize::from(stations.len() > usize::from(quorum.k)),
+                return Ok(usize::from(stations.len() > usize::from(quorum.k)));
+            };
+            self.archive.save_segment(cell, &segment).await?;
+            self.count_object("segment");
+            if id.first_ms < closed_until_ms {
+                self.update_signals(cell, |signals| {
+                    signals
+                        .copied_ranges_ms
+                        .insert(id.first_ms..id.last_ms.saturating_add(1))
+                });
             }
-        }
+            anyhow::Ok(0)
+        };
+        let copies = stream::iter(holders).enumerate().map(copy_segment);
+        let missing_counts: Vec<usize> = copies
+            .buffer_unordered(CONCURRENT_SEGMENT_COUNT)
+            .try_collect()
+            .await?;
+        let missing_count: usize = missing_counts.into_iter().sum();
         ensure!(
             missing_count == 0,
             "no station delivered a valid copy of {missing_count} segments"
@@ -78,7 +98,12 @@ impl Archiver {
             "{answer_count} stations listed their segments; a quorum is {}",
             quorum.size()
         );
-        self.return_segments(cell, &lost_ids, &answering).await
+        self.return_segments(cell, &lost_ids, &answering).await?;
+        // A cell that has lost recent seals has probably lost the older ones too.
+        if range_ms.end == u64::MAX && lost_ids.iter().any(|id| id.first_ms <= closed_until_ms) {
+            self.update_signals(cell, |signals| signals.has_loss = true);
+        }
+        Ok(())
     }
 
     /// Sends the archived segments `ids` to each of `stations` that needs them. A station that
@@ -164,7 +189,7 @@ impl Archiver {
         let root = hex::encode(id.root);
         let stations = self.list_member_stations(cell);
         let Some(segment) =
-            (self.download_from_any(cell, id, &stations, &mut BTreeMap::new())).await
+            (self.download_from_any(cell, id, &stations, &FailureCounts::default())).await
         else {
             bail!("segment {root} is invalid, and no station delivered a valid copy: {error:#}");
         };
@@ -191,12 +216,16 @@ impl Archiver {
         cell: CellId,
         id: SegmentId,
         stations: &[StationId],
-        failure_counts: &mut BTreeMap<StationId, usize>,
+        failure_counts: &FailureCounts,
     ) -> Option<Segment> {
         let mut best: Option<(Segment, usize)> = None;
         for &station in stations {
-            let failure_count = failure_counts.entry(station).or_default();
-            if *failure_count >= MAX_STATION_FAILURES {
+            let lock_counts = || {
+                failure_counts
+                    .lock()
+                    .unwrap_or_else(PoisonError::into_inner)
+            };
+            if lock_counts().get(&station) >= Some(&MAX_STATION_FAILURES) {
                 continue;
             }
             match timeout(DOWNLOAD_TIMEOUT, self.download_segment(station, cell, id))
@@ -206,7 +235,7 @@ impl Archiver {
                 Ok((segment, 0)) => return Some(segment),
                 Ok(copy) => best = best.into_iter().chain([copy]).min_by_key(|copy| copy.1),
                 Err(error) => {
-                    *failure_count += 1;
+                    *lock_counts().entry(station).or_default() += 1;
                     let name = get_station_name(&self.client.get_registry(), station);
                     tracing::warn!(
                         "{name} did not deliver segment {}: {error:#}",

@@ -1,63 +1,159 @@
 //! Collects a seal's signatures from the copies of all members.
 
-use anyhow::Result;
-use pastnet_evidence::read::{Request, Response, SegmentId};
-use pastnet_evidence::{Hash, Registry, Signature, SignatureVerifier, SlotSet, Statement};
+use anyhow::{Result, bail};
+use futures::future::try_join_all;
+use pastnet_evidence::read::{
+    MAX_SIGNATURE_QUERIES, Refusal, Request, Response, SegmentId, SignatureQuery,
+};
+use pastnet_evidence::{
+    Hash, Registry, Signature, SignatureTable, SignatureVerifier, SlotSet, Statement,
+};
 use pastnet_protocol::{CellId, MAX_SLOTS, StationId};
 use pastnet_storage::{Segment, SegmentReader};
+use tokio::task::block_in_place;
 
 use crate::Archiver;
 
+/// An archived seal whose signatures are being completed.
+struct MergedSeal {
+    id: SegmentId,
+    statement: Statement,
+    archived: Vec<Signature>,
+    signatures: Vec<Signature>,
+}
+
+impl MergedSeal {
+    fn create_query(&self, registry: &Registry) -> SignatureQuery {
+        let (cell, root) = (self.statement.cell, &self.id.root);
+        let undeclared = (self.signatures.iter()).filter(|it| !registry.is_signature_declared(it));
+        let tenures = undeclared.filter_map(|it| registry.get_signer_tenure(cell, it, root));
+        SignatureQuery {
+            id: self.id,
+            held_slots: SlotSet::from_iter(tenures.map(|tenure| tenure.slot)).bits(),
+        }
+    }
+}
+
 impl Archiver {
-    /// Adds the signatures in the copies of `stations` to the archived `file` of the seal `id`.
-    /// Removes each station that does not answer from `stations`.
+    /// Adds the signatures in the copies of `stations` to the archived seals `ids`. Removes each station
+    /// that does not answer from `stations`.
     ///
     /// Each station stores its own choice of `q` or `q + 1` signatures, so declarations can void one
     /// copy and not another.
     pub(crate) async fn merge_signatures(
         &self,
         cell: CellId,
-        id: SegmentId,
-        file: &[u8],
+        ids: &[SegmentId],
         stations: &mut Vec<StationId>,
     ) -> Result<()> {
-        if !id.is_signed {
-            return Ok(());
-        }
-        let (registry, reader, mut verifier) = (
-            self.client.get_registry(),
-            SegmentReader::from_bytes(file)?,
-            SignatureVerifier::default(),
-        );
-        let statement = reader.statement();
-        let archived = filter_signatures(&registry, &mut verifier, &statement, reader.signatures());
-        let slot_count = registry.get_members(cell).unwrap_or_default().len();
-        let mut signatures = archived.clone();
-        // The first chunk includes the header.
-        let request = Request::GetSegment {
-            cell,
-            id,
-            offset: 0,
-        };
-        for station in stations.clone() {
-            if count_trusted_signatures(&registry, cell, &id.root, &signatures) >= slot_count {
-                break;
+        let ids = Vec::from_iter(ids.iter().copied().filter(|id| id.is_signed));
+        for ids in ids.chunks(MAX_SIGNATURE_QUERIES) {
+            let (registry, mut verifier) =
+                (self.client.get_registry(), SignatureVerifier::default());
+            let mut seals = Vec::new();
+            for &id in ids {
+                let file = self.read_intact_segment(cell, id).await?;
+                let (statement, stored) = SegmentReader::from_bytes(&file)
+                    .map(|it| (it.statement(), it.signatures().to_vec()))?;
+                let archived = block_in_place(|| {
+                    filter_signatures(&registry, &mut verifier, &statement, &stored)
+                });
+                seals.push(MergedSeal {
+                    id,
+                    statement,
+                    signatures: archived.clone(),
+                    archived,
+                });
             }
-            let response = self.client.request(station, &request).await;
-            stations.retain(|other| *other != station || response.is_ok());
-            if let Ok(Response::SegmentChunk { bytes, .. }) = response
-                && let Ok(copy) = SegmentReader::from_bytes(&bytes)
-            {
-                signatures.extend(copy.signatures().iter().take(MAX_SLOTS).cloned());
-                signatures = filter_signatures(&registry, &mut verifier, &statement, &signatures);
+            let slot_count = registry.get_members(cell).unwrap_or_default().len();
+            for station in stations.clone() {
+                let (queries, incomplete): (Vec<_>, Vec<_>) = (seals.iter_mut())
+                    .map(|seal| (seal.create_query(&registry), seal))
+                    .filter(|(query, _)| (query.held_slots.count_ones() as usize) < slot_count)
+                    .unzip();
+                if queries.is_empty() {
+                    break;
+                }
+                let Ok(lists) = self.fetch_signatures(station, cell, queries).await else {
+                    stations.retain(|other| *other != station);
+                    continue;
+                };
+                for (seal, added) in incomplete
+                    .into_iter()
+                    .zip(lists)
+                    .filter(|(_, added)| !added.is_empty())
+                {
+                    seal.signatures.extend(added);
+                    seal.signatures = filter_signatures(
+                        &registry,
+                        &mut verifier,
+                        &seal.statement,
+                        &seal.signatures,
+                    );
+                }
+            }
+            seals.retain(|seal| seal.signatures != seal.archived);
+            for seals in seals.chunks(crate::segments::CONCURRENT_SEGMENT_COUNT) {
+                try_join_all(Vec::from_iter(
+                    seals.iter().map(|seal| self.save_signatures(cell, seal)),
+                ))
+                .await?;
             }
         }
-        if signatures == archived {
-            return Ok(());
-        }
-        let (mut segment, _) = Segment::parse(file)?;
-        segment.set_signatures(signatures);
+        Ok(())
+    }
+
+    async fn save_signatures(&self, cell: CellId, seal: &MergedSeal) -> Result<()> {
+        let file = self.archive.read_segment(cell, &seal.id).await?;
+        let (mut segment, _) = tokio::task::spawn_blocking(move || Segment::parse(&file)).await??;
+        segment.set_signatures(seal.signatures.clone());
         self.archive.save_segment(cell, &segment).await
+    }
+
+    /// Returns the unverified signatures that `station` gives for each of `queries`.
+    async fn fetch_signatures(
+        &self,
+        station: StationId,
+        cell: CellId,
+        queries: Vec<SignatureQuery>,
+    ) -> Result<Vec<Vec<Signature>>> {
+        let request = Request::GetSignatures {
+            cell,
+            queries: queries.clone(),
+        };
+        let mut lists = Vec::new();
+        match self.client.request(station, &request).await? {
+            Response::Signatures { table, numbers } => {
+                let mut signatures = SignatureTable::default();
+                signatures.append(&table)?;
+                for numbers in numbers.iter().take(queries.len()) {
+                    let numbers = numbers.iter().take(MAX_SLOTS);
+                    lists.push(Vec::from_iter(
+                        numbers.filter_map(|it| signatures.get_signature(*it as usize)),
+                    ));
+                }
+            }
+            // A station of release 0.5 has them only in the first chunk of each seal.
+            Response::Refused(Refusal::Invalid(_)) => {
+                for SignatureQuery { id, .. } in queries {
+                    let request = Request::GetSegment {
+                        cell,
+                        id,
+                        offset: 0,
+                    };
+                    let mut signatures = Vec::new();
+                    if let Response::SegmentChunk { bytes, .. } =
+                        self.client.request(station, &request).await?
+                        && let Ok(copy) = SegmentReader::from_bytes(&bytes)
+                    {
+                        signatures.extend(copy.signatures().iter().take(MAX_SLOTS).cloned());
+                    }
+                    lists.push(signatures);
+                }
+            }
+            _ => bail!("the station refused"),
+        }
+        Ok(lists)
     }
 
     pub(crate) fn list_member_stations(&self, cell: CellId) -> Vec<StationId> {

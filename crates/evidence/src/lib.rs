@@ -42,7 +42,7 @@ pub use leaf::{
     LeafIterator, LeafRef, LeafWriter, UNCERTIFIED, WITNESS_MISMATCH, encode_leaf_entries,
     get_leaf_sensor, is_certified, list_leaf_entries, push_varint,
 };
-pub use merkle::{MerkleTree, compute_proof_root, hash_leaf};
+pub use merkle::{MerkleTree, compute_paths, compute_proof_root, hash_leaf, merge_paths};
 pub use reader_store::ReaderStore;
 pub use receive_time::{
     Deadlines, Proof, ReceiveTime, SignedTime, SlotTimes, Timeliness, compute_proved_error_ms,

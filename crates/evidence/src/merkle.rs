@@ -82,7 +82,7 @@ pub fn compute_proof_root(
 
 /// Returns the nodes that prove some leaves of a tree of `leaf_count` together, by level and then
 /// from the left. `paths` has the index and audit path of each, in strictly ascending order.
-pub(crate) fn merge_paths(leaf_count: u32, mut paths: Vec<(u32, &[Hash])>) -> Vec<Hash> {
+pub fn merge_paths(leaf_count: u32, mut paths: Vec<(u32, &[Hash])>) -> Vec<Hash> {
     let (mut nodes, mut width) = (Vec::new(), leaf_count);
     while width > 1 {
         let mut parents = Vec::new();
@@ -100,7 +100,7 @@ pub(crate) fn merge_paths(leaf_count: u32, mut paths: Vec<(u32, &[Hash])>) -> Ve
 
 /// Reverses [`merge_paths`]: returns the root and the audit path of each of `leaves`, which have
 /// an index and a hash and ascend strictly. Returns `None` if an index or the number of `nodes` is wrong.
-pub(crate) fn compute_paths(
+pub fn compute_paths(
     leaf_count: u32,
     leaves: Vec<(u32, Hash)>,
     nodes: &[Hash],

@@ -26,8 +26,8 @@ pub(crate) const TREE_HEIGHT: usize = 9;
 pub(crate) const TREE_WIDTH: u32 = 1 << TREE_HEIGHT;
 /// The verifier empties its cache at this many entries, about 1 MiB.
 const MAX_CACHE_ENTRIES: usize = 28_000;
-/// The same for a shared cache: about 8 MiB, or two years of one cell's seals and checkpoints.
-const MAX_SHARED_CACHE_ENTRIES: usize = 229_000;
+/// The same for a shared cache: about 33 MiB, or over ten years of one cell's seals.
+const MAX_SHARED_CACHE_ENTRIES: usize = 917_000;
 /// Fewer signatures than this are verified on the calling thread.
 const MIN_PARALLEL_SIGNATURES: usize = 256;
 

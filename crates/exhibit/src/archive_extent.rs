@@ -48,8 +48,7 @@ pub async fn find_archive_extent(
     };
     for sensors in sensors.chunk_by(|first, second| first.cell() == second.cell()) {
         let cell = sensors[0].cell();
-        let checkpoints = archive.list_current_checkpoints(cell, 0..u64::MAX).await?;
-        let Some(last) = checkpoints.iter().max_by_key(|id| id.last_ms) else {
+        let Some(last) = archive.find_last_checkpoint(cell).await? else {
             extent.as_of_ms = 0;
             continue;
         };

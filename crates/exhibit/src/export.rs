@@ -14,10 +14,11 @@ use pastnet_evidence::read::{SensorRange, SummaryExcerpt};
 use pastnet_evidence::{Excerpt, Hash, Registry, StatementKind};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_verify::format::{AnchoredExcerpt, EvidencePage};
+use pastnet_verify::progress::Progress;
 use pastnet_verify::{Findings, Header};
 
 use crate::records::read_record_pages;
-use crate::request::Plan;
+use crate::request::{Plan, measure_range};
 use crate::{
     EvidenceSource, ExhibitRequest, ExhibitWriter, compute_archived_totals, compute_totals,
     find_archive_extent, refresh_sites,
@@ -90,6 +91,10 @@ pub async fn export_exhibit(
         plan.cover_totals(&compute_totals(client, &plan.header.sites, counter).await?);
     }
     let mut exporter = Exporter::create(tokens, &plan, output_directory)?;
+    let (registry, progress) = (
+        client.get_registry(),
+        start_progress(&client.get_registry(), &plan),
+    );
     for (sensors, range_ms) in plan.list_reads() {
         let query = Query {
             keep_evidence: true,
@@ -103,6 +108,7 @@ pub async fn export_exhibit(
             for (range, summaries, excerpts) in split_page(page) {
                 let page = exporter.create_page(range, summaries, excerpts).await?;
                 exporter.writer.write_page(page)?;
+                progress.advance(measure_range(&registry, range));
             }
         }
     }
@@ -146,7 +152,7 @@ pub async fn export_archived_exhibit(
         &plan,
         output_directory,
     )?;
-    let mut reads = Vec::new();
+    let (mut reads, progress) = (Vec::new(), start_progress(&registry, &plan));
     for (sensors, range_ms) in plan.list_reads() {
         let cells = sensors.chunk_by(|first, second| first.cell() == second.cell());
         let chunks = cells.flat_map(|sensors| sensors.chunks(SensorReader::MAX_SENSOR_COUNT));
@@ -162,7 +168,11 @@ pub async fn export_archived_exhibit(
             let page = exporter
                 .create_page(evidence.range, evidence.summaries, evidence.excerpts)
                 .await?;
-            exporter.writer.write_interleaved_page(page)?;
+            progress.advance(measure_range(&registry, page.range));
+            match sensors.len() {
+                1 => exporter.writer.write_page(page)?,
+                _ => exporter.writer.write_interleaved_page(page)?,
+            }
         }
         exporter.writer.end_sensors()?;
         for sensor in uncovered_sensors
@@ -185,6 +195,19 @@ pub async fn export_archived_exhibit(
     let source = EvidenceSource::Archive(archive, &registry);
     (header.record_pages).extend(source.read_undefined_pages(&header.sites).await);
     exporter.finish(registry, header).await
+}
+
+fn start_progress(registry: &Registry, plan: &Plan) -> Progress {
+    let mut total = 0;
+    for (sensors, Range { start, end }) in plan.list_reads() {
+        let ranges = sensors
+            .iter()
+            .map(|sensor| SensorRange::new(*sensor, start, end));
+        total += ranges
+            .map(|range| measure_range(registry, range))
+            .sum::<u64>();
+    }
+    Progress::start("Collecting", total)
 }
 
 /// Returns the summaries and excerpts of each series of `page`.

@@ -2,8 +2,11 @@
 //! stations or an archive, and lists the exhibits that were made. `pastnet-verify` has the formats.
 
 mod archive_extent;
+mod archived_history;
 mod export;
+mod history_chunks;
 mod list;
+mod proven_runs;
 mod records;
 mod request;
 mod summary_store;
@@ -12,12 +15,16 @@ mod voided;
 mod writer;
 
 pub use archive_extent::{ArchiveExtent, find_archive_extent};
+pub use archived_history::ArchivedHistory;
 pub use export::{TokenSource, export_archived_exhibit, export_exhibit};
+pub use history_chunks::HistoryChunks;
 pub use list::{ExhibitEntry, ExhibitList};
 pub use records::{
     UnmigratedRegistry, export_exhibit_records, export_listed_records, export_records,
 };
 pub use request::{ExhibitRequest, TotalsOptions, refresh_sites, resolve_time_zone};
-pub use totals::{MAX_TOTAL_ATTEMPTS, compute_archived_totals, compute_totals};
+pub use totals::{
+    MAX_TOTAL_ATTEMPTS, compute_archived_totals, compute_totals, compute_totals_with_history,
+};
 pub use voided::{EvidenceSource, Voided};
 pub use writer::ExhibitWriter;

@@ -10,6 +10,7 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use pastnet_client::Client;
 use pastnet_evidence::Registry;
+use pastnet_evidence::read::SensorRange;
 use pastnet_protocol::SensorId;
 use pastnet_verify::totals::{
     Interval, SiteIntegrator, SiteTotals, TotalKind, TotalsRequest, VolumeUnit, cover_dependencies,
@@ -29,6 +30,13 @@ fn list_stated_times_ms(registry: &Registry, sensor: SensorId) -> impl Iterator<
         .filter_map(|record| record.get_series_entry())
         .flat_map(|entry| entry.to_ms.into_iter().chain([entry.from_ms]))
         .chain(registry.get_compromise_time_ms(sensor))
+}
+
+/// Returns the milliseconds of `range` in which its sensor can have readings, as a measure of progress.
+pub(crate) fn measure_range(registry: &Registry, range: SensorRange) -> u64 {
+    let installed_ms =
+        (registry.get_sensor(range.sensor)).map_or(0, |sensor| sensor.installed_at_ms);
+    (range.to_ms.min(get_wall_time_ms())).saturating_sub(range.from_ms.max(installed_ms))
 }
 
 pub(crate) fn get_wall_time_ms() -> u64 {

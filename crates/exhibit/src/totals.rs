@@ -4,29 +4,36 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, stream};
 use pastnet_archive::{Archive, SensorReader};
-use pastnet_client::{Client, Query};
+use pastnet_client::{Client, Page, Query};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Registry, SignatureVerifier};
 use pastnet_protocol::CellId;
 use pastnet_rows::format_timestamp;
 use pastnet_verify::evaluate_page;
 use pastnet_verify::format::EvidencePage;
+use pastnet_verify::progress::Progress;
 use pastnet_verify::totals::{ExtraMargins, SiteIntegrator, SiteTotals, TotalsRequest};
 use rayon::prelude::*;
 use tokio::task::{JoinSet, spawn_blocking};
 
+use crate::ArchivedHistory;
 use crate::archive_extent::convert_evidence;
 use crate::export::read_quorum_page;
+use crate::proven_runs::RangePart;
 use crate::records::read_record_pages;
-use crate::request::get_wall_time_ms;
+use crate::request::{get_wall_time_ms, measure_range};
 
 /// A total rests on one set of records, so a site is read again when they change, up to this many times in all.
 pub const MAX_TOTAL_ATTEMPTS: usize = 5;
 /// The number of sites, or of cells of an archive, that are read at a time.
 const CONCURRENT_TASK_COUNT: usize = 8;
-/// Archived pages are evaluated in parallel, in batches of this many.
-const BATCH_PAGE_COUNT: usize = 1024;
+/// Archived pages are evaluated in parallel, in batches of about this size.
+const BATCH_BYTES: usize = 32 << 20;
+/// The stations are asked ahead about this many parts of a range, if they are at most this long.
+const CONCURRENT_PART_COUNT: usize = 4;
+const MAX_PREFETCHED_MS: u64 = 86_400_000;
 
 /// Returns the totals of `sites`, in their order. Fails if a cell has no quorum.
 pub async fn compute_totals(
@@ -34,12 +41,24 @@ pub async fn compute_totals(
     sites: &[String],
     request: &TotalsRequest,
 ) -> Result<Vec<SiteTotals>> {
+    compute_totals_with_history(client, None, sites, request).await
+}
+
+/// Like [`compute_totals`], with the same results. The stations give only what `history` does not prove.
+pub async fn compute_totals_with_history(
+    client: &Client,
+    history: Option<ArchivedHistory>,
+    sites: &[String],
+    request: &TotalsRequest,
+) -> Result<Vec<SiteTotals>> {
+    let progress = start_progress(&client.get_registry(), sites, request);
     run_tasks(sites.to_vec(), |site| {
         let (client, request) = (client.clone(), request.clone());
+        let (history, progress) = (history.clone(), progress.clone());
         async move {
             let (mut margins, mut attempt_count) = (ExtraMargins::default(), 0);
             while attempt_count < MAX_TOTAL_ATTEMPTS {
-                match integrate_site(&client, &site, &request, margins).await? {
+                match integrate_site((&client, history.as_ref()), &site, &request, margins, &progress).await? {
                     Some(totals) if margins.grow(&totals, get_wall_time_ms()) => {}
                     Some(totals) => return Ok(totals),
                     None => attempt_count += 1,
@@ -51,12 +70,46 @@ pub async fn compute_totals(
     .await
 }
 
+/// Returns the progress of reading the devices of `sites`, in the unit of [`measure_range`].
+fn start_progress(registry: &Registry, sites: &[String], request: &TotalsRequest) -> Arc<Progress> {
+    let integrators =
+        (sites.iter()).filter_map(|site| SiteIntegrator::new(registry, site, request).ok());
+    let ranges = integrators.flat_map(|integrator| integrator.list_ranges());
+    let total = ranges.map(|range| measure_range(registry, range)).sum();
+    Arc::new(Progress::start("Reading", total))
+}
+
+/// Returns `part` with the stations' pages, if it is short. The part that ends at `end_ms` is not read ahead,
+/// because its quorum confirms the records of all before it.
+async fn prefetch_part(
+    client: Client,
+    part: RangePart,
+    end_ms: u64,
+) -> Result<(RangePart, Option<Vec<Page>>)> {
+    match part {
+        RangePart::Unproven(range)
+            if range.to_ms < end_ms && range.to_ms - range.from_ms <= MAX_PREFETCHED_MS =>
+        {
+            let (mut stream, mut pages) = (
+                client.read(Query::new(vec![range.sensor], range.from_ms, range.to_ms)),
+                Vec::new(),
+            );
+            while let Some(page) = read_quorum_page(&client, &mut stream).await? {
+                pages.push(page);
+            }
+            Ok((part, Some(pages)))
+        }
+        _ => Ok((part, None)),
+    }
+}
+
 /// Returns the totals of `site` under the client's present registry, or `None` if a page has other records.
 async fn integrate_site(
-    client: &Client,
+    (client, history): (&Client, Option<&ArchivedHistory>),
     site: &str,
     request: &TotalsRequest,
     margins: ExtraMargins,
+    progress: &Progress,
 ) -> Result<Option<SiteTotals>> {
     // This read fetches, and writes back, the records that no device's summaries list.
     let registry = client.get_registry();
@@ -69,14 +122,35 @@ async fn integrate_site(
     let mut integrator = SiteIntegrator::new_checked(&registry, site, request)?;
     for range in integrator.list_ranges() {
         let range = margins.widen_range(range);
-        let mut pages = client.read(Query::new(vec![range.sensor], range.from_ms, range.to_ms));
-        while let Some(page) = read_quorum_page(client, &mut pages).await? {
-            page.check_as_of_time().map_err(anyhow::Error::msg)?;
-            if !page.has_same_records(&registry) {
-                return Ok(None);
-            }
-            for series in &page.series {
-                integrator.add_page(series.get_range(), page.as_of_ms, &series.readings)?;
+        let parts = match history {
+            Some(history) => history.split_range(registry.clone(), range).await,
+            None => stream::iter([RangePart::Unproven(range)]).boxed(),
+        };
+        let mut parts = (parts.map(|part| prefetch_part(client.clone(), part, range.to_ms)))
+            .buffered(CONCURRENT_PART_COUNT);
+        while let Some((part, prefetched)) = parts.next().await.transpose()? {
+            let range = match part {
+                RangePart::Unproven(range) => range,
+                RangePart::Proven(range, readings) => {
+                    integrator.add_page(range, u64::MAX, &readings)?;
+                    progress.advance(measure_range(&registry, range));
+                    continue;
+                }
+            };
+            let mut prefetched = prefetched.map(Vec::into_iter);
+            let mut pages = client.read(Query::new(vec![range.sensor], range.from_ms, range.to_ms));
+            while let Some(page) = match &mut prefetched {
+                Some(pages) => pages.next(),
+                None => read_quorum_page(client, &mut pages).await?,
+            } {
+                page.check_as_of_time().map_err(anyhow::Error::msg)?;
+                if !page.has_same_records(&registry) {
+                    return Ok(None);
+                }
+                for series in &page.series {
+                    integrator.add_page(series.get_range(), page.as_of_ms, &series.readings)?;
+                    progress.advance(measure_range(&registry, series.get_range()));
+                }
             }
         }
     }
@@ -116,7 +190,9 @@ pub async fn compute_archived_totals(
         let newest = SiteIntegrator::new(&registry, site, request)?.list_ranges()[0].sensor;
         (groups.entry(newest.cell()).or_default()).push((site_index, site.clone()));
     }
+    let progress = start_progress(&registry, sites, request);
     let integrate_group = |sites| {
+        let progress = progress.clone();
         let (archive, registry, request) =
             (archive.clone(), Arc::clone(&registry), request.clone());
         async move {
@@ -128,8 +204,8 @@ pub async fn compute_archived_totals(
                     &archive,
                     &registry,
                     std::mem::take(&mut sites),
-                    &request,
-                    margins,
+                    (&request, margins),
+                    &progress,
                 )
                 .await?
                 {
@@ -156,8 +232,8 @@ async fn integrate_archived_sites(
     archive: &Archive,
     registry: &Arc<Registry>,
     sites: Vec<(usize, String)>,
-    request: &TotalsRequest,
-    margins: ExtraMargins,
+    (request, margins): (&TotalsRequest, ExtraMargins),
+    progress: &Progress,
 ) -> Result<Vec<(usize, SiteTotals)>> {
     let (mut remaining, mut totals) = (Vec::new(), Vec::new());
     for (site_index, site) in sites {
@@ -188,8 +264,15 @@ async fn integrate_archived_sites(
         }
         for (cell, mut devices) in groups {
             for devices in devices.chunks_mut(SensorReader::MAX_SENSOR_COUNT) {
-                add_archived_readings(archive, registry, cell, devices, request.get_range_ms().end)
-                    .await?;
+                add_archived_readings(
+                    archive,
+                    registry,
+                    cell,
+                    devices,
+                    request.get_range_ms().end,
+                    progress,
+                )
+                .await?;
             }
             remaining.extend(
                 devices
@@ -237,12 +320,14 @@ async fn add_archived_readings(
     cell: CellId,
     devices: &mut [ArchivedDevice<'_>],
     end_ms: u64,
+    progress: &Progress,
 ) -> Result<()> {
     let sensors: Vec<_> = devices.iter().map(|device| device.range.sensor).collect();
     let from_ms = devices.iter().map(|device| device.range.from_ms).min();
     let to_ms = devices.iter().map(|device| device.range.to_ms).max();
     let range_ms = from_ms.unwrap_or(0)..to_ms.unwrap_or(end_ms);
     let mut reader = SensorReader::open(archive, cell, &sensors, range_ms).await?;
+    reader.set_registry(registry.clone());
     let verifier = SignatureVerifier::with_shared_cache();
     let mut batch = read_batch(&mut reader).await?;
     while !batch.is_empty() {
@@ -266,6 +351,7 @@ async fn add_archived_readings(
                 let [from, to] = [range.from_ms, range.to_ms].map(format_timestamp);
                 format!("the archived evidence of sensor {name:?} from {from} to {to} is invalid")
             })?;
+            progress.advance(measure_range(registry, range));
             for device in devices.iter_mut().filter(is_same) {
                 device.integrator.add_page(range, as_of_ms, &readings)?;
                 if range.from_ms <= device.complete_until_ms {
@@ -287,11 +373,11 @@ async fn add_archived_readings(
 }
 
 async fn read_batch(reader: &mut SensorReader) -> Result<Vec<EvidencePage>> {
-    let mut pages = Vec::new();
-    while pages.len() < BATCH_PAGE_COUNT
+    let (mut pages, mut size_bytes) = (Vec::new(), 0);
+    while size_bytes < BATCH_BYTES
         && let Some(evidence) = reader.read_next().await?
     {
-        pages.push(convert_evidence(evidence));
+        size_bytes += pages.push_mut(convert_evidence(evidence)).get_size_bytes();
     }
     Ok(pages)
 }

@@ -167,9 +167,9 @@ impl Audit<'_> {
                         && !it.period_ms.is_empty()),
             "the partitions of cell {cell} do not divide its closed time"
         );
-        let earlier = checkpoints
-            .iter()
-            .filter(|id| id.as_of_ms + MAX_RECORD_LAG_MS < self.manifest.as_of_ms);
+        let earlier = checkpoints.iter().filter(|id| {
+            !id.is_month() && id.as_of_ms + MAX_RECORD_LAG_MS < self.manifest.as_of_ms
+        });
         if let Some(id) = earlier.max_by_key(|id| id.as_of_ms)
             && let Ok(checkpoint) = block_on(self.store.archive.read_checkpoint(cell, id))
         {
@@ -346,7 +346,7 @@ impl Audit<'_> {
         advance: &dyn Fn(),
     ) -> Result<Option<Vec<Range<u64>>>> {
         let (store, registry) = (self.store, self.registry);
-        let checkpoints = block_on(store.archive.list_current_checkpoints(cell, 0..u64::MAX))?;
+        let checkpoints = block_on(store.archive.list_usable_checkpoints(cell, 0..u64::MAX))?;
         if let Err(problem) = find_problem(self.check_cell(cell, &checkpoints))? {
             report.table_problems.push(problem);
             return Ok(None);
@@ -420,7 +420,7 @@ fn check_open_time(store: &Store, registry: &Registry, cell: CellId, from_ms: u6
     let checkpoints = block_on(
         store
             .archive
-            .list_current_checkpoints(cell, from_ms..u64::MAX),
+            .list_usable_checkpoints(cell, from_ms..u64::MAX),
     )?;
     let end_ms = checkpoints
         .iter()
@@ -476,7 +476,7 @@ fn rebuild_table(store: &Store, mut manifest: Manifest, rebuilt: Periods) -> Res
         let registry = &block_on(store.archive.load_registry())?;
         // Each cell had no other record at the as-of time of its newest checkpoint.
         let find_as_of_ms = |cell| {
-            let ids = block_on(store.archive.list_current_checkpoints(cell, 0..u64::MAX))?;
+            let ids = block_on(store.archive.list_usable_checkpoints(cell, 0..u64::MAX))?;
             Ok(ids.iter().map(|id| id.as_of_ms).max().unwrap_or(0))
         };
         let times_ms = registry

@@ -129,12 +129,8 @@ impl PartitionWriter<'_> {
         let mut ids = evidence.select_checkpoints(range_ms);
         ids.retain(|id| !known.contains(&digest_checkpoint(id)));
         let select_sensors = |id: CheckpointId| {
-            let sensors = match block_on(evidence.archive.read_checkpoint(evidence.cell, &id)) {
-                Ok(checkpoint) => (checkpoint.pages.iter().flat_map(|page| &page.ranges))
-                    .map(|it| it.sensor)
-                    .collect(),
-                Err(_) => BTreeSet::from_iter(self.sensors.iter().copied()),
-            };
+            let sensors = block_on(evidence.archive.read_checkpoint_sensors(evidence.cell, id))
+                .unwrap_or_else(|_| self.sensors.iter().copied().collect());
             (intersect_ranges(&id.get_range_ms(), range_ms), sensors)
         };
         ids.into_par_iter().map(select_sensors).collect()

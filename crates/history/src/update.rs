@@ -177,7 +177,7 @@ impl Update<'_> {
         } else {
             month_ms.start
         }..u64::MAX;
-        let checkpoints = block_on(self.store.archive.list_current_checkpoints(id, listed_ms))?;
+        let checkpoints = block_on(self.store.archive.list_usable_checkpoints(id, listed_ms))?;
         let target_ms = match self.checkpoints_from_ms {
             Some(_) => self.find_closed_end_ms(&checkpoints).max(old_until_ms),
             None => old_until_ms,

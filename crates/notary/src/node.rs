@@ -263,7 +263,10 @@ impl Node {
                 return Ok(rejection.map_or(Response::Stored, refuse_request));
             }
             Request::ConfirmTime(confirmation) => return self.confirm_time(&confirmation),
-            Request::Summary { .. } | Request::UncertifiedSummary { .. } | Request::Poll(_)
+            Request::Summary { .. }
+            | Request::UncertifiedSummary { .. }
+            | Request::Poll(_)
+            | Request::SealedSummary(_)
                 if !self.station.keys.is_clock_plausible(now) =>
             {
                 return Ok(Response::Refused(Refusal::ClockUnconfirmed));
@@ -286,7 +289,9 @@ impl Node {
             | Request::MoreEvidence { ref selection, .. }
             | Request::UncertifiedSummary { ref selection, .. }
             | Request::Contradictions { ref selection, .. } => selection.cell,
+            Request::SealedSummary(ref query) => query.selection.cell,
             Request::WriteBack { cell, .. }
+            | Request::GetSignatures { cell, .. }
             | Request::ListStatements(StatementQuery { cell, .. })
             | Request::ListSegments { cell, .. }
             | Request::ListUnsealable { cell, .. }
@@ -294,7 +299,7 @@ impl Node {
             | Request::GetSegment { cell, .. } => cell,
         };
         let response = self.run_notary(cell, |notary, context| {
-            notary.handle_request(context, request)
+            notary.route_request(context, request)
         })?;
         Ok(response.unwrap_or(Response::Refused(Refusal::NotMember)))
     }

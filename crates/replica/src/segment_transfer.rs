@@ -1,6 +1,7 @@
 //! Lists and downloads one station's segments, within limits and unchecked.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 use pastnet_client::Client;
@@ -17,14 +18,17 @@ pub async fn list_station_segments(
     client: &Client,
     station: StationId,
     cell: CellId,
-    mut from_ms: u64,
+    Range {
+        start: mut from_ms,
+        end: to_ms,
+    }: Range<u64>,
 ) -> Result<BTreeSet<SegmentId>> {
     let mut ids = BTreeSet::new();
     for _ in 0..MAX_LIST_PAGES {
         let request = Request::ListSegments {
             cell,
             from_ms,
-            to_ms: u64::MAX,
+            to_ms,
         };
         let Response::Segments { segments, has_more } = client.request(station, &request).await?
         else {

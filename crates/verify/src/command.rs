@@ -176,6 +176,7 @@ fn print_findings(findings: &Findings, is_json: bool) -> Result<()> {
 
 /// Verifies the exhibit and prints the result.
 pub fn run(arguments: Arguments) -> ExitCode {
+    crate::progress::enable_progress();
     let is_json = arguments.json;
     let result = verify(arguments);
     let exit_code = get_exit_code(&result);

@@ -10,8 +10,9 @@ use anyhow::{Context, Result, ensure};
 use pastnet_evidence::Hash;
 use zip::ZipArchive;
 
-use crate::format::HEADER_FILE;
+use crate::format::{EVIDENCE_FILE, HEADER_FILE, JSON_EVIDENCE_FILE};
 use crate::hashing_reader::read_and_hash;
+use crate::progress::Progress;
 use crate::zip_entries::check_zip_entries;
 
 /// The limit for the files that are read whole.
@@ -155,13 +156,25 @@ impl ExhibitFiles {
         consume: impl FnOnce(&mut dyn BufRead) -> Result<T>,
     ) -> Result<T> {
         let mut zip;
-        let input: Box<dyn Read> = match &self.location {
-            Location::Directory(directory) => Box::new(open_file(&directory.join(name))?),
+        let (input, size_bytes): (Box<dyn Read>, u64) = match &self.location {
+            Location::Directory(directory) => {
+                let file = open_file(&directory.join(name))?;
+                let size_bytes = file.metadata()?.len();
+                (Box::new(file), size_bytes)
+            }
             Location::Zip(path, prefix) => {
                 zip = open_zip(path)?;
                 let entry = zip.by_name(&format!("{prefix}{name}"));
-                Box::new(entry.map_err(|error| Unreadable::new(name, error))?)
+                let entry = entry.map_err(|error| Unreadable::new(name, error))?;
+                let size_bytes = entry.size();
+                (Box::new(entry), size_bytes)
             }
+        };
+        let input: Box<dyn Read> = match name {
+            EVIDENCE_FILE | JSON_EVIDENCE_FILE => {
+                Box::new(Progress::start("Checking", size_bytes).wrap_reader(input))
+            }
+            _ => input,
         };
         let (result, hash) = read_and_hash(input, |input| {
             let start = (input.fill_buf()).with_context(|| format!("cannot read {name}"))?;

@@ -183,6 +183,23 @@ impl PageChecker<'_> {
     }
 }
 
+/// Checks that `summaries` are valid ones of a quorum for `range`, apart from the delivery of their seals and
+/// certificates. Returns whether `k + 1` of them have keys that no declaration or retirement exposes.
+pub fn check_quorum(
+    registry: &Registry,
+    verifier: &mut SignatureVerifier,
+    range: SensorRange,
+    summaries: &[SummaryExcerpt],
+) -> Result<bool> {
+    let (count, quorum_size) = (summaries.len(), registry.parameters().quorum.size());
+    ensure!(
+        count >= quorum_size,
+        "the page has {count} summaries and needs {quorum_size}"
+    );
+    check_summaries(registry, verifier, range, summaries)?;
+    Ok(has_trusted_summaries(registry, range, summaries))
+}
+
 /// Returns the record ids that `k + 1` of `summaries` name, among those that can affect the sensor.
 pub(crate) fn list_confirmed_ids(
     registry: &Registry,

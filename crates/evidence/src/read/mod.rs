@@ -8,6 +8,7 @@ mod excerpt_list;
 mod leaf_columns;
 mod leaf_edits;
 mod record_digests;
+mod sealed_summary;
 mod session;
 mod statements;
 mod status;
@@ -24,6 +25,7 @@ pub use changes::{
 pub use excerpt_list::ExcerptList;
 pub use leaf_columns::LeafColumns;
 pub use record_digests::{BucketDigest, RecordBuckets, list_session_record_ids};
+pub use sealed_summary::*;
 pub use session::*;
 pub use statements::{StatementCursor, StatementQuery};
 pub use status::*;
@@ -250,6 +252,13 @@ pub enum Request {
         selection: Selection,
         indices: Vec<(u32, u32)>,
     },
+    /// Release 0.5 refuses it.
+    SealedSummary(SealedSummaryQuery),
+    /// Asks for up to [`MAX_SIGNATURE_QUERIES`] seals' signatures. Release 0.5 refuses it.
+    GetSignatures {
+        cell: CellId,
+        queries: Vec<SignatureQuery>,
+    },
 }
 
 impl Request {
@@ -330,6 +339,14 @@ pub enum Response {
     /// Replaces [`Self::RecordIds`] while a slot of the station is stale. The station may have lost
     /// a record that it acknowledged, so its list counts for no quorum.
     IncompleteRecordIds(Vec<Hash>),
+    /// `None` if the station needs a further request with the same query.
+    SealedSummary(Option<Box<SealedSummary>>),
+    /// An encoded [`crate::SignatureTable`], and for each query the numbers of its signatures there.
+    Signatures {
+        #[serde(with = "serde_bytes")]
+        table: Vec<u8>,
+        numbers: Vec<Vec<u32>>,
+    },
 }
 
 /// Why a station does not serve a request.

@@ -88,7 +88,7 @@ impl Listing {
         self.as_listing_ref().get_size_bytes()
     }
 
-    fn hash_entry(&self, range: &SensorRange) -> Hash {
+    pub(super) fn hash_entry(&self, range: &SensorRange) -> Hash {
         hash_parts(&[
             &[0],
             &range.from_ms.to_be_bytes(),
@@ -192,7 +192,7 @@ pub struct SummaryBody {
     pub listings: Vec<Listing>,
 }
 
-fn hash_summary(
+pub(super) fn hash_summary(
     fingerprint: &RootFingerprint,
     (nonce, as_of_ms, record_ids): (&[u8; 16], u64, &[Hash]),
     leaf_count: u32,

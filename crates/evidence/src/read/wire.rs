@@ -29,6 +29,7 @@ impl Request {
         if let Self::Summary { selection, .. }
         | Self::UncertifiedSummary { selection, .. }
         | Self::Contradictions { selection, .. }
+        | Self::SealedSummary(super::SealedSummaryQuery { selection, .. })
         | Self::Evidence { selection }
         | Self::MoreEvidence { selection, .. } = &request
         {

@@ -1,6 +1,7 @@
 //! One notary slot of one cell: routes each input to its components. [`Notary::finish_input`] must
 //! follow each handler.
 
+mod archive_read;
 mod read;
 
 use pastnet_evidence::{Exposure, Parameters, Record, Registry, SlotId, Tenure};
@@ -74,6 +75,7 @@ pub(crate) struct Notary {
     alarms: Alarms,
     attester: Attester,
     sessions: crate::read::Sessions,
+    sealed_summaries: crate::read::SealedSummaryScans,
     sealer: Sealer,
     pub sync: Synchronizer,
     /// The monotonic time of the next commit, or `u64::MAX`.
@@ -123,6 +125,7 @@ impl Notary {
             alarms: Alarms::default(),
             attester: Attester::default(),
             sessions: Default::default(),
+            sealed_summaries: Default::default(),
             sealer: Sealer::new(cell, parameters),
             sync: Synchronizer::default(),
             commit_ms: u64::MAX,

@@ -4,7 +4,9 @@ mod certificates;
 mod contradictions;
 mod kept_testimony;
 mod lease;
+mod sealed_summary;
 mod session;
+mod signatures;
 mod write_back;
 
 use std::collections::BTreeMap;
@@ -29,6 +31,7 @@ use self::contradictions::find_contradictions;
 use self::kept_testimony::read_kept_testimony;
 pub use self::kept_testimony::{attach_testimony, has_bounded_testimony};
 pub use self::lease::Leases;
+pub use self::sealed_summary::SealedSummaryScans;
 pub use self::session::Sessions;
 pub use self::write_back::{store_certificate_page, store_certificates};
 use crate::context::SlotIo;

@@ -22,6 +22,7 @@ mod redundancy;
 mod refill;
 mod rekey;
 mod replacement;
+mod sealed_summaries;
 mod sessions;
 mod stale_disks;
 mod stretches;

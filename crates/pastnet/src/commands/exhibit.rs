@@ -173,6 +173,7 @@ impl Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    pastnet_verify::progress::enable_progress();
     let open_list = || {
         Deployment::open(&arguments.deployment.directory)
             .map(|deployment| open_exhibit_list(&deployment))

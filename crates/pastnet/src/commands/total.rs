@@ -9,7 +9,7 @@ use clap::{ArgGroup, ValueEnum};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Registry;
 use pastnet_exhibit::{
-    EvidenceSource, TotalsOptions, Voided, compute_archived_totals, compute_totals,
+    EvidenceSource, TotalsOptions, Voided, compute_archived_totals, compute_totals_with_history,
     find_archive_extent, refresh_sites, resolve_time_zone,
 };
 use pastnet_verify::UtcOffsets;
@@ -18,6 +18,7 @@ use pastnet_verify::totals::{
     format_csv, format_exceptions_csv, format_exceptions_json_lines, format_json_lines,
 };
 
+use crate::archive_location::open_archived_history;
 use crate::arguments::{DeploymentArgument, TimeRangeArguments, TypedTime};
 use crate::connection::Connection;
 use crate::site_arguments::{ArchiveArguments, SiteArguments};
@@ -211,7 +212,10 @@ impl Arguments {
         let sites = self.sites.list_sites(&registry)?;
         let registry = runtime.block_on(refresh_sites(client, &sites))?;
         let (request, offsets) = self.resolve(&registry, &sites, u64::MAX)?;
-        let totals = runtime.block_on(compute_totals(client, &sites, &request))?;
+        let history = open_archived_history(&connection.deployment, request.get_range_ms());
+        let totals = runtime.block_on(compute_totals_with_history(
+            client, history, &sites, &request,
+        ))?;
         print_voided(
             &runtime.block_on(EvidenceSource::Stations(client).list_voided(&sites, &request))?,
         );
@@ -336,6 +340,7 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    pastnet_verify::progress::enable_progress();
     let (totals, offsets) = match &arguments.source.archive {
         Some(location) => {
             tokio::runtime::Runtime::new()?.block_on(arguments.read_archive(location))?

@@ -5,6 +5,7 @@
 mod channel;
 mod group;
 mod header;
+mod leaf_series;
 mod reader;
 mod streams;
 mod testimony;

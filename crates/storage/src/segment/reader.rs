@@ -122,6 +122,18 @@ impl<'a> SegmentReader<'a> {
         }
     }
 
+    /// Returns the leaves that the segment has of `sensors`, which ascend. Each group is decoded once.
+    pub fn read_leaves(&self, sensors: &[SensorId]) -> io::Result<Vec<Leaf>> {
+        let mut indices = Vec::from_iter(sensors.iter().filter_map(|it| self.find_group(*it)));
+        indices.dedup();
+        let mut leaves = Vec::new();
+        for index in indices {
+            let group = self.read_group(index)?.decode_leaves(None)?.into_iter();
+            leaves.extend(group.filter(|leaf| sensors.binary_search(&leaf.sensor).is_ok()));
+        }
+        Ok(leaves)
+    }
+
     /// Returns a segment file of the leaves at `leaf_indices`, up to the one with which their canonical
     /// size reaches `max_bytes`. Returns `None` unless the indices ascend and the first has a leaf.
     pub fn extract_leaves(&self, leaf_indices: &[u32], max_bytes: usize) -> Option<Vec<u8>> {

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pastnet_protocol::SensorId;
+use pastnet_protocol::{CellId, SensorId};
 
 use super::super::index::Topic;
 use super::super::sensor_history::SensorHistory;
@@ -84,6 +84,19 @@ impl Registry {
     pub fn get_void_definition(&self, sensor: SensorId) -> Option<(&Record, &Sensor)> {
         let definition = self.get_void_definitions().by_sensor.get(&sensor)?;
         Some((&definition.record, &definition.original))
+    }
+
+    /// Iterates over the sensors of `cell` that have only a void definition, each with that.
+    pub fn list_void_cell_sensors(
+        &self,
+        cell: CellId,
+    ) -> impl Iterator<Item = (SensorId, &Sensor)> {
+        let definitions = self
+            .get_void_definitions()
+            .by_sensor
+            .range(SensorId::new(cell, 0)..);
+        (definitions.take_while(move |(id, _)| id.cell() == cell))
+            .map(|(id, it)| (*id, &it.original))
     }
 
     /// Returns whether a record defines the cell of `sensor`, with its entry disclosed or not.
