@@ -25,7 +25,8 @@ mod update;
 pub use addition::Addition;
 pub use keys::{KeyEntry, KeyRole, list_keys};
 pub use replacement::{
-    NewStation, OperatorEnvironment, Procedure, RecoveryOptions, ReplacementOptions,
+    Loss, NewStation, OperatorEnvironment, Procedure, RecoveryOptions, RegionStep,
+    ReplacementOptions,
 };
 pub use restore::RestoreReport;
 pub use revocation_preview::SensorImpact;

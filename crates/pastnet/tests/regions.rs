@@ -2,7 +2,8 @@
 
 mod common;
 
-use common::Cluster;
+use common::{Cluster, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
 
 const FAST_PARAMETERS: [&str; 6] = [
     "--sample-period",
@@ -69,4 +70,149 @@ fn cell_without_a_quorum_stops_no_command_about_another() {
     write_table("a,weir\n".to_owned());
     cluster.run_ok(&["add", "--sensors-file", "new.csv", "--update", "--yes"]);
     cluster.run_ok(&["query", "--site", "weir"]);
+}
+
+#[test]
+fn interrupted_command_replaces_the_lost_stations_of_all_cells_under_load() {
+    let cluster = Cluster::start(
+        16,
+        6,
+        &[&FAST_PARAMETERS[..], &["--audible-stations", "7"]].concat(),
+    );
+    let cells = list_cells(&cluster);
+    let mut fleet = cluster.spawn_fleet("1h");
+    wait_until("the first acks", || {
+        cluster.get_path("history.jsonl").exists() && cluster.read_history().acked.len() > 30
+    });
+    let lost = Vec::from_iter(
+        cells[0][..3]
+            .iter()
+            .chain(&cells[1][..2])
+            .map(String::as_str),
+    );
+    let spares = "id,latitude,longitude\nspare,45.4,-113.6\n";
+    std::fs::write(cluster.get_path("spares.csv"), spares).unwrap();
+    let options = [
+        "replace-region",
+        "--spares-file",
+        "spares.csv",
+        "--reason",
+        "Fire",
+        "--archive",
+        "none",
+        "--yes",
+    ];
+    let error = cluster.run_failing(&[&options[..], &["--lost"], &lost].concat());
+    assert!(error.contains("answers, so it is not lost"), "{error}");
+
+    lost.iter().for_each(|name| cluster.kill_station(name));
+    let arguments = [
+        &options[..],
+        &["--center", "44.7,-114.3", "--radius-km", "500"],
+    ]
+    .concat();
+    let plan = cluster
+        .run_command(&[&arguments[..], &["--dry-run"]].concat())
+        .stderr;
+    let plan = String::from_utf8(plan).unwrap();
+    let counts = [
+        "recover cell 0",
+        "replace in cell 1",
+        "by the spare",
+        "on the host of",
+        "in place",
+    ];
+    assert_eq!(
+        counts.map(|text| plan.matches(text).count()),
+        [3, 2, 1, 2, 2],
+        "{plan}"
+    );
+    let process = cluster.spawn_command(&arguments);
+    wait_until("the recovery", || list_cells(&cluster)[0] != cells[0]);
+    drop(process);
+    cluster.run_ok(&arguments);
+    assert_eq!(cluster.run_ok(&arguments), "");
+
+    let members = list_cells(&cluster).concat();
+    assert!(
+        members.contains(&"spare".to_owned())
+            && !members.iter().any(|it| lost.contains(&it.as_str()))
+    );
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    assert_eq!(registry.list_stations().count(), 16 + 5);
+    cluster.start_stations();
+    kill_process(Pid::from_child(&fleet.0), Signal::TERM).unwrap();
+    fleet.wait_for_success();
+    cluster.assert_all_verified(&cluster.read_history());
+}
+
+#[test]
+fn proposed_swap_lowers_the_risk_and_keeps_every_relay() {
+    let cluster = Cluster::create_empty();
+    let write_table = |name: &str, locations: &[(&str, f64, f64)]| {
+        let rows = locations
+            .iter()
+            .map(|(id, latitude, longitude)| format!("{id},basin,{latitude},{longitude}\n"));
+        std::fs::write(
+            cluster.get_path(name),
+            format!("id,region,latitude,longitude\n{}", String::from_iter(rows)),
+        )
+        .unwrap();
+    };
+    let near = [
+        ("a", 44.0, -115.0),
+        ("b", 44.05, -115.0),
+        ("c", 44.0, -114.95),
+    ];
+    let far = [
+        ("d", 45.0, -115.0),
+        ("e", 46.0, -115.0),
+        ("f", 45.0, -113.0),
+        ("g", 46.0, -113.0),
+    ];
+    write_table("members.csv", &[&near[..], &far].concat());
+    write_table("relay.csv", &[("relay", 44.0, -113.0)]);
+    let plan = cluster.run_ok(
+        &[
+            &["init", "--stations-file", "members.csv", "--sensors", "7"][..],
+            &FAST_PARAMETERS,
+        ]
+        .concat(),
+    );
+    assert!(
+        plan.contains("can stop 1 cells; 3.4 km suffice") && plan.contains("exposed sensors   3 "),
+        "{plan}"
+    );
+    assert_eq!(
+        cluster.run_ok(&["risk", "--list-sensors"]).lines().count(),
+        3
+    );
+    cluster.start_stations();
+    cluster.run_ok(&["add", "--stations-file", "relay.csv", "--relay-only"]);
+
+    let proposal = cluster.run_ok(&["risk"]);
+    let commands = Vec::from_iter(
+        proposal
+            .lines()
+            .filter_map(|line| line.strip_prefix("pastnet ")),
+    );
+    assert_eq!(commands.len(), 2, "{proposal}");
+    for command in commands {
+        let words = shlex::split(&format!("{command} --yes")).unwrap();
+        cluster.run_ok(&Vec::from_iter(words.iter().map(String::as_str)));
+    }
+    let report = cluster.run_ok(&["risk"]);
+    assert!(
+        !report.contains("can stop") && !report.contains("replace-station"),
+        "{report}"
+    );
+    let sensors = common::parse_json_lines(cluster.run_ok(&["risk", "--list-sensors"]).as_bytes());
+    assert!(
+        sensors.len() == 3
+            && sensors
+                .iter()
+                .all(|it| it["relays"].as_array().unwrap().len() == 3),
+        "{sensors:?}"
+    );
+    cluster.assert_all_verified(&cluster.run_fleet("2s"));
 }

@@ -10,6 +10,7 @@ mod last_running;
 mod lease;
 mod procedure;
 mod readiness;
+mod region;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use pastnet_evidence::{Hash, Record, Registry};
 use pastnet_protocol::{CellId, StationId};
 
 pub use self::procedure::{NewStation, Procedure, ReplacementOptions};
+pub use self::region::{Loss, RegionStep};
 pub use self::session::RecoveryOptions;
 
 /// What an operator with the root key has at hand.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use pastnet_deployment::{
-    Change, ChangeBuilder, SensorIssuer, SigningHistory, StationAddresses, Succession,
+    Change, ChangeBuilder, Location, SensorIssuer, SigningHistory, StationAddresses, Succession,
     find_revocation, find_successor, list_station_cells,
 };
 use pastnet_evidence::read::{Request, Response};
@@ -34,6 +34,20 @@ pub struct NewStation {
     pub name: Option<String>,
     /// `None` keeps the retired station's addresses.
     pub addresses: Option<StationAddresses>,
+    /// `None` keeps the retired station's location.
+    pub location: Option<Location>,
+}
+
+impl NewStation {
+    /// Returns a successor with a default name, and the location and addresses of the retired station.
+    pub fn in_place(retired_name: &str) -> Self {
+        Self {
+            retired_name: retired_name.to_owned(),
+            name: None,
+            addresses: None,
+            location: None,
+        }
+    }
 }
 
 /// How a replacement waits for its cell.
@@ -348,6 +362,12 @@ fn create_succession(
         .addresses
         .clone()
         .or(succession.successor.addresses);
+    if let Some(location) = new_station.location.clone() {
+        let successor = &mut succession.successor;
+        successor.region = location.region.or(Some(name));
+        (successor.coordinates, successor.reliability) =
+            (location.coordinates, location.reliability);
+    }
     succession
 }
 

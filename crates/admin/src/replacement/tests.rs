@@ -99,6 +99,7 @@ impl Network {
             retired_name: retired_name.to_owned(),
             name: Some(format!("successor-{number}")),
             addresses: None,
+            location: None,
         };
         let options = ReplacementOptions {
             timeout: Duration::from_secs(900),

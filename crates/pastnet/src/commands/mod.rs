@@ -28,11 +28,13 @@ mod query;
 mod rating;
 mod records;
 mod recover_cell;
+mod replace_region;
 mod replace_sensor;
 mod replace_station;
 mod replay;
 mod restore;
 mod retire;
+mod risk;
 mod scenario;
 mod scenario_station;
 mod sensor;
@@ -89,6 +91,8 @@ define_commands! {
     ReplaceSensor => replace_sensor,
     ReplaceStation => replace_station,
     RecoverCell => recover_cell,
+    ReplaceRegion => replace_region,
+    Risk => risk,
     Restore => restore,
     Audit => audit,
     MoveStation => move_station,

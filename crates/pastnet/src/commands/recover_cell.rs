@@ -66,12 +66,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         arguments.lost.join(", ")
     );
     require_confirmation(&question, arguments.yes)?;
-    let create_station = |retired_name| NewStation {
-        retired_name,
-        name: None,
-        addresses: None,
-    };
-    let new_stations: Vec<NewStation> = arguments.lost.into_iter().map(create_station).collect();
+    let new_stations = Vec::from_iter(arguments.lost.iter().map(|name| NewStation::in_place(name)));
     let names = session
         .recover_cell(&new_stations, &arguments.reason, options)
         .map_err(|error| match error.downcast_ref() {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anstream::println;
 use pastnet_admin::{NewStation, ReplacementOptions, Session};
-use pastnet_deployment::Deployment;
 use pastnet_deployment::import::parse_hosts;
+use pastnet_deployment::{Deployment, PortAllocator};
 
 use super::retire::OVERLAY_REMINDER;
 use crate::arguments::{DeploymentArgument, parse_duration, parse_reason};
@@ -15,7 +15,8 @@ use crate::confirmation::require_confirmation;
 const EXAMPLES: &str = "\
 Examples:
   pastnet replace-station --id station-3 --reason 'lightning strike'
-  pastnet replace-station --id ridge --new-id ridge-2 --host 192.0.2.8 --reason 'enclosure opened' --yes";
+  pastnet replace-station --id ridge --new-id ridge-2 --host 192.0.2.8 --reason 'enclosure opened' --yes
+  pastnet replace-station --id lake --at tower --reason 'Lower the fire risk'";
 
 /// Retire a dead or captured station and give its slot to a new one
 ///
@@ -35,6 +36,9 @@ pub struct Arguments {
     /// The new station's IP address and optional port [default: the retired station's addresses]
     #[arg(long, value_name = "ADDRESS", value_parser = parse_hosts)]
     host: Option<pastnet_deployment::StationAddresses>,
+    /// Run the new station beside this one, such as a relay: with its location, and on its host with free ports
+    #[arg(long, value_name = "ID")]
+    at: Option<String>,
     /// Why the station is replaced; shown by `pastnet log`
     #[arg(long, value_name = "TEXT", value_parser = parse_reason)]
     reason: String,
@@ -51,10 +55,17 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
-    if session.find_station(&arguments.id).is_err() {
+    if arguments.at.is_some() || session.find_station(&arguments.id).is_err() {
         session.refresh_all_cells(&[])?;
         session.find_station(&arguments.id)?;
     }
+    let neighbour = (arguments.at.map(|name| session.find_station(&name))).transpose()?;
+    let addresses = match (arguments.host, &neighbour) {
+        (None, Some(neighbour)) => {
+            Some(PortAllocator::new(&session.get_registry()).allocate_addresses(neighbour)?)
+        }
+        (addresses, _) => addresses,
+    };
     require_confirmation(
         &format!("Retire station {} permanently?", arguments.id),
         arguments.yes,
@@ -62,7 +73,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let new_station = NewStation {
         retired_name: arguments.id,
         name: arguments.new_id,
-        addresses: arguments.host,
+        addresses,
+        location: neighbour.as_ref().map(Into::into),
     };
     let options = ReplacementOptions {
         timeout: arguments.timeout,

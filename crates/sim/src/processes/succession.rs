@@ -30,11 +30,8 @@ pub fn list_successions(context: &RunContext) -> Vec<&ScheduledFault> {
 
 /// Returns a successor with the default name and addresses for each station of `fault`.
 pub fn describe_successors(context: &RunContext, fault: &ScheduledFault) -> Vec<NewStation> {
-    let describe_successor = |station: &_| NewStation {
-        retired_name: context.topology.get_station_name(*station).to_owned(),
-        name: None,
-        addresses: None,
-    };
+    let describe_successor =
+        |station: &_| NewStation::in_place(context.topology.get_station_name(*station));
     fault.stations.iter().map(describe_successor).collect()
 }
 

@@ -1,0 +1,331 @@
+//! Replaces all stations that one disaster has destroyed, in every cell.
+//!
+//! It keeps no state: the plan follows from the registry, in which the reason marks the steps that are done.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use pastnet_deployment::{
+    Layout, Location, MIN_NOTARY_RELIABILITY, PortAllocator, StationSpec, find_revocation,
+    find_successor, is_same_mast, list_station_cells,
+};
+use pastnet_evidence::read::Request;
+use pastnet_evidence::{Registry, Station};
+use pastnet_protocol::{CellId, StationId};
+
+use super::readiness::wait_until_replaceable;
+use super::{NewStation, OperatorEnvironment, RecoveryOptions, ReplacementOptions};
+use crate::Session;
+
+const POLL_INTERVAL_MS: u64 = 1_000;
+
+/// The stations that are lost.
+pub enum Loss<'a> {
+    /// Exactly these, by name. None may answer.
+    Named(&'a [String]),
+    /// Those for which this returns true, unless they answer.
+    Area(&'a dyn Fn(&Station) -> bool),
+}
+
+/// One replacement, or the recovery of one cell.
+pub struct RegionStep {
+    /// `None` for a relay, and for a replacement that only awaits its publication.
+    pub cell: Option<CellId>,
+    pub is_recovery: bool,
+    /// Each with the name of the relay whose host runs it, if there is one.
+    pub successors: Vec<(NewStation, Option<String>)>,
+}
+
+/// Returns whether `station` was revoked for `reason`.
+fn is_revoked_for(registry: &Registry, station: StationId, reason: &str) -> bool {
+    find_revocation(registry, station)
+        .is_some_and(|record| record.get_body().get_reason() == Some(reason))
+}
+
+/// Returns the cell whose recovery has retired `station`, with that recovery's time.
+fn find_recovery(registry: &Registry, station: StationId) -> Option<(CellId, u64)> {
+    let successor = find_successor(registry, station)?;
+    registry.list_cells().into_iter().find_map(|cell| {
+        let mut recoveries = registry.list_recoveries(cell);
+        let recovery =
+            recoveries.find(|it| it.changes.iter().any(|change| change.station == successor))?;
+        Some((cell, recovery.at_ms))
+    })
+}
+
+fn create_step(cell: Option<CellId>, is_recovery: bool, lost: &[&Station]) -> RegionStep {
+    let create_successor = |station: &&Station| (NewStation::in_place(&station.name), None);
+    RegionStep {
+        cell,
+        is_recovery,
+        successors: lost.iter().map(create_successor).collect(),
+    }
+}
+
+/// Returns the steps for `lost`, whose successors are in place. Cells that lack more members come first.
+fn list_steps(registry: &Registry, lost: &[&Station], has_queued_changes: bool) -> Vec<RegionStep> {
+    let mut members = BTreeMap::<CellId, Vec<&Station>>::new();
+    let mut recovered = BTreeMap::<(CellId, u64), Vec<&Station>>::new();
+    let (mut steps, mut relay_steps) = (Vec::new(), Vec::new());
+    for station in lost {
+        match list_station_cells(registry, station.id).first() {
+            Some(cell) => members.entry(*cell).or_default().push(station),
+            None if !registry.is_station_revoked(station.id) => {
+                relay_steps.push(create_step(None, false, &[station]))
+            }
+            None if !has_queued_changes => {}
+            None => match find_recovery(registry, station.id) {
+                Some(recovery) => recovered.entry(recovery).or_default().push(station),
+                None => steps.push(create_step(None, false, &[station])),
+            },
+        }
+    }
+    steps.splice(
+        ..0,
+        recovered.values().map(|lost| create_step(None, true, lost)),
+    );
+    let loss_count = usize::from(registry.parameters().quorum.f);
+    let mut ranked = Vec::new();
+    for (cell, mut lost) in members {
+        if lost.len() >= loss_count {
+            ranked.push((lost.len(), create_step(Some(cell), true, &lost)));
+            continue;
+        }
+        // An interrupted replacement must end before the next can start.
+        lost.sort_by_key(|station| registry.is_station_revoked(station.id));
+        ranked.extend(
+            (lost.iter().zip(1..))
+                .map(|(station, rank)| (rank, create_step(Some(cell), false, &[station]))),
+        );
+    }
+    ranked.sort_by_key(|(missing_count, _)| std::cmp::Reverse(*missing_count));
+    steps.extend(ranked.into_iter().map(|(_, step)| step).chain(relay_steps));
+    steps
+}
+
+impl Session {
+    /// Returns the stations in service that answer a status request.
+    fn list_answering_stations(&self) -> BTreeSet<StationId> {
+        let registry = self.get_registry();
+        let stations = registry
+            .list_stations()
+            .filter(|it| registry.is_station_in_service(it.id));
+        let probes = stations.map(async |it| {
+            self.send_request(it.id, &Request::Status)
+                .await
+                .ok()
+                .map(|_| it.id)
+        });
+        self.block_on(join_all(probes))
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
+    /// Returns the steps that remain to replace the stations of `loss` for `reason`. The successors of
+    /// members are `spares`, then stations on the hosts of relays, and then stations in place.
+    pub fn plan_region(
+        &self,
+        loss: Loss,
+        mut spares: Vec<StationSpec>,
+        reason: &str,
+    ) -> Result<Vec<RegionStep>> {
+        self.try_refresh_all_cells();
+        let (registry, answering) = (self.get_registry(), self.list_answering_stations());
+        let lost = select_lost_stations(&registry, loss, &answering, reason)?;
+        let has_queued_changes = !self.deployment.list_unpublished_changes()?.is_empty();
+        let mut steps = list_steps(&registry, &lost, has_queued_changes);
+        spares.retain(|spare| registry.find_station(&spare.name).is_none());
+        self.editor.assign_local_addresses(&mut spares)?;
+        let hosts = list_spare_hosts(&registry, &answering);
+        let member_steps = steps.iter_mut().filter(|step| step.cell.is_some());
+        let mut successors = Vec::from_iter(member_steps.flat_map(|step| &mut step.successors));
+        let retired =
+            (successors.iter()).filter_map(|(it, _)| registry.find_station(&it.retired_name));
+        let coordinates =
+            (spares.iter().map(|it| it.coordinates)).chain(hosts.iter().map(|it| it.coordinates));
+        // The hosts of relays serve only the members for which no spare is left.
+        let coordinates =
+            Vec::from_iter(coordinates.take(match spares.len() >= successors.len() {
+                true => spares.len(),
+                false => usize::MAX,
+            }));
+        let assignments =
+            Layout::new(&registry).assign_spares(&Vec::from_iter(retired), &coordinates);
+        let mut ports = PortAllocator::new(&registry);
+        for ((successor, host_name), index) in successors.iter_mut().zip(assignments) {
+            if let Some(spare) = spares.get(index) {
+                (successor.name, successor.addresses) =
+                    (Some(spare.name.clone()), spare.addresses.clone());
+                let (region, coordinates, reliability) =
+                    (spare.region.clone(), spare.coordinates, spare.reliability);
+                successor.location = Some(Location {
+                    region,
+                    coordinates,
+                    reliability,
+                });
+            } else {
+                let host = hosts[index - spares.len()];
+                successor.addresses = Some(ports.allocate_addresses(host)?);
+                (successor.location, *host_name) = (Some(host.into()), Some(host.name.clone()));
+            }
+        }
+        Ok(steps)
+    }
+
+    /// Performs `steps`, each once its cell is ready, and calls `report` with each retired station's name
+    /// and its successor's. A step that fails or waits stops none of another cell. It gives up after
+    /// `timeout` without a step. Needs the root and authority keys.
+    pub fn replace_region(
+        &self,
+        mut steps: Vec<RegionStep>,
+        reason: &str,
+        (timeout, recovery_options): (Duration, RecoveryOptions),
+        mut report: impl FnMut(&str, &str),
+    ) -> Result<()> {
+        let (mut failures, mut progress_at) = (Vec::new(), Instant::now());
+        let mut logged_obstacles = Vec::new();
+        loop {
+            let mut obstacles = Vec::new();
+            steps.retain(|step| {
+                let new_stations = Vec::from_iter(step.successors.iter().map(|(it, _)| it.clone()));
+                let retired_names =
+                    Vec::from_iter(new_stations.iter().map(|it| it.retired_name.as_str()));
+                if let Err(error) = self.require_ready_cell(step) {
+                    obstacles.push(format!("{}: {error:#}", retired_names.join(", ")));
+                    return true;
+                }
+                let options = ReplacementOptions {
+                    timeout,
+                    skips_wait: false,
+                };
+                let result = match step.is_recovery {
+                    true => self.recover_cell(&new_stations, reason, recovery_options),
+                    false => self
+                        .replace_station(&new_stations[0], reason, options)
+                        .map(|name| vec![name]),
+                };
+                match result {
+                    Ok(names) => (retired_names.iter().zip(names))
+                        .for_each(|(retired, name)| report(retired, &name)),
+                    Err(error) => failures.push(format!("{}: {error:#}", retired_names.join(", "))),
+                }
+                progress_at = Instant::now();
+                false
+            });
+            if obstacles.is_empty() || progress_at.elapsed() >= timeout {
+                failures.extend(obstacles);
+                break;
+            }
+            let new_obstacles = obstacles
+                .iter()
+                .filter(|it| !logged_obstacles.contains(*it));
+            new_obstacles.for_each(|obstacle| tracing::info!("waiting to replace {obstacle}"));
+            logged_obstacles = obstacles;
+            self.block_on(self.run_unlocked(self.sleep(POLL_INTERVAL_MS)))?;
+        }
+        ensure!(
+            failures.is_empty(),
+            "{} steps are not complete; start the new stations, and run this command again:\n{}",
+            failures.len(),
+            failures.join("\n")
+        );
+        Ok(())
+    }
+
+    /// Fails if the replacement of `step` would have to wait for its cell.
+    fn require_ready_cell(&self, step: &RegionStep) -> Result<()> {
+        let retired = self.find_station(&step.successors[0].0.retired_name)?.id;
+        match step
+            .cell
+            .filter(|_| !step.is_recovery && !self.get_registry().is_station_revoked(retired))
+        {
+            Some(cell) => {
+                self.block_on(wait_until_replaceable(self, cell, retired, Duration::ZERO))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// Returns the stations of `loss`, including those that an earlier run has revoked for `reason`.
+fn select_lost_stations<'a>(
+    registry: &'a Registry,
+    loss: Loss,
+    answering: &BTreeSet<StationId>,
+    reason: &str,
+) -> Result<Vec<&'a Station>> {
+    match loss {
+        Loss::Named(names) => {
+            for name in names {
+                let station = crate::session::find_station(registry, name)?;
+                ensure!(
+                    !answering.contains(&station.id),
+                    "station {name:?} answers, so it is not lost; use `pastnet replace-station`"
+                );
+            }
+            Ok(registry
+                .list_stations()
+                .filter(|it| {
+                    names.contains(&it.name)
+                        && (registry.is_station_in_service(it.id)
+                            || registry.is_station_revoked(it.id))
+                })
+                .collect())
+        }
+        Loss::Area(is_inside) => {
+            let revoked = Vec::from_iter(
+                (registry.list_stations().map(|it| it.id))
+                    .filter(|id| is_revoked_for(registry, *id, reason)),
+            );
+            // A successor does not answer until it is installed.
+            let successors = BTreeSet::from_iter(
+                revoked
+                    .iter()
+                    .filter_map(|id| find_successor(registry, *id)),
+            );
+            let is_lost = |station: &&Station| {
+                let is_current = registry.is_station_in_service(station.id)
+                    || !list_station_cells(registry, station.id).is_empty();
+                revoked.contains(&station.id)
+                    || is_current
+                        && !answering.contains(&station.id)
+                        && !successors.contains(&station.id)
+            };
+            let inside = Vec::from_iter(registry.list_stations().filter(|it| is_inside(it)));
+            ensure!(!inside.is_empty(), "no station is in that area");
+            Ok(inside.into_iter().filter(is_lost).collect())
+        }
+    }
+}
+
+/// Returns the reliable, undeclared relays of `answering` whose mast has no member.
+fn list_spare_hosts<'a>(
+    registry: &'a Registry,
+    answering: &BTreeSet<StationId>,
+) -> Vec<&'a Station> {
+    let (members, relays): (Vec<&Station>, Vec<&Station>) =
+        (registry.list_stations()).partition(|it| !list_station_cells(registry, it.id).is_empty());
+    let shares_host = |left: &Station, right: &Station| {
+        let list_hosts = |it: &Station| {
+            Vec::from_iter(
+                it.backhaul_addresses
+                    .iter()
+                    .filter_map(|it| Some(it.rsplit_once(':')?.0.to_owned())),
+            )
+        };
+        is_same_mast(left, right)
+            .unwrap_or_else(|| !left.is_local() && list_hosts(left) == list_hosts(right))
+    };
+    let is_spare = |relay: &&Station| {
+        answering.contains(&relay.id)
+            && registry.get_capture_period(relay.id).is_none()
+            && relay
+                .reliability
+                .is_none_or(|it| it >= MIN_NOTARY_RELIABILITY)
+            && !members.iter().any(|member| shares_host(relay, member))
+    };
+    relays.into_iter().filter(is_spare).collect()
+}
