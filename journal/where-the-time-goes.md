@@ -5,3 +5,35 @@
 The basin's 300 stations fit on one machine, but there they share its cores, its disk and a loopback interface without a real MTU. So one
 machine cannot say what share of its time a station computes, sends or syncs, or which cells finish last for reasons of their own. Ten
 2-core hosts with an MTU of 1,500 and one machine for the sensors and readers answer that. A second group runs four times the load.
+
+## The main job at `917c0140`
+
+`benchmarks/phases/basin.toml`, whose README has the methods: 300 stations, 40,000 sensors with uneven rates, mixed field links, 10% radio loss, and 15 dead, slow or hostile stations.
+A seventh of the sensors is scored. The hosts' processors differ by up to a factor of 2. It ran twice, because the first run's sampler looked in the wrong directory; that run's times are in brackets.
+
+| | One reading, in normal service | The backlog of a 300 s outage of all links: 1.2 million readings |
+|---|---|---|
+| Time | Median 16.0 s [16.1], p99 28.6 s [28.8]; 100% within 60 s | **657 s** [668] |
+| Limit | Median 10.4 s, p99 22.4 s: the wait for a quorum's witnesses (10; 20 s) and four one-way trips (0.4 s; 2.4 s by satellite) | **6.4 s** for the slowest cell, at 60 bytes a reading on all of its uplinks |
+| Time over limit | 1.5; 1.3 | 103; 29 for the median cell |
+| Half; 90%; the last of the 42 cells | Their p99: 28.5; 29.1; 30.0 s | All saved: 100; 164; 647 s. All seen: 106; 174; 657 s [107; 158; 668] |
+| The same of the stations | | Spool 99% empty: 145 s; 285 s; never |
+| The mean station, up to the 90% | Computing 1.2%, fsync 0.6%, sending to peers 18.8% and to readers 2.8%, waiting 76.6% | Computing 2.4%, fsync 2.5%, sending to peers 52.0% and to readers 7.8%, waiting 35.9% |
+| It waits for | The sensors' next samples, and the timers of the batch (1 s), the testimony (5 s) and the poll (2 s) | Its cell's narrowest uplinks: the station at the 90th percentile sends to peers 84.5% of the time |
+| Why the last were last | A dead member in three of the last four, which costs 1 s | **A fault:** the last three are the three cells with an injecting member (251, 295, 657 s). The next has five narrow links (175 s, busiest uplink 98%) |
+
+The first column is within twice its limit, and its tail is short. The drain is neither, and it is not the processors: the links are busy, so each reading must cost fewer bytes.
+Its tail is a single hostile member.
+
+**It also lost readings.** The runs ended 10 minutes after the outage with 433 and 295 readings that the checker calls lost, and 46 and 33 skipped samples. Both passed, because the checker excuses
+a loss beside a captured origin. In the first run, every scored reading that was not seen belonged to a cell with an injecting member. No shipped scenario had combined that member with an outage.
+
+**A wrong split.** The first version cut the wait at `received_at`, and got a negative save time. That is the time of the third witness, and a certificate needs the fifth.
+
+## Four times the load
+
+160,000 sensors for five minutes without an outage, on twelve 2-core hosts; one run, without the stations' shares. The busiest hosts ran at 94 to 99% CPU, partly for their tunnels, so this
+finds a kind of failure and not its threshold.
+
+68.9% were seen within 60 s. The cells split in two: 29 were at least 92% timely, and **13 were at 0%**, with a p99 above 320 s. Saving kept up (ack p99 36 s), and 3,835 final queries had no quorum.
+So a cell past its limit collapses, where it should queue.

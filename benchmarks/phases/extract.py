@@ -72,17 +72,15 @@ def summarize_delays(delays_ms: list[int]) -> dict[str, float]:
     }
 
 
-def find_quorum_index(setup: dict[str, Any], window_length: int, index: int) -> int:
-    """Returns the index of the block that completes a quorum of witnesses for `index`."""
-    slot_count = len(setup["cells"][0])
+def list_witness_indices(slot_count: int, window_length: int, index: int) -> list[int]:
+    """Returns the index of the block with each slot's witness for `index`, ascending."""
     ends = (slot * window_length // slot_count for slot in range(slot_count))
-    distances = sorted((end - index) % window_length for end in ends)
-    quorum_size: int = (slot_count + setup["k"] + 1) // 2
-    return index + distances[quorum_size - 1]
+    return sorted(index + (end - index) % window_length for end in ends)
 
 
 def measure_requests(history: History, start_ms: int, end_ms: int) -> dict[str, Any]:
-    """Splits the wait of each reading of the range where its witnesses were made, and received."""
+    """Splits the wait of each reading of the range at the sample that completes its witnesses."""
+    slot_count, k = len(history.setup["cells"][0]), history.setup["k"]
     phases: dict[str, list[int]] = defaultdict(list)
     cells: dict[int, list[int]] = defaultdict(list)
     for log in history.sensors.values():
@@ -92,12 +90,14 @@ def measure_requests(history: History, start_ms: int, end_ms: int) -> dict[str, 
             seen_ms = log.seen_ms.get(index, NEVER_MS)
             phases["seen"].append(seen_ms - taken_ms)
             cells[log.cell].append(seen_ms - taken_ms)
-            last_index = find_quorum_index(history.setup, log.window_length, index)
-            if last_index in log.taken_ms and index in log.received_ms:
-                saved_ms = log.received_ms[index] + ROUNDING_MS
-                phases["witnesses"].append(log.taken_ms[last_index] - taken_ms)
-                phases["radio and save"].append(saved_ms - log.taken_ms[last_index])
-                phases["testimony and read"].append(seen_ms - saved_ms)
+            indices = list_witness_indices(slot_count, log.window_length, index)
+            quorum_ms = log.taken_ms.get(indices[(slot_count + k + 1) // 2 - 1])
+            if quorum_ms and index in log.received_ms:
+                # A certificate's time is that of the receipt of its `k + 1`-th witness.
+                save_ms = log.received_ms[index] + ROUNDING_MS - log.taken_ms[indices[k]]
+                phases["witnesses"].append(quorum_ms - taken_ms)
+                phases["radio and save"].append(save_ms)
+                phases["radio, save, testimony and read"].append(seen_ms - quorum_ms)
     return {
         "range_s": [start_ms / 1000, end_ms / 1000],
         "count": len(phases["seen"]),

@@ -134,7 +134,9 @@ def print_requests(
 
 def compute_drain_limit(reading_count: float, outage_s: float, members: list[Station]) -> float:
     """Returns the drain time if each backlog or fresh reading costs the uplinks the least bytes."""
-    bytes_per_s = sum(125 * member.uplink_kbit for member in members if member.samples)
+    bytes_per_s = sum(
+        125 * member.uplink_kbit for member in members if "crash" not in member.faults
+    )
     return reading_count / (bytes_per_s / LEAST_BYTES_PER_READING - reading_count / outage_s)
 
 
@@ -158,7 +160,7 @@ def print_drain(
     rows = [
         format_progress(
             "Stations: spool 99% empty",
-            [it.measure_spool_delay(end_s) for it in stations if it.samples],
+            [it.measure_spool_delay(end_s) for it in stations if "crash" not in it.faults],
         ),
         format_progress("Cells: all saved", [result["saved"] for result in results.values()]),
         format_progress("Cells: all seen", seen_s),
