@@ -108,6 +108,8 @@ impl ItemSet for FloorSet {
     const KIND: SetKind = SetKind::Floors;
     const REQUEST_IDS: usize = 8;
     const ITEM_BYTES: usize = 8192;
+    /// A peer is asked until it has settled each claim.
+    const MAX_POSTPONED_ITEMS: usize = PAGE_IDS - 1;
 
     /// Leaves out each sensor whose highest index is in a seal after the horizon, which the peer copies next.
     fn list_ids(&mut self, io: &SlotIo<'_>, query: &Query) -> Result<Listing<Self>> {
@@ -130,19 +132,19 @@ impl ItemSet for FloorSet {
 
     fn accept_listed_id(&mut self, io: &SlotIo<'_>, claim: FloorClaim) -> bool {
         let number = claim.sensor_number;
-        if number < io.store.ledger().list_series().len() {
-            self.claims[io.context.sender].insert(number, claim.floor);
-            let mut floors = (self.claims.each_ref()).map(|claims| claims.get(&number).copied());
-            floors.sort_unstable_by(|left, right| right.cmp(left));
-            let supported = floors[usize::from(io.context.quorum().k)];
-            self.raise_floor(number, supported.unwrap_or(0));
+        if number >= io.store.ledger().list_series().len() {
+            return false;
         }
-        true
+        let previous = self.claims[io.context.sender].insert(number, claim.floor);
+        let mut floors = (self.claims.each_ref()).map(|claims| claims.get(&number).copied());
+        floors.sort_unstable_by(|left, right| right.cmp(left));
+        let supported = floors[usize::from(io.context.quorum().k)];
+        self.raise_floor(number, supported.unwrap_or(0));
+        previous != Some(claim.floor)
     }
 
     fn is_needed(&self, io: &SlotIo<'_>, claim: FloorClaim) -> Result<bool> {
-        Ok(claim.sensor_number < io.store.ledger().list_series().len()
-            && claim.floor > self.get_floor(io.store, claim.sensor_number))
+        Ok(claim.floor > self.get_floor(io.store, claim.sensor_number))
     }
 
     fn read_item(io: &mut SlotIo<'_>, claim: FloorClaim, _: &[u8]) -> Result<Vec<u8>> {
@@ -154,7 +156,7 @@ impl ItemSet for FloorSet {
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
         let number = reply.fetch.id.sensor_number;
         let Some(last_excerpt) = decode_value::<Option<Excerpt>>(reply.item) else {
-            return Ok(Outcome::Finished);
+            return Ok(Outcome::Postponed);
         };
         if let Some(excerpt) = last_excerpt {
             let sensor = io.store.ledger().list_series()[number].sensor();
@@ -163,7 +165,7 @@ impl ItemSet for FloorSet {
                 || !io.store.verify_excerpt(io.context.registry, &excerpt)
             {
                 io.reject_message();
-                return Ok(Outcome::Finished);
+                return Ok(Outcome::Postponed);
             }
             self.raise_floor(number, get_end_index(&excerpt));
         }

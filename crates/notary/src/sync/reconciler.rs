@@ -22,7 +22,6 @@ pub const PAGE_IDS: usize = 8192;
 pub const LAST_BUCKET_IDS: usize = 16;
 /// The items that may wait for one peer. At half of this, its listing pauses.
 const MAX_QUEUED_ITEMS: usize = 16_384;
-const MAX_POSTPONED_ITEMS: usize = 256;
 const POSTPONEMENT_MS: u64 = 10_000;
 /// The size, before compression, at which an answer ends.
 const ANSWER_BYTES: usize = 2 * CHUNK_BYTES;
@@ -69,6 +68,9 @@ pub trait ItemSet: Default {
     const OPEN_REQUESTS: usize = 2;
     /// The expected size of an item.
     const ITEM_BYTES: usize = CHUNK_BYTES;
+
+    /// The most postponed items of one peer.
+    const MAX_POSTPONED_ITEMS: usize = 256;
 
     /// Returns at least the ids that `query` selects. It may end with any key after more than
     /// [`PAGE_IDS`] distinct ones.
@@ -439,7 +441,7 @@ impl<S: ItemSet> Reconciler<S> {
                 queue.insert(repeated_count, fetch);
                 repeated_count += 1;
             } else if outcome == Outcome::Postponed
-                && queue.iter().filter(|other| !other.is_required).count() < MAX_POSTPONED_ITEMS
+                && queue.iter().filter(|other| !other.is_required).count() < S::MAX_POSTPONED_ITEMS
             {
                 (fetch.due_ms, fetch.is_required) = (io.get_now_ms() + POSTPONEMENT_MS, false);
                 queue.push_back(fetch);

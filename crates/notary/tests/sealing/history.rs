@@ -153,7 +153,13 @@ fn floor_passes_from_one_member_without_old_seals_to_the_next() {
 }
 
 /// Has the stations in `liars` claim `floor` for sensors 0 and 1, or nothing, during a refill of station 0.
-fn refill_with_false_claims(cell: &mut TestCell, liars: Range<usize>, floor: Option<u64>) {
+/// If `is_withholding`, they give no proofs.
+fn refill_with_false_claims(
+    cell: &mut TestCell,
+    liars: Range<usize>,
+    floor: Option<u64>,
+    is_withholding: bool,
+) {
     let mut ids = Vec::new();
     for claim in floor
         .into_iter()
@@ -164,44 +170,66 @@ fn refill_with_false_claims(cell: &mut TestCell, liars: Range<usize>, floor: Opt
     let requests = Rc::new(RefCell::new(Vec::new()));
     let recorded_requests = requests.clone();
     cell.filter = Box::new(|_, _, message| !is_history_message(message));
-    cell.interceptor = Box::new(move |receiver, message| match message {
-        CellMessage::Sync(SyncMessage {
+    cell.interceptor = Box::new(move |receiver, message| {
+        let CellMessage::Sync(SyncMessage {
             set: SetKind::Floors,
             token,
-            body: SyncBody::List(..),
-        }) if liars.contains(&receiver) => {
-            recorded_requests.borrow_mut().push((receiver, *token));
-            true
-        }
-        _ => false,
+            body,
+        }) = message
+        else {
+            return false;
+        };
+        let body = match body {
+            _ if !liars.contains(&receiver) => return false,
+            SyncBody::List(..) => SyncBody::Ids {
+                ids: ids.clone(),
+                next_key: None,
+            },
+            _ if is_withholding => SyncBody::from_items([[]]),
+            _ => return false,
+        };
+        let answer = SyncMessage {
+            set: SetKind::Floors,
+            token: *token,
+            body,
+        };
+        recorded_requests.borrow_mut().push((receiver, answer));
+        true
     });
     cell.stations[0].data.erase();
     cell.restart(0);
     for _ in 0..30 {
         cell.run_for(100);
-        for (liar, token) in requests.take() {
-            let body = SyncBody::Ids {
-                ids: ids.clone(),
-                next_key: None,
-            };
-            let set = SetKind::Floors;
-            cell.inject_cell_message(liar, 0, CellMessage::Sync(SyncMessage { set, token, body }));
+        for (liar, answer) in requests.take() {
+            cell.inject_cell_message(liar, 0, CellMessage::Sync(answer));
         }
     }
-    assert!(cell.get_status(0).is_caught_up);
 }
 
 #[test]
 fn k_false_claims_close_no_index() {
     let mut cell = start_cell_with_clone();
-    refill_with_false_claims(&mut cell, 5..STATION_COUNT, Some(1 << 30));
+    refill_with_false_claims(&mut cell, 5..STATION_COUNT, Some(1 << 30), false);
     assert_eq!(count_vouches(&mut cell, 1..2), 3);
+}
+
+#[test]
+fn peer_counts_once_it_has_settled_its_false_claim() {
+    let mut cell = start_aged_cell(6);
+    cell.stations[6].node = None;
+    // The peer's first answers are empty, as if its seals were damaged.
+    refill_with_false_claims(&mut cell, 5..6, Some(1 << 30), true);
+    assert!(!cell.get_status(0).is_caught_up);
+    cell.interceptor = Box::new(|_, _| false);
+    cell.run_for(2 * INTERVAL_MS);
+    assert!(cell.get_status(0).is_caught_up);
 }
 
 #[test]
 fn excerpt_of_one_peer_proves_a_floor() {
     let mut cell = start_cell_with_clone();
-    refill_with_false_claims(&mut cell, 2..STATION_COUNT, None);
+    refill_with_false_claims(&mut cell, 2..STATION_COUNT, None, false);
+    assert!(cell.get_status(0).is_caught_up);
     assert_eq!(count_vouches(&mut cell, 0..1), 0);
 }
 
