@@ -9,6 +9,7 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
+use pastnet_evidence::SeriesEffect;
 use pastnet_rows::{DAY_MS, Format, RowWriter};
 
 fn main() -> Result<()> {
@@ -21,9 +22,15 @@ fn main() -> Result<()> {
     let mut writer = basin.create_writer("key");
     basin.advance(60);
     for step in 1..=step_count {
-        match step <= 24 {
-            true => basin.run_random_step(),
-            false => basin.add_random_record(),
+        match step {
+            ..=24 => basin.run_random_step(),
+            25..=30 => basin.add_random_record(),
+            // These change few files, and so are quick.
+            _ => {
+                let from_ms = basin.get_closed_until_ms() - u64::from(step) * 60_000;
+                let flag = SeriesEffect::Flag(format!("flag {step}"));
+                basin.add_entry(basin::GAUGE, "temperature", from_ms..from_ms + 60_000, flag);
+            }
         }
         // The oldest uncertified readings expire.
         basin.now_ms += 150 * DAY_MS * u64::from(step == 24);

@@ -17,11 +17,14 @@ use crate::archive_audit::list_damaged_objects;
 use crate::column::Row;
 use crate::derived::{DERIVED_TABLES, derive_rows};
 use crate::evidence::CellEvidence;
+use crate::fact::Fact;
 use crate::fact_file::{plan_batches, read_facts, recreate_columns};
 use crate::file::IndexedFile;
 use crate::file_audit::{check_file, find_problem, require_content};
 use crate::log_audit::audit_logs;
-use crate::manifest::{IndexCache, Manifest, Partition, find_day_ms, overlaps};
+use crate::manifest::{
+    IndexCache, Manifest, Partition, find_day_ms, overlaps, select_sensor_ranges,
+};
 use crate::partition::{BATCH_ROWS, PartitionWriter, digest_checkpoint};
 use crate::publisher::{Publisher, describe_manifest, list_snapshot_rows};
 use crate::readings::ReadingSource;
@@ -271,7 +274,7 @@ impl Audit<'_> {
             }
         }
         // Evidence that was damaged later does not make the table wrong, and a rebuild would lose its rows.
-        let was_damaged = staged.index.gaps != index.gaps;
+
         let is_gap = |sensor, range_ms: &Range<u64>| {
             own_gaps
                 .get(sensor)
@@ -280,10 +283,9 @@ impl Audit<'_> {
         let channel_count = self.manifest.cells[&writer.evidence.cell].channel_count;
         require_content!(
             index.gaps.iter().all(|it| is_gap(&it.sensor, &it.range_ms))
-                && (was_damaged || staged.index.untrusted == index.untrusted)
                 && staged.extent.channel_count <= channel_count
                 && partition.defect_count == (index.gaps.len() + index.untrusted.len()) as u64,
-            "its gaps or its trusted ranges differ from the evidence"
+            "its gaps or its channels differ from the evidence"
         );
         plan_batches(index.list_fact_files(), writer.sensors, BATCH_ROWS)
             .into_par_iter()
@@ -303,6 +305,17 @@ impl Audit<'_> {
                     closed_ms,
                 )?;
                 require_content!(stored == expected, "its facts differ from the seals");
+                let has_same_trust = |(sensor, facts): (&SensorId, &Vec<Fact>)| {
+                    let [stored, expected] = [&index.untrusted, &staged.index.untrusted]
+                        .map(|it| select_sensor_ranges(it, *sensor));
+                    facts
+                        .iter()
+                        .all(|it| it.is_in_ranges(stored) == it.is_in_ranges(expected))
+                };
+                require_content!(
+                    stored.iter().all(has_same_trust),
+                    "it trusts other proofs than the records do"
+                );
                 Ok(())
             })
     }
@@ -492,6 +505,7 @@ fn rebuild_table(store: &Store, mut manifest: Manifest, rebuilt: Periods) -> Res
             cache,
             registry,
             now_ms: get_present_ms(manifest.as_of_ms),
+            turn: 0,
             checkpoints_from_ms: Some(0),
             deadline: None,
         }

@@ -9,6 +9,7 @@ use pastnet_protocol::{CellId, SensorId};
 use pastnet_rows::{SensorSeries, SpanEvaluator, Statistics, VerdictSet};
 use rayon::prelude::*;
 
+use crate::chains::{Chain, list_chains};
 use crate::column::{Row, create_row};
 use crate::daily::{DailyStatistics, Day, list_days, resolve_time_zone};
 use crate::fact::group_labels;
@@ -36,6 +37,7 @@ const BATCH_ROWS: u64 = 1 << 17;
 pub struct DerivedRows {
     /// Each table's ascend by sensor.
     pub rows: BTreeMap<Table, Vec<Row>>,
+    pub chains: BTreeMap<SensorId, Vec<Chain>>,
     dependency_ms: Option<Range<u64>>,
     wide_dependencies_ms: BTreeMap<SensorId, Range<u64>>,
 }
@@ -148,6 +150,10 @@ fn derive_batch(
             segments.list_conversion_rows(partition_id, own),
         );
         sort_ties(readings);
+        let chains = list_chains(select_readings(readings, &own_ms));
+        derived
+            .chains
+            .extend((!chains.is_empty()).then_some((sensor, chains)));
         add_rows(
             Table::DailyStatistics,
             list_statistics_rows(source, sensor, days, readings)?,
@@ -215,6 +221,7 @@ pub fn derive_rows(
         derived
             .wide_dependencies_ms
             .extend(batch.wide_dependencies_ms);
+        derived.chains.extend(batch.chains);
     }
     Ok(derived)
 }
@@ -230,6 +237,8 @@ pub fn update_derived_files(
     let mut index = PartitionIndex::clone(&*source.cache.load_index(source.store, partition)?);
     let mut updated = partition.clone();
     let outdated = std::mem::take(&mut updated.outdated_sensors);
+    index.chains.retain(|sensor, _| !outdated.contains(sensor));
+    index.chains.append(&mut derived.chains);
     let mut files = Vec::new();
     for table in DERIVED_TABLES {
         let old_rows = index

@@ -75,6 +75,14 @@ impl Fact {
         (self.timestamp_ms, self.variant)
     }
 
+    /// `ranges` are of its sensor, and ascend.
+    #[inline]
+    pub fn is_in_ranges(&self, ranges: &[FactRange]) -> bool {
+        let key = (self.variant, self.timestamp_ms);
+        let index = ranges.partition_point(|it| (it.variant, it.range_ms.end) <= key);
+        (ranges.get(index)).is_some_and(|it| (it.variant, it.range_ms.start) <= key)
+    }
+
     /// Returns the reading with its verdict under `context`. `buffer` saves the initialization of a large value.
     #[inline]
     fn evaluate(
@@ -110,10 +118,7 @@ pub fn evaluate_facts(
 ) -> Vec<Reading> {
     let mut buffer = ReadingFacts::default();
     let evaluate = |fact: Fact| {
-        let key = (fact.variant, fact.timestamp_ms);
-        let index = untrusted.partition_point(|it| (it.variant, it.range_ms.end) <= key);
-        let is_trusted =
-            (untrusted.get(index)).is_none_or(|it| (it.variant, it.range_ms.start) > key);
+        let is_trusted = !fact.is_in_ranges(untrusted);
         fact.evaluate(context, is_trusted, &mut buffer)
     };
     facts.into_iter().map(evaluate).collect()

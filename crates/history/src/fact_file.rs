@@ -1,8 +1,9 @@
 //! Facts as rows of the table `facts`: one for each channel, sorted by sensor, channel and time. A
 //! reading without values has a row of channel 0 with a `channel_count` of 0.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::compute_proved_error_ms;
@@ -13,12 +14,15 @@ use smallvec::SmallVec;
 
 use crate::column::{ColumnData, Value};
 use crate::fact::{Details, Fact};
-use crate::file::{EncodedGroup, Group, IndexedFile, Layout};
+use crate::file::{EncodedGroup, Group, GroupIndex, IndexedFile, Layout};
 use crate::schema::Table;
-use crate::store::{Store, encode_value};
+use crate::store::{Store, encode_value, lock_mutex};
 
 /// A row group costs about 2 KB besides its values. It ends at a sensor's end once it has this many rows.
 const GROUP_ROWS: usize = 1 << 17;
+/// The days of a month, of about 32 bytes a row.
+const MAX_CACHED_ROWS: u64 = 40 * GROUP_ROWS as u64;
+const MAX_CACHED_GROUPS: usize = 256;
 const INTEGER_COLUMN_COUNT: usize = 13;
 
 pub type SensorFacts = BTreeMap<SensorId, Vec<Fact>>;
@@ -172,32 +176,100 @@ impl Integers {
     }
 }
 
+/// The columns of a row group from which its facts follow.
+struct DecodedGroup {
+    index: GroupIndex,
+    integers: [Integers; 11],
+    /// Empty if all are null.
+    details: Vec<Value>,
+}
+
+/// The last row groups that were decoded. Readers take one sensor at a time, and a day's group has several.
+#[derive(Default)]
+pub struct GroupCache(Mutex<VecDeque<Arc<DecodedGroup>>>);
+
+impl DecodedGroup {
+    fn new(group: &Group<'_>) -> Result<Self> {
+        let decode = |name| Integers::decode(group, Table::Facts.find_column(name));
+        let integers = [
+            decode("sensor_id")?,
+            decode("channel")?,
+            decode("channel_count")?,
+            decode("index")?,
+            decode("timestamp")?,
+            decode("variant")?,
+            decode("mantissa")?,
+            decode("scale")?,
+            decode("received_delay_s")?,
+            decode("clock_error_ms")?,
+            decode("skipped_count")?,
+        ];
+        let details = match group
+            .index
+            .chunks
+            .get(INTEGER_COLUMN_COUNT)
+            .and_then(|it| it.constant)
+        {
+            Some(None) => Vec::new(),
+            _ => Vec::from_iter(group.decode_column(INTEGER_COLUMN_COUNT)?.into_values()),
+        };
+        Ok(Self {
+            index: group.index.clone(),
+            integers,
+            details,
+        })
+    }
+}
+
+impl GroupCache {
+    fn load_group(
+        &self,
+        store: &Store,
+        file: &IndexedFile,
+        index: &GroupIndex,
+    ) -> Result<Arc<DecodedGroup>> {
+        if let Some(group) = lock_mutex(&self.0).iter().find(|it| it.index == *index) {
+            return Ok(group.clone());
+        }
+        let group = Arc::new(DecodedGroup::new(&file.read_group(store, index)?)?);
+        if index.sensors.start() < index.sensors.end() && index.row_count < 2 * GROUP_ROWS as u64 {
+            let mut groups = lock_mutex(&self.0);
+            groups.push_front(group.clone());
+            while groups.iter().map(|it| it.index.row_count).sum::<u64>() > MAX_CACHED_ROWS
+                || groups.len() > MAX_CACHED_GROUPS
+            {
+                groups.pop_back();
+            }
+        }
+        Ok(group)
+    }
+
+    pub fn clear(&self) {
+        lock_mutex(&self.0).clear();
+    }
+}
+
 /// Appends the facts in `range_ms` of those of `sensors` that `group` has.
-fn decode_group(
-    group: &Group<'_>,
+fn append_facts(
+    group: &DecodedGroup,
     sensors: &[SensorId],
     range_ms: &Range<u64>,
     output: &mut SensorFacts,
 ) -> Result<()> {
-    let decode = |name| Integers::decode(group, Table::Facts.find_column(name));
-    let (sensor_ids, channels, channel_counts) = (
-        decode("sensor_id")?,
-        decode("channel")?,
-        decode("channel_count")?,
-    );
-    let (indices, timestamps, variants) =
-        (decode("index")?, decode("timestamp")?, decode("variant")?);
-    let (mantissas, scales, delays) = (
-        decode("mantissa")?,
-        decode("scale")?,
-        decode("received_delay_s")?,
-    );
-    let (clock_errors, skipped_counts) = (decode("clock_error_ms")?, decode("skipped_count")?);
-    let details = group.decode_column(INTEGER_COLUMN_COUNT)?;
-    let details = match details.byte_arrays.is_empty() {
-        true => Vec::new(),
-        false => Vec::from_iter(details.into_values()),
-    };
+    let [
+        sensor_ids,
+        channels,
+        channel_counts,
+        indices,
+        timestamps,
+        variants,
+        mantissas,
+        scales,
+        delays,
+        clock_errors,
+        skipped_counts,
+    ] = &group.integers;
+    let details = &group.details;
     let all_rows = 0..group.index.row_count as usize;
     let (mut buffer, mut values) = (PayloadBuffer::default(), [None; MAX_CHANNELS]);
     for &sensor in sensors.iter().filter(|it| group.index.sensors.contains(it)) {
@@ -278,7 +350,7 @@ pub fn recreate_columns(
     );
     sensors.dedup();
     let (mut facts, mut encoder) = (SensorFacts::new(), FactEncoder::new(partition_id));
-    decode_group(group, &sensors, range_ms, &mut facts)?;
+    append_facts(&DecodedGroup::new(group)?, &sensors, range_ms, &mut facts)?;
     (facts.iter()).for_each(|(sensor, facts)| encoder.add_rows(*sensor, facts.iter()));
     Ok(encoder.columns.into())
 }
@@ -296,8 +368,8 @@ pub fn read_facts<'a>(
         (files.into_iter()).filter(|file| file.entry.range_ms.as_ref().is_none_or(has_range))
     {
         for index in (file.groups.iter()).filter(|index| index.has_any_sensor(sensors)) {
-            decode_group(
-                &file.read_group(store, index)?,
+            append_facts(
+                &*store.groups.load_group(store, file, index)?,
                 sensors,
                 range_ms,
                 &mut facts,

@@ -7,6 +7,7 @@
 
 mod archive_audit;
 mod audit;
+mod chains;
 mod column;
 mod daily;
 mod delta;
@@ -33,6 +34,7 @@ mod volumes;
 mod writer;
 
 pub use audit::{AuditReport, audit_archive};
+pub use chains::Chain;
 pub use daily::{DailyStatistics, DailyVolume};
 pub use manifest::ManifestKey;
 pub use reader::{DailyRows, HistoryReader};

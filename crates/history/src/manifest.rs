@@ -15,6 +15,7 @@ use pastnet_rows::{DAY_MS, Interval, format_timestamp};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::chains::Chain;
 use crate::fact::FactRange;
 use crate::file::{FileEntry, IndexedFile};
 use crate::schema::Table;
@@ -79,6 +80,8 @@ pub struct PartitionIndex {
     pub untrusted: Vec<FactRange>,
     /// For each sensor, of the records from which its rows were derived.
     pub fingerprints: BTreeMap<SensorId, u64>,
+    /// For each sensor that has any, under those records.
+    pub chains: BTreeMap<SensorId, Vec<Chain>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -307,16 +310,33 @@ impl Manifest {
         (self.cells.iter()).flat_map(|(id, cell)| cell.partitions.iter().map(|it| (*id, it)))
     }
 
-    /// Returns a hash of the inputs, which is the same for writers that have divided the facts into other files.
-    pub fn hash_inputs(&self) -> Hash {
+    /// Returns a hash of the inputs besides the records, which is the same for writers with other files.
+    pub fn hash_inputs(&self, retention_ms: u64) -> Hash {
+        let expiry_ms = self.as_of_ms.saturating_sub(retention_ms);
         let partitions = self.list_partitions().map(|(cell, it)| {
-            let digests = [it.checkpoint_digest, it.trust_digest, it.fingerprint_digest];
+            let expired_ms = Vec::from_iter(
+                it.unsettled_ms
+                    .values()
+                    .map(|it| expiry_ms.clamp(it.start, it.end)),
+            );
             (
                 cell,
                 self.cells[&cell].closed_until_ms,
                 it.period_ms.end,
-                digests,
-                it.defect_count,
+                it.checkpoint_digest,
+                expired_ms,
+            )
+        });
+        hash_value(&Vec::from_iter(partitions))
+    }
+
+    /// Returns a hash of all but the as-of time.
+    pub fn hash_content(&self) -> Hash {
+        let partitions = self.list_partitions().map(|(cell, it)| {
+            (
+                self.cells[&cell].closed_until_ms,
+                it.index_hash,
+                it.trust_digest,
             )
         });
         hash_value(&Vec::from_iter(partitions))

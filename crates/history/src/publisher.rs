@@ -72,7 +72,7 @@ pub fn describe_manifest(registry: &Registry, manifest: &Manifest) -> Header {
     Header {
         as_of_ms: manifest.as_of_ms,
         records_hash: hash_records(registry),
-        inputs_hash: manifest.hash_inputs(),
+        inputs_hash: manifest.hash_inputs(registry.parameters().witness_retention_ms),
         progress: progress.collect(),
         ..Header::default()
     }

@@ -2,8 +2,9 @@
 //!
 //! Every byte that it returns is covered by the manifest's MAC. The archive can still serve an older manifest,
 //! and a checkpoint proves completeness only as of its own time. So the table can lack late readings, and a
-//! caller that states a later as-of time must check each hole in a sensor's indices against the cell.
+//! caller that states a later as-of time must keep to [`HistoryReader::list_chains`], and ask the cell for the rest.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use pastnet_rows::intersect_ranges;
 use rangemap::RangeSet;
 use rayon::prelude::*;
 
+use crate::chains::{Chain, append_chain};
 use crate::column::Row;
 use crate::daily::{DailyStatistics, DailyVolume};
 use crate::fingerprint::{SensorRecords, compute_trust_digest};
@@ -23,8 +25,7 @@ use crate::readings::{ReadingSource, SensorReadings, sort_ties};
 use crate::schema::Table;
 use crate::store::Store;
 
-/// One manifest. Its methods block, so an asynchronous caller needs `spawn_blocking` or `block_in_place`. An error
-/// that is a [`crate::DamagedObject`] can be given to [`crate::HistoryWriter::remove_damaged`].
+/// One manifest. Its methods block, so an asynchronous caller needs `spawn_blocking` or `block_in_place`.
 #[derive(Clone)]
 pub struct HistoryReader {
     store: Arc<Store>,
@@ -54,6 +55,80 @@ impl HistoryReader {
             root: None,
             manifest: Arc::default(),
         }
+    }
+
+    pub(crate) fn from_manifest(
+        (store, cache): (Arc<Store>, Arc<IndexCache>),
+        key: ManifestKey,
+        manifest: Arc<Manifest>,
+    ) -> Self {
+        Self {
+            store,
+            cache,
+            key,
+            root: None,
+            manifest,
+        }
+    }
+
+    /// Returns the chains of `sensors`, which are of one cell, that overlap `range_ms`. It leaves out the partitions
+    /// that [`Self::read_readings`] refuses.
+    pub fn list_chains(
+        &self,
+        registry: &Registry,
+        sensors: &[SensorId],
+        range_ms: &Range<u64>,
+    ) -> Result<BTreeMap<SensorId, Vec<Chain>>> {
+        let (Some(cell), mut chains) = (
+            sensors.first().map(|it| it.cell()),
+            BTreeMap::<_, Vec<_>>::new(),
+        ) else {
+            return Ok(BTreeMap::new());
+        };
+        let partitions = self.select_partitions(cell, &(0..u64::MAX));
+        let load_index = |partition: &Partition| {
+            let is_trusted =
+                partition.trust_digest == compute_trust_digest(registry, cell, partition);
+            is_trusted
+                .then(|| self.cache.load_index(&self.store, partition))
+                .transpose()
+        };
+        let mut start = partitions.partition_point(|it| it.period_ms.end <= range_ms.start);
+        let mut end = partitions
+            .partition_point(|it| it.get_range_ms().start < range_ms.end)
+            .max(start);
+        // The readings that enclose the range can be in any other partition.
+        let lacks_chain = |partition| {
+            anyhow::Ok(
+                load_index(partition)?
+                    .is_some_and(|index| sensors.iter().any(|it| !index.chains.contains_key(it))),
+            )
+        };
+        while start > 0 && {
+            start -= 1;
+            lacks_chain(&partitions[start])?
+        } {}
+        while end < partitions.len() && {
+            end += 1;
+            lacks_chain(&partitions[end - 1])?
+        } {}
+        for index in partitions[start..end]
+            .par_iter()
+            .map(load_index)
+            .collect::<Result<Vec<_>>>()?
+            .into_iter()
+            .flatten()
+        {
+            for sensor in sensors {
+                for chain in index.chains.get(sensor).into_iter().flatten() {
+                    append_chain(chains.entry(*sensor).or_default(), chain.clone());
+                }
+            }
+        }
+        chains
+            .values_mut()
+            .for_each(|chains| chains.retain(|it| overlaps(&it.get_range_ms(), range_ms)));
+        Ok(chains)
     }
 
     /// Returns a reader of the archive's present manifest, or `None` if that is this one's or there is none.

@@ -3,10 +3,10 @@
 //! A written object is staged in memory until [`Store::flush`], so that an intermediate file and a
 //! check write nothing.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 use std::ops::Range;
-use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -16,6 +16,8 @@ use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
+
+use crate::fact_file::GroupCache;
 
 const DIRECTORY: &str = "history";
 const MAX_IO_THREADS: usize = 8;
@@ -80,12 +82,43 @@ pub fn format_index_path(hash: &Hash) -> String {
 pub struct Store {
     pub archive: Archive,
     staged: Mutex<HashMap<String, Bytes>>,
+    /// The paths that this store, or one that [`Self::share`] has returned, has found damaged.
+    damaged_paths: Arc<Mutex<BTreeSet<String>>>,
+    pub groups: GroupCache,
 }
 
 impl Store {
     pub fn new(archive: Archive) -> Self {
-        let staged = Mutex::default();
-        Self { archive, staged }
+        let (staged, damaged_paths, groups) = Default::default();
+        Self {
+            archive,
+            staged,
+            damaged_paths,
+            groups,
+        }
+    }
+
+    /// Returns a store for a reader, which reports the damage that it finds to this one.
+    pub fn share(&self) -> Self {
+        Self {
+            damaged_paths: self.damaged_paths.clone(),
+            ..Self::new(self.archive.clone())
+        }
+    }
+
+    pub fn take_damaged_objects(&self) -> impl Iterator<Item = DamagedObject> + use<> {
+        std::mem::take(&mut *lock_mutex(&self.damaged_paths))
+            .into_iter()
+            .map(DamagedObject)
+    }
+
+    fn check_hash(&self, path: &str, bytes: Option<Bytes>, hash: &Hash) -> Result<Bytes> {
+        bytes
+            .filter(|bytes| hash_bytes(bytes) == *hash)
+            .ok_or_else(|| {
+                lock_mutex(&self.damaged_paths).insert(path.to_owned());
+                DamagedObject(path.to_owned()).into()
+            })
     }
 
     fn get_staged(&self, path: &str) -> Option<Bytes> {
@@ -102,7 +135,7 @@ impl Store {
 
     /// Fails with [`DamagedObject`] unless the object has `hash`.
     pub fn read_checked(&self, path: &str, hash: &Hash) -> Result<Bytes> {
-        check_hash(path, self.read_object(path)?, hash)
+        self.check_hash(path, self.read_object(path)?, hash)
     }
 
     /// Fails with [`DamagedObject`] unless the bytes in `range` have `hash`.
@@ -114,7 +147,7 @@ impl Store {
                 block_on(self.archive.read_object_range(&path, range))?.map(Bytes::from)
             }
         };
-        check_hash(path, bytes, hash)
+        self.check_hash(path, bytes, hash)
     }
 
     pub fn write_object(&self, path: &str, bytes: Vec<u8>) -> Result<()> {
@@ -143,6 +176,7 @@ impl Store {
     }
 
     pub fn discard_staged(&self) {
+        self.groups.clear();
         lock_mutex(&self.staged).clear();
     }
 
@@ -168,9 +202,4 @@ pub fn decompress_frame(bytes: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
     let size = zstd::zstd_safe::get_frame_content_size(bytes).ok()??;
     let size = usize::try_from(size).ok().filter(|it| *it <= max_bytes)?;
     zstd::bulk::decompress(bytes, size).ok()
-}
-
-fn check_hash(path: &str, bytes: Option<Bytes>, hash: &Hash) -> Result<Bytes> {
-    let intact = bytes.filter(|bytes| hash_bytes(bytes) == *hash);
-    Ok(intact.ok_or_else(|| DamagedObject(path.to_owned()))?)
 }

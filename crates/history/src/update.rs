@@ -35,6 +35,8 @@ pub struct Update<'a> {
     pub registry: &'a Registry,
     /// A checkpoint's name is not signed, so one that is dated long after this closes no time.
     pub now_ms: u64,
+    /// It grows by one with each pass.
+    pub turn: usize,
     /// The earliest time that a new checkpoint can cover, or `None` to apply only the records.
     pub checkpoints_from_ms: Option<u64>,
     /// After this, each cell's closed time advances by at most a month.
@@ -124,6 +126,18 @@ impl Update<'_> {
         .collect()
     }
 
+    /// Returns the day whose untrusted facts are evaluated again, since the archiver can have added signatures
+    /// to their seals. They can span years, so the days take turns.
+    fn select_retried_day(&self, cell: &CellManifest) -> Range<u64> {
+        let partitions = cell
+            .partitions
+            .iter()
+            .filter(|it| it.defect_count > 0 && self.checkpoints_from_ms.is_some());
+        let days_ms =
+            Vec::from_iter(partitions.flat_map(|it| it.period_ms.clone().step_by(DAY_MS as usize)));
+        (days_ms.get(self.turn % days_ms.len().max(1))).map_or(0..0, |it| find_day_ms(*it))
+    }
+
     /// Returns the end of the time that `checkpoints` close.
     fn find_closed_end_ms(&self, checkpoints: &[CheckpointId]) -> u64 {
         let ends_ms = checkpoints
@@ -157,6 +171,7 @@ impl Update<'_> {
             (self.registry, cell.origin_ms, cell.closed_until_ms);
         let is_distrusted =
             |it: &Partition| it.trust_digest != compute_trust_digest(registry, id, it);
+        let retried_ms = self.select_retried_day(cell);
         let from_ms = (self
             .checkpoints_from_ms
             .map(|it| it.min(old_until_ms.saturating_sub(1)))
@@ -167,6 +182,7 @@ impl Update<'_> {
                 .copied(),
         )
         .chain(new_sensors.keys().next().copied())
+        .chain(retried_ms.clone().next())
         .chain((cell.partitions.iter().find(|it| is_distrusted(it))).map(|it| it.period_ms.start));
         let Some(from_ms) = from_ms.min() else {
             return Ok(false);
@@ -234,7 +250,12 @@ impl Update<'_> {
                 let range_ms = intersect_ranges(&partition.get_range_ms(), &(0..until_ms));
                 let mut selection = match partition.draft.is_some() || is_distrusted(partition) {
                     true => vec![(range_ms.clone(), all_sensors())],
-                    false => self.select_changes(&writer, partition, old_until_ms..until_ms)?,
+                    false => self.select_changes(
+                        &writer,
+                        partition,
+                        old_until_ms..until_ms,
+                        &retried_ms,
+                    )?,
                 };
                 selection.extend(
                     (new_sensors.get(&partition.period_ms.start)).map(|it| (range_ms, it.clone())),
@@ -279,24 +300,35 @@ impl Update<'_> {
         writer: &PartitionWriter<'_>,
         partition: &Partition,
         added_ms: Range<u64>,
+        retried_ms: &Range<u64>,
     ) -> Result<Selection> {
         let range_ms = partition.get_range_ms();
-        let mut selection = vec![(
+        let mut selection: Selection = vec![(
             intersect_ranges(&range_ms, &added_ms),
             writer.sensors.iter().copied().collect(),
         )];
-        selection.retain(|it: &(Range<u64>, _)| !it.0.is_empty());
-        let retries_defects = partition.defect_count > 0
+
+        let retries_gaps = partition.defect_count > 0
             && self.checkpoints_from_ms.is_some_and(|it| it < range_ms.end);
-        if retries_defects
+        let retried_ms = intersect_ranges(retried_ms, &range_ms);
+        if retries_gaps
+            || !retried_ms.is_empty()
             || compute_digest(&writer.digest_checkpoints(partition, added_ms.start))
                 != partition.checkpoint_digest
         {
             let index = self.cache.load_index(self.store, partition)?;
             let closed_ms = intersect_ranges(&range_ms, &(0..added_ms.start));
             selection.extend(writer.select_new_checkpoints(&index.checkpoints, &closed_ms));
+            let untrusted = index
+                .untrusted
+                .iter()
+                .filter(|it| overlaps(&it.range_ms, &retried_ms));
+            selection.push((
+                intersect_ranges(&retried_ms, &closed_ms),
+                untrusted.map(|it| it.sensor).collect(),
+            ));
             // Whole days, so that the sensors share the reads.
-            let defects = (index.gaps.iter().chain(&index.untrusted)).filter(|_| retries_defects);
+            let defects = index.gaps.iter().filter(|_| retries_gaps);
             let widen = |it: &Range<u64>| find_day_ms(it.start).start..find_day_ms(it.end - 1).end;
             selection.extend(defects.map(|it| {
                 (
@@ -305,6 +337,7 @@ impl Update<'_> {
                 )
             }));
         }
+        selection.retain(|it| !it.0.is_empty() && !it.1.is_empty());
         Ok(selection)
     }
 

@@ -14,6 +14,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::manifest::{IndexCache, Manifest, ManifestKey, Partition, overlaps};
 use crate::publisher::{Publisher, describe_manifest};
+use crate::reader::HistoryReader;
 use crate::registry_tables::hash_records;
 use crate::snapshot::Header;
 use crate::store::{DamagedObject, Store, block_on};
@@ -38,20 +39,21 @@ pub struct UpdateOutcome {
 pub struct HistoryWriter {
     store: Store,
     key: ManifestKey,
-    cache: IndexCache,
+    cache: Arc<IndexCache>,
+    reader_store: Arc<Store>,
     threads: Arc<ThreadPool>,
     publisher: Publisher,
     /// `None` until it is loaded.
     manifest: Option<Manifest>,
-    /// The records and inputs of the manifest that is saved under `key`.
-    saved: Option<(Hash, Hash)>,
+    /// The records, the inputs and the content of the manifest that is saved under `key`.
+    saved: Option<((Hash, Hash), Hash)>,
     /// The records and inputs that need no further snapshot.
     published: Option<(Hash, Hash)>,
     /// The manifest of the last snapshot that this writer made.
     own_manifest_hash: Option<Hash>,
     /// The records of that snapshot, if the caller's registry had them all.
     own_records_hash: Option<Hash>,
-    /// Whether the latest snapshot can have a file that this writer has replaced because of damage.
+    /// Whether the latest snapshot can be wrong or incomplete although it has this writer's inputs.
     needs_snapshot: bool,
     /// Selects the partition whose files are checked next.
     checked_count: usize,
@@ -79,10 +81,12 @@ impl HistoryWriter {
     pub fn new(archive: Archive, key: ManifestKey) -> Result<Self> {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = ThreadPoolBuilder::new().num_threads(core_count.min(MAX_THREADS));
+        let store = Store::new(archive);
         Ok(Self {
-            store: Store::new(archive),
+            reader_store: Arc::new(store.share()),
+            store,
             key,
-            cache: IndexCache::default(),
+            cache: Arc::default(),
             threads: Arc::new(threads.thread_name(|_| "history".to_owned()).build()?),
             publisher: Publisher::default(),
             manifest: None,
@@ -112,7 +116,24 @@ impl HistoryWriter {
             .clone()
             .install(|| self.run_update(get_registry, as_of_ms, checkpoints_from_ms));
         self.store.discard_staged();
+        if result.is_ok() {
+            self.store.take_damaged_objects().for_each(drop);
+        }
         result
+    }
+
+    /// Returns a reader of this writer's manifest, which it loads if no update has. The next update rebuilds
+    /// what the reader finds damaged. It blocks.
+    pub fn create_reader(&mut self) -> Result<HistoryReader> {
+        if self.manifest.is_none() {
+            self.manifest = Some(self.load_manifest()?);
+        }
+        let manifest = Arc::new(self.manifest.clone().unwrap_or_default());
+        Ok(HistoryReader::from_manifest(
+            (self.reader_store.clone(), self.cache.clone()),
+            self.key.clone(),
+            manifest,
+        ))
     }
 
     /// Checks the files of the next partition against their hashes, and removes it unless it is intact.
@@ -131,7 +152,7 @@ impl HistoryWriter {
     }
 
     /// Removes the partition whose damaged object caused `error`. Returns any other error.
-    pub fn remove_damaged(&mut self, error: anyhow::Error) -> Result<()> {
+    fn remove_damaged(&mut self, error: anyhow::Error) -> Result<()> {
         let (Some(damaged), Some(manifest)) = (error.downcast_ref(), &mut self.manifest) else {
             return Err(error);
         };
@@ -185,7 +206,7 @@ impl HistoryWriter {
             manifest.as_of_ms = manifest.as_of_ms.max(as_of_ms);
             let (store, cache, deadline) = (
                 &self.store,
-                &self.cache,
+                &*self.cache,
                 Some(Instant::now() + UPDATE_DURATION),
             );
             match (Update {
@@ -193,6 +214,7 @@ impl HistoryWriter {
                 cache,
                 registry,
                 now_ms: get_present_ms(manifest.as_of_ms),
+                turn: self.checked_count,
                 checkpoints_from_ms,
                 deadline,
             })
@@ -221,6 +243,9 @@ impl HistoryWriter {
         if self.manifest.is_none() {
             self.manifest = Some(self.load_manifest()?);
         }
+        for damaged in self.store.take_damaged_objects() {
+            outcome.damaged_count += usize::from(self.remove_damaged(damaged.into()).is_ok());
+        }
         // Whatever the latest snapshot was made from is in the archive by now.
         for (cell, period_ms) in self
             .publisher
@@ -241,6 +266,18 @@ impl HistoryWriter {
             outcome.damaged_count += 1;
         }
         let (mut own_registry, mut repeat_count, mut is_fully_listed) = (get_registry(), 0, false);
+        let loaded = self
+            .manifest
+            .as_ref()
+            .filter(|_| self.saved.is_none() && !self.needs_snapshot);
+        self.saved = self.saved.or(loaded.map(|manifest| {
+            let header = describe_manifest(&own_registry, manifest);
+            // The manifest's own records are unknown, so a change of those also forces a snapshot.
+            (
+                (header.records_hash, header.inputs_hash),
+                manifest.hash_content(),
+            )
+        }));
         loop {
             let registry = self.complete_registry(&own_registry)?;
             self.update_manifest(&registry, as_of_ms, checkpoints_from_ms, &mut outcome)?;
@@ -251,10 +288,13 @@ impl HistoryWriter {
                 .context("the manifest is not loaded")?;
             let mut header = describe_manifest(&registry, manifest);
             let inputs = (header.records_hash, header.inputs_hash);
-            if self.saved != Some(inputs) {
+            let saved = (inputs, manifest.hash_content());
+            if self.saved != Some(saved) {
+                // A repair of the archive fills a gap without a new input.
+                self.needs_snapshot |= self.saved.is_some_and(|it| it.0 == inputs);
                 self.key
                     .save_root(&self.store, &manifest.save(&self.store)?)?;
-                self.saved = Some(inputs);
+                self.saved = Some(saved);
             }
             let latest = self.publisher.latest.as_ref().map(|it| &it.header);
             outcome.version = latest.map(|it| it.version);

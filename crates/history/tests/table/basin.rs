@@ -427,7 +427,8 @@ impl Basin {
     /// Adds a declaration, a withdrawal, a rating or an annotation for some past time.
     pub fn add_random_record(&mut self) {
         self.now_ms += 1;
-        let from_ms = self.random.random_range(START_MS..self.now_ms);
+        self.cell.evolve_keys(self.now_ms);
+        let from_ms = self.random.random_range(START_MS..self.covered_ms);
         let range_ms = from_ms..from_ms + self.random.random_range(1..5 * DAY_MS);
         let number = Decimal::new(self.random.random_range(1..300), 2);
         let (sensor, variable) = [(GAUGE, "stage"), (METER, "discharge"), (COUNTER, "volume")]

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use basin::{Basin, COUNTER, GAUGE, METER, SENSORS};
+use pastnet_evidence::Reading;
 use pastnet_evidence::test_support::CELL;
-use pastnet_history::{AuditReport, HistoryReader, audit_archive};
+use pastnet_history::{AuditReport, Chain, HistoryReader, audit_archive};
 use pastnet_rows::DAY_MS;
 use pastnet_totals::volume::Volume;
 use pastnet_totals::{SiteIntegrator, TotalKind, TotalsRequest};
@@ -70,6 +71,37 @@ fn assert_readings_match(basin: &Basin, reader: &HistoryReader) {
         (actual.iter().zip(&expected)).for_each(|(actual, expected)| assert_eq!(actual, expected));
         assert_eq!(actual.len(), expected.len());
     }
+}
+
+/// Checks that the chains of an earlier manifest have every reading that is verified now.
+fn assert_chains_are_complete(basin: &Basin, old_reader: &HistoryReader) -> usize {
+    let (registry, mut count) = (&basin.cell.registry, 0);
+    for (sensor, chains) in old_reader
+        .list_chains(registry, &SENSORS, &(0..u64::MAX))
+        .unwrap()
+    {
+        let expected = basin.query_readings(sensor);
+        for range_ms in chains.iter().map(Chain::get_range_ms) {
+            // It can span a partition whose signatures a newer record distrusts.
+            let Ok(mut readings) =
+                old_reader.read_readings((registry, basin.now_ms), &[sensor], &range_ms)
+            else {
+                continue;
+            };
+            let actual = readings.remove(&sensor).unwrap_or_default();
+            let list_indices = |readings: &[Reading]| {
+                Vec::from_iter(
+                    readings
+                        .iter()
+                        .filter(|it| it.is_certified() && range_ms.contains(&it.timestamp_ms))
+                        .map(|it| it.index),
+                )
+            };
+            assert_eq!(list_indices(&actual), list_indices(&expected));
+            count += actual.len();
+        }
+    }
+    count
 }
 
 /// Compares each day's volume, and the sum of their exact values, with one integration of all readings.
@@ -153,7 +185,7 @@ fn assert_volumes_match(basin: &Basin, reader: &HistoryReader) -> usize {
 #[test]
 fn every_update_gives_the_readings_and_volumes_of_a_query() {
     let seed_count = std::env::var("HISTORY_SEEDS").map_or(2, |it| it.parse().unwrap());
-    let mut verdicts = BTreeSet::new();
+    let (mut verdicts, mut chained_count) = (BTreeSet::new(), 0);
     for seed in 0..seed_count {
         println!("seed {seed}");
         let directory = tempfile::tempdir().unwrap();
@@ -165,6 +197,7 @@ fn every_update_gives_the_readings_and_volumes_of_a_query() {
             if step == 26 {
                 basin.now_ms += 150 * DAY_MS;
             }
+            chained_count += assert_chains_are_complete(&basin, &writer.create_reader().unwrap());
             if step % 5 == 0 {
                 writer = basin.create_writer("key");
             }
@@ -183,7 +216,10 @@ fn every_update_gives_the_readings_and_volumes_of_a_query() {
             }
         }
     }
-    assert!(verdicts.len() >= 7, "{verdicts:?}");
+    assert!(
+        verdicts.len() >= 7 && chained_count > 10_000,
+        "{verdicts:?} {chained_count}"
+    );
 }
 
 #[test]
