@@ -1,15 +1,16 @@
 //! Computes facts from the archive's checkpoints and seals, with every signature checked.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_archive::{Archive, CheckpointId, SensorEvidence, SensorReader};
+use pastnet_evidence::read::SummaryExcerpt;
 use pastnet_evidence::{
-    Reading, Registry, SignatureVerifier, StatementKind, Verdict, VerdictContext, VerifiedExcerpt,
-    evaluate_sensor, evaluate_sensor_with_facts, verify_excerpts,
+    Hash, Reading, Registry, SignatureVerifier, SlotId, SlotListing, StatementKind, Verdict,
+    VerdictContext, VerifiedExcerpt, evaluate_sensor, evaluate_sensor_with_facts, verify_excerpts,
 };
-use pastnet_protocol::{CellId, SensorId};
+use pastnet_protocol::{CellId, SensorId, StationId};
 use pastnet_rows::format_timestamp;
 use pastnet_verify::check_summaries;
 use rangemap::RangeSet;
@@ -18,6 +19,11 @@ use crate::fact::{Fact, FactRange, group_labels};
 use crate::fact_file::SensorFacts;
 use crate::manifest::overlaps;
 use crate::store::block_on;
+
+/// A summary's station, nonce, as-of time, number of entries and root.
+type SummaryId = (StationId, [u8; 16], u64, u32, Hash);
+/// For each list of summaries that has been checked, their slots, stations and as-of times.
+type Signers = HashMap<Vec<SummaryId>, Vec<(SlotId, StationId, u64)>>;
 
 /// The evidence of one cell.
 #[derive(Clone, Copy)]
@@ -121,10 +127,10 @@ impl CellEvidence<'_> {
         }
         let open =
             SensorReader::open_checkpoints(self.archive, self.cell, sensors, range_ms.clone(), ids);
-        let (mut reader, mut is_reported) = (block_on(open)?, false);
-        while let Some(page) = block_on(reader.read_next())? {
+        let (mut reader, mut is_reported, mut signers) = (block_on(open)?, false, Signers::new());
+        while let Some(page) = block_on(reader.read_next_without_record_ids())? {
             let range = page.range;
-            match evaluate_page(self.registry, &mut verifier, page) {
+            match evaluate_page(self.registry, (&mut verifier, &mut signers), page) {
                 Ok((readings, last_key_period)) => {
                     let context = VerdictContext::new(self.registry, range.sensor, 0);
                     let found = found.entry(range.sensor).or_default();
@@ -149,10 +155,48 @@ impl CellEvidence<'_> {
 /// Returns the readings of `page`, with their facts unless they are settled, and the last key period of their proofs.
 fn evaluate_page(
     registry: &Registry,
-    verifier: &mut SignatureVerifier,
-    page: SensorEvidence,
+    (verifier, signers): (&mut SignatureVerifier, &mut Signers),
+    mut page: SensorEvidence,
 ) -> Result<(Vec<Reading>, u32)> {
-    let listings = check_summaries(registry, verifier, page.range, &page.summaries)?;
+    let identify = |it: &SummaryExcerpt| {
+        ensure!(
+            it.range.covers(&page.range),
+            "a summary does not cover the page's range"
+        );
+        Ok((
+            it.signature.station,
+            it.nonce,
+            it.as_of_ms,
+            it.leaf_count,
+            it.compute_root()?,
+        ))
+    };
+    let ids = page
+        .summaries
+        .iter()
+        .map(identify)
+        .collect::<Result<Vec<_>>>()?;
+    if !signers.contains_key(&ids) {
+        page.copy_record_ids();
+        let listings = check_summaries(registry, verifier, page.range, &page.summaries)?;
+        signers.insert(
+            ids.clone(),
+            listings
+                .iter()
+                .map(|it| (it.slot, it.station, it.as_of_ms))
+                .collect(),
+        );
+    }
+    let listings =
+        (signers[&ids].iter().zip(&page.summaries)).map(|(&(slot, station, as_of_ms), it)| {
+            SlotListing {
+                slot,
+                station,
+                as_of_ms,
+                listing: &it.listing,
+            }
+        });
+    let listings = Vec::from_iter(listings);
     let excerpts = verify_excerpts(registry, verifier, page.excerpts).into_iter();
     let excerpts: Vec<VerifiedExcerpt> = excerpts
         .collect::<Result<_, _>>()

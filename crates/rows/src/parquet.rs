@@ -1,19 +1,23 @@
 //! Parquet, through the column API of the `parquet` crate.
 
-use std::cell::RefCell;
+use std::cell::Cell;
+use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::thread::JoinHandle;
 
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding};
+use parquet::column::writer::{ColumnCloseResult, get_column_writer, get_typed_column_writer};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::metadata::KeyValue;
-use parquet::file::properties::WriterProperties;
-use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
+use parquet::file::properties::{WriterProperties, WriterPropertiesPtr};
+use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
+use parquet::schema::types::ColumnDescPtr;
 use pastnet_evidence::{Hash, Verdict};
-use pastnet_protocol::Decimal;
+use pastnet_protocol::{Decimal, MAX_CHANNELS};
 
 use super::text::append_decimal;
 use super::timestamp::MAX_TIMESTAMP_MS;
@@ -41,27 +45,29 @@ const SCHEMA: &str = "message reading {
 }";
 const ROW_GROUP_ROWS: usize = 128 * 1024;
 /// Columns are converted in batches that fit the CPU cache.
-const BATCH_ROWS: usize = 4096;
+const BATCH_ROWS: usize = 1024;
+/// Each holds a row group of about 10 MB. Encoding a row takes about five times as long as producing it.
+const MAX_ENCODING_THREADS: usize = 6;
 
 /// Site, sensor, variable and unit.
 type Labels = Arc<[ByteArray; 4]>;
 
 struct BufferedRow {
-    labels: Labels,
     index: u32,
     timestamp_ms: u64,
-    value: Option<Decimal>,
-    claimed_value: Option<Decimal>,
+    /// The `value` if `received_at_s` is set, and otherwise the `claimed_value`.
+    number: Option<Decimal>,
     verdict: Verdict,
     received_at_s: Option<u32>,
     clock_error_ms: Option<u64>,
     corrected_value: Option<f64>,
-    /// `None` if the row has neither a qualifier nor a rating.
-    notes: Option<Arc<Notes>>,
+    /// The index in [`RowGroup::texts`].
+    texts_index: u32,
 }
 
-/// The qualifier and the rating, which consecutive rows of a channel usually share.
-struct Notes {
+/// The text columns, which many rows of a channel share.
+struct Texts {
+    labels: Labels,
     qualifier: Option<ByteArray>,
     /// The id, and its hexadecimal form.
     rating: Option<(Hash, ByteArray)>,
@@ -69,32 +75,23 @@ struct Notes {
 
 pub(super) struct ParquetLabels {
     labels: Labels,
-    /// Those of the channel's most recent row that had any.
-    notes: RefCell<Option<Arc<Notes>>>,
+    /// The [`BufferedRow::texts_index`] of the channel's last row, which can be in an earlier row group.
+    texts_index: Cell<usize>,
 }
 
-impl ParquetLabels {
-    fn get_notes(&self, row: &Row<'_>) -> Option<Arc<Notes>> {
-        if row.qualifier.is_empty() && row.rating.is_none() {
-            return None;
-        }
-        let mut notes = self.notes.borrow_mut();
-        notes.take_if(|notes| {
-            notes.qualifier.as_ref().map_or(&[][..], ByteArray::data) != row.qualifier.as_bytes()
-                || notes.rating.as_ref().map(|(id, _)| id) != row.rating
-        });
-        Some(Arc::clone(notes.get_or_insert_with(|| {
-            Arc::new(Notes {
-                qualifier: (!row.qualifier.is_empty()).then(|| row.qualifier.into()),
-                rating: (row.rating).map(|id| (*id, hex::encode(id).into_bytes().into())),
-            })
-        })))
-    }
+#[derive(Default)]
+struct RowGroup {
+    rows: Vec<BufferedRow>,
+    texts: Vec<Texts>,
 }
+
+type EncodedColumn = (Bytes, ColumnCloseResult);
 
 pub(super) struct ParquetEncoder<W: Write + Send> {
     writer: SerializedFileWriter<W>,
-    rows: Vec<BufferedRow>,
+    group: RowGroup,
+    /// The threads that encode the earlier row groups, oldest first.
+    threads: VecDeque<JoinHandle<ParquetResult<Vec<EncodedColumn>>>>,
 }
 
 impl<W: Write + Send> ParquetEncoder<W> {
@@ -110,7 +107,8 @@ impl<W: Write + Send> ParquetEncoder<W> {
             SerializedFileWriter::new(output, Arc::new(schema), Arc::new(properties.build()));
         Ok(Self {
             writer: writer.map_err(convert_error)?,
-            rows: Vec::new(),
+            group: RowGroup::default(),
+            threads: VecDeque::new(),
         })
     }
 
@@ -120,54 +118,38 @@ impl<W: Write + Send> ParquetEncoder<W> {
     }
 
     pub(super) fn finish(mut self) -> io::Result<W> {
-        if !self.rows.is_empty() {
-            self.write_row_group().map_err(convert_error)?;
+        if !self.group.rows.is_empty() {
+            self.start_encoding()?;
         }
+        self.write_row_groups(0).map_err(convert_error)?;
         let mut output = self.writer.into_inner().map_err(convert_error)?;
         output.flush()?;
         Ok(output)
     }
 
-    fn write_row_group(&mut self) -> ParquetResult<()> {
-        let mut group = RowGroup {
-            writer: self.writer.next_row_group()?,
-            rows: &self.rows,
-        };
-        let convert_text =
-            |text: &'static str| ByteArray::from(Bytes::from_static(text.as_bytes()));
-        group.write_column::<ByteArrayType>(|row| Some(row.labels[0].clone()))?;
-        group.write_column::<ByteArrayType>(|row| Some(row.labels[1].clone()))?;
-        group.write_column::<Int64Type>(|row| Some(row.index.into()))?;
-        group
-            .write_column::<Int64Type>(|row| Some(row.timestamp_ms.min(MAX_TIMESTAMP_MS) as i64))?;
-        group.write_column::<ByteArrayType>(|row| Some(row.labels[2].clone()))?;
-        group.write_column::<DoubleType>(|row| row.value.map(convert_to_f64))?;
-        group.write_column::<ByteArrayType>(|row| Some(row.labels[3].clone()))?;
-        group.write_column::<ByteArrayType>(|row| Some(convert_text(row.verdict.name())))?;
-        group.write_column::<ByteArrayType>(|row| row.verdict.reason().map(convert_text))?;
-        group.write_column::<Int64Type>(|row| {
-            row.received_at_s.map(|seconds| i64::from(seconds) * 1000)
-        })?;
-        group
-            .write_column::<Int64Type>(|row| row.clock_error_ms.map(|error_ms| error_ms as i64))?;
-        group.write_column::<DoubleType>(|row| row.claimed_value.map(convert_to_f64))?;
-        // One allocation for the column instead of one for each value.
-        let (mut digits, mut ends) = (Vec::new(), Vec::with_capacity(self.rows.len()));
-        for value in self.rows.iter().filter_map(|row| row.value) {
-            append_decimal(&mut digits, value);
-            ends.push(digits.len());
+    fn start_encoding(&mut self) -> io::Result<()> {
+        let group = std::mem::take(&mut self.group);
+        let columns = self.writer.schema_descr().columns().to_vec();
+        let properties = self.writer.properties().clone();
+        let thread = std::thread::Builder::new().spawn(move || group.encode(&columns, &properties));
+        self.threads.push_back(thread?);
+        Ok(())
+    }
+
+    /// Writes the row groups that are encoded, and waits until at most `max_count` remain.
+    fn write_row_groups(&mut self, max_count: usize) -> ParquetResult<()> {
+        while self.threads.len() > max_count
+            || self.threads.front().is_some_and(JoinHandle::is_finished)
+        {
+            let thread = self.threads.pop_front().expect("there is a thread");
+            let columns = thread
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            let mut group = self.writer.next_row_group()?;
+            (columns.into_iter())
+                .try_for_each(|(bytes, result)| group.append_column(&bytes, result))?;
+            group.close()?;
         }
-        let (digits, mut ends, mut start) = (Bytes::from(digits), ends.into_iter(), 0);
-        group.write_column::<ByteArrayType>(|row| {
-            let end = row.value.and_then(|_| ends.next())?;
-            Some(digits.slice(std::mem::replace(&mut start, end)..end).into())
-        })?;
-        group.write_column::<ByteArrayType>(|row| row.notes.as_ref()?.qualifier.clone())?;
-        group.write_column::<DoubleType>(|row| row.corrected_value)?;
-        group.write_column::<ByteArrayType>(|row| {
-            Some(row.notes.as_ref()?.rating.as_ref()?.1.clone())
-        })?;
-        group.writer.close()?;
         Ok(())
     }
 }
@@ -176,61 +158,202 @@ impl<W: Write + Send> RowEncoder for ParquetEncoder<W> {
     type Labels = ParquetLabels;
 
     fn encode_labels(&self, labels: &BorrowedLabels<'_>) -> ParquetLabels {
+        // The gateway passes a sensor's readings in small chunks.
+        let texts = labels.to_array().map(str::as_bytes);
+        let mut recent = self
+            .group
+            .texts
+            .iter()
+            .enumerate()
+            .rev()
+            .take(2 * MAX_CHANNELS);
+        let found = recent.find(|(_, it)| it.labels.iter().map(ByteArray::data).eq(texts));
         ParquetLabels {
-            labels: Arc::new(labels.to_array().map(convert_label)),
-            notes: RefCell::default(),
+            labels: found.map_or_else(
+                || Arc::new(labels.to_array().map(convert_label)),
+                |(_, it)| it.labels.clone(),
+            ),
+            texts_index: Cell::new(found.map_or(0, |(index, _)| index)),
         }
     }
 
+    #[inline]
     fn write_row(&mut self, labels: &ParquetLabels, row: Row<'_>) -> io::Result<()> {
-        self.rows.push(BufferedRow {
-            labels: Arc::clone(&labels.labels),
+        let RowGroup { rows, texts } = &mut self.group;
+        let is_same = |it: &Texts| {
+            Arc::ptr_eq(&it.labels, &labels.labels)
+                && it
+                    .qualifier
+                    .as_ref()
+                    .map_or(row.qualifier.is_empty(), |it| {
+                        it.data() == row.qualifier.as_bytes()
+                    })
+                && it.rating.as_ref().map(|(id, _)| id) == row.rating
+        };
+        if !texts.get(labels.texts_index.get()).is_some_and(is_same) {
+            labels.texts_index.set(texts.len());
+            texts.push(Texts {
+                labels: labels.labels.clone(),
+                qualifier: (!row.qualifier.is_empty()).then(|| row.qualifier.into()),
+                rating: (row.rating).map(|id| (*id, hex::encode(id).into_bytes().into())),
+            });
+        }
+        rows.push(BufferedRow {
             index: row.reading.index,
             timestamp_ms: row.reading.timestamp_ms,
-            value: row.value,
-            claimed_value: row.claimed_value,
+            number: row.value.or(row.claimed_value),
             verdict: row.reading.verdict,
             received_at_s: row.reading.received_at_s,
             clock_error_ms: row.clock_error_ms,
             corrected_value: row.corrected_value.map(convert_to_f64),
-            notes: labels.get_notes(&row),
+            texts_index: labels.texts_index.get() as u32,
         });
-        if self.rows.len() == ROW_GROUP_ROWS {
-            self.write_row_group().map_err(convert_error)?;
-            self.rows.clear();
+        if rows.len() == ROW_GROUP_ROWS {
+            self.start_encoding()?;
+            self.group.rows.reserve_exact(ROW_GROUP_ROWS);
+            self.write_row_groups(MAX_ENCODING_THREADS)
+                .map_err(convert_error)?;
         }
         Ok(())
     }
 }
 
-struct RowGroup<'a, W: Write + Send> {
-    writer: SerializedRowGroupWriter<'a, W>,
-    rows: &'a [BufferedRow],
+impl BufferedRow {
+    fn get_value(&self) -> Option<Decimal> {
+        self.number.filter(|_| self.received_at_s.is_some())
+    }
 }
 
-impl<W: Write + Send> RowGroup<'_, W> {
-    /// Writes the next column of the schema. `None` is null.
+impl RowGroup {
+    fn encode(
+        &self,
+        columns: &[ColumnDescPtr],
+        properties: &WriterPropertiesPtr,
+    ) -> ParquetResult<Vec<EncodedColumn>> {
+        let mut group = ColumnEncoder {
+            columns,
+            properties,
+            rows: &self.rows,
+            encoded: Vec::new(),
+        };
+        let convert_text =
+            |text: &'static str| ByteArray::from(Bytes::from_static(text.as_bytes()));
+        let get_texts = |row: &BufferedRow| &self.texts[row.texts_index as usize];
+        let get_label =
+            |index: usize| move |row: &BufferedRow| Some(get_texts(row).labels[index].clone());
+        let (by_texts, by_verdict) = (
+            |row: &BufferedRow| row.texts_index,
+            |row: &BufferedRow| row.verdict as u32,
+        );
+        group.write_runs(by_texts, get_label(0))?;
+        group.write_runs(by_texts, get_label(1))?;
+        group.write_column::<Int64Type>(|row| Some(row.index.into()))?;
+        group
+            .write_column::<Int64Type>(|row| Some(row.timestamp_ms.min(MAX_TIMESTAMP_MS) as i64))?;
+        group.write_runs(by_texts, get_label(2))?;
+        group.write_column::<DoubleType>(|row| row.get_value().map(convert_to_f64))?;
+        group.write_runs(by_texts, get_label(3))?;
+        group.write_runs(by_verdict, |row| Some(convert_text(row.verdict.name())))?;
+        group.write_runs(by_verdict, |row| row.verdict.reason().map(convert_text))?;
+        group.write_column::<Int64Type>(|row| {
+            row.received_at_s.map(|seconds| i64::from(seconds) * 1000)
+        })?;
+        group
+            .write_column::<Int64Type>(|row| row.clock_error_ms.map(|error_ms| error_ms as i64))?;
+        group.write_column::<DoubleType>(|row| {
+            (row.number.filter(|_| row.received_at_s.is_none())).map(convert_to_f64)
+        })?;
+        // One allocation for the column instead of one for each value.
+        let (mut digits, mut ends) = (Vec::new(), Vec::with_capacity(self.rows.len()));
+        for value in self.rows.iter().filter_map(BufferedRow::get_value) {
+            append_decimal(&mut digits, value);
+            ends.push(digits.len());
+        }
+        let (digits, mut ends, mut start) = (Bytes::from(digits), ends.into_iter(), 0);
+        group.write_column::<ByteArrayType>(|row| {
+            let end = row.get_value().and_then(|_| ends.next())?;
+            Some(digits.slice(std::mem::replace(&mut start, end)..end).into())
+        })?;
+        group.write_runs(by_texts, |row| get_texts(row).qualifier.clone())?;
+        group.write_column::<DoubleType>(|row| row.corrected_value)?;
+        group.write_runs(by_texts, |row| {
+            Some(get_texts(row).rating.as_ref()?.1.clone())
+        })?;
+        Ok(group.encoded)
+    }
+}
+
+/// Encodes the columns of a row group in the order of the schema. `None` is null.
+struct ColumnEncoder<'a> {
+    columns: &'a [ColumnDescPtr],
+    properties: &'a WriterPropertiesPtr,
+    rows: &'a [BufferedRow],
+    encoded: Vec<EncodedColumn>,
+}
+
+impl ColumnEncoder<'_> {
+    /// `fill_batch` replaces the values and the definition levels of the previous batch.
+    fn write_batches<T: DataType>(
+        &mut self,
+        mut fill_batch: impl FnMut(&[BufferedRow], &mut Vec<T::T>, &mut Vec<i16>),
+    ) -> ParquetResult<()> {
+        let (column, mut output) = (
+            self.columns[self.encoded.len()].clone(),
+            TrackedWrite::new(Vec::new()),
+        );
+        let pages = Box::new(SerializedPageWriter::new(&mut output));
+        let mut writer =
+            get_typed_column_writer::<T>(get_column_writer(column, self.properties.clone(), pages));
+        let (mut values, mut levels) = (Vec::new(), Vec::new());
+        for batch in self.rows.chunks(BATCH_ROWS) {
+            fill_batch(batch, &mut values, &mut levels);
+            writer.write_batch(&values, Some(&levels), None)?;
+        }
+        let result = writer.close()?;
+        self.encoded.push((output.into_inner()?.into(), result));
+        Ok(())
+    }
+
     fn write_column<T: DataType>(
         &mut self,
         mut get_value: impl FnMut(&BufferedRow) -> Option<T::T>,
     ) -> ParquetResult<()> {
-        let mut column = self
-            .writer
-            .next_column()?
-            .expect("SCHEMA has one column per call");
-        let (mut values, mut definition_levels) = (Vec::new(), Vec::new());
-        for batch in self.rows.chunks(BATCH_ROWS) {
-            values.clear();
-            definition_levels.clear();
-            for value in batch.iter().map(&mut get_value) {
-                definition_levels.push(i16::from(value.is_some()));
-                values.extend(value);
+        self.write_batches::<T>(|batch, values, levels| {
+            collect_values(batch, &mut get_value, values, levels)
+        })
+    }
+
+    /// Writes a text that follows from `get_key`. A batch with one key reuses the values of the previous such batch.
+    fn write_runs(
+        &mut self,
+        get_key: impl Fn(&BufferedRow) -> u32,
+        get_value: impl Fn(&BufferedRow) -> Option<ByteArray>,
+    ) -> ParquetResult<()> {
+        let mut previous_run = None;
+        self.write_batches::<ByteArrayType>(|batch, values, levels| {
+            let key = get_key(&batch[0]);
+            let run = batch
+                .iter()
+                .all(|row| get_key(row) == key)
+                .then_some((key, batch.len()));
+            if std::mem::replace(&mut previous_run, run) != run || run.is_none() {
+                collect_values(batch, &get_value, values, levels);
             }
-            column
-                .typed::<T>()
-                .write_batch(&values, Some(&definition_levels), None)?;
-        }
-        column.close()
+        })
+    }
+}
+
+fn collect_values<T>(
+    rows: &[BufferedRow],
+    get_value: impl FnMut(&BufferedRow) -> Option<T>,
+    values: &mut Vec<T>,
+    levels: &mut Vec<i16>,
+) {
+    values.clear();
+    levels.clear();
+    for value in rows.iter().map(get_value) {
+        levels.push(i16::from(value.is_some()));
+        values.extend(value);
     }
 }
 

@@ -31,6 +31,21 @@ pub struct SensorEvidence {
     pub summaries: Vec<SummaryExcerpt>,
     /// The checkpoint's testimony, and the excerpt of every archived seal that overlaps `summaries`.
     pub excerpts: Vec<Excerpt>,
+    /// The `record_ids` of each of `summaries`, while those lack them. All sensors of a page share them.
+    shared_record_ids: Vec<Arc<[Hash]>>,
+}
+
+impl SensorEvidence {
+    /// Completes the summaries of a result of [`SensorReader::read_next_without_record_ids`].
+    pub fn copy_record_ids(&mut self) {
+        for (summary, ids) in self
+            .summaries
+            .iter_mut()
+            .zip(self.shared_record_ids.drain(..))
+        {
+            summary.record_ids = ids.to_vec();
+        }
+    }
 }
 
 /// What one object holds of each selected sensor.
@@ -226,6 +241,8 @@ impl SensorReader {
         let Some(registry) = &self.registry else {
             return false;
         };
+        let mut evidence = evidence.clone();
+        evidence.copy_record_ids();
         evidence.summaries.iter().any(|summary| {
             let digest = summary
                 .compute_digest(&registry.fingerprint())
@@ -238,6 +255,15 @@ impl SensorReader {
     /// those before the sensor was registered and those after the last checkpoint. The caller must
     /// compare the returned ranges with the one it asked for. After an error, it can go on without that part or sensor.
     pub async fn read_next(&mut self) -> Result<Option<SensorEvidence>> {
+        let mut evidence = self.read_next_without_record_ids().await?;
+        evidence
+            .iter_mut()
+            .for_each(SensorEvidence::copy_record_ids);
+        Ok(evidence)
+    }
+
+    /// Like [`Self::read_next`], for a caller that checks each signed summary only once for all its sensors.
+    pub async fn read_next_without_record_ids(&mut self) -> Result<Option<SensorEvidence>> {
         while let Some((from_ms, sensor)) = self.cursors.pop_first()
             && from_ms < self.to_ms
         {
@@ -481,15 +507,19 @@ fn extract_sensors(checkpoint: Checkpoint, sensors: &BTreeSet<SensorId>) -> Part
         if ranges.clone().next().is_none() {
             continue;
         }
-        let mut summaries: Vec<SummaryExcerpt> = (page.summaries.iter())
-            .flat_map(|summary| summary.extract_excerpts(|listed| sensors.contains(&listed.sensor)))
-            .collect();
+        let mut summaries = Vec::from_iter(page.summaries.iter().flat_map(|summary| {
+            let ids = Arc::<[Hash]>::from(&summary.body.record_ids[..]);
+            let entries = summary.extract_entries(|listed| sensors.contains(&listed.sensor));
+            entries.into_iter().map(move |entry| (entry, ids.clone()))
+        }));
         let mut testimony = group_excerpts(page.testimony.into_vec());
         for &range in ranges {
+            let (summaries, shared_record_ids) =
+                (summaries.extract_if(.., |(summary, _)| summary.range.covers(&range))).unzip();
             parts.entry(range.sensor).or_default().push(SensorEvidence {
                 range,
-                summaries: (summaries.extract_if(.., |summary| summary.range.covers(&range)))
-                    .collect(),
+                summaries,
+                shared_record_ids,
                 excerpts: testimony.remove(&range.sensor).unwrap_or_default(),
             });
         }

@@ -76,6 +76,7 @@ impl MonthProof {
             range: summaries.first()?.range,
             summaries,
             excerpts,
+            shared_record_ids: Vec::new(),
         })
     }
 }

@@ -301,6 +301,17 @@ impl Summary {
     /// Returns the parts for the covered ranges that `is_selected` accepts.
     pub fn extract_excerpts(
         &self,
+        is_selected: impl FnMut(&SensorRange) -> bool,
+    ) -> Vec<SummaryExcerpt> {
+        let mut excerpts = self.extract_entries(is_selected);
+        (excerpts.iter_mut())
+            .for_each(|excerpt| excerpt.record_ids.clone_from(&self.body.record_ids));
+        excerpts
+    }
+
+    /// Like [`Self::extract_excerpts`], without `record_ids`, which take hundreds of kilobytes in an old cell.
+    pub fn extract_entries(
+        &self,
         mut is_selected: impl FnMut(&SensorRange) -> bool,
     ) -> Vec<SummaryExcerpt> {
         let tree = self.body.build_tree();
@@ -313,7 +324,7 @@ impl Summary {
             |(leaf_index, (range, listing)): (usize, (SensorRange, &Listing))| SummaryExcerpt {
                 nonce: self.body.nonce,
                 as_of_ms: self.body.as_of_ms,
-                record_ids: self.body.record_ids.clone(),
+                record_ids: Vec::new(),
                 range,
                 listing: listing.clone(),
                 leaf_count: tree.get_leaf_hashes().len() as u32,
@@ -342,15 +353,20 @@ pub struct SummaryExcerpt {
 impl SummaryExcerpt {
     /// Checks the structure and returns the digest that `signature` must be valid for.
     pub fn compute_digest(&self, fingerprint: &RootFingerprint) -> Result<Hash> {
-        self.listing.as_listing_ref().validate(&self.range)?;
-        let leaf_hash = self.listing.hash_entry(&self.range);
-        let root = compute_proof_root(leaf_hash, self.leaf_index, self.leaf_count, &self.proof);
         let header = (&self.nonce, self.as_of_ms, self.record_ids.as_slice());
         Ok(hash_summary(
             fingerprint,
             header,
             self.leaf_count,
-            &root.ok_or(Error::InvalidProof)?,
+            &self.compute_root()?,
         ))
+    }
+
+    /// Checks the structure and returns the root of the summary's entries.
+    pub fn compute_root(&self) -> Result<Hash> {
+        self.listing.as_listing_ref().validate(&self.range)?;
+        let leaf_hash = self.listing.hash_entry(&self.range);
+        compute_proof_root(leaf_hash, self.leaf_index, self.leaf_count, &self.proof)
+            .ok_or(Error::InvalidProof)
     }
 }
