@@ -330,13 +330,14 @@ impl Manifest {
         hash_value(&Vec::from_iter(partitions))
     }
 
-    /// Returns a hash of all but the as-of time.
+    /// Returns a hash of the files, and of the records under which they hold.
     pub fn hash_content(&self) -> Hash {
         let partitions = self.list_partitions().map(|(cell, it)| {
             (
                 self.cells[&cell].closed_until_ms,
-                it.index_hash,
+                &it.files,
                 it.trust_digest,
+                it.fingerprint_digest,
             )
         });
         hash_value(&Vec::from_iter(partitions))
