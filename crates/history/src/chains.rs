@@ -4,59 +4,51 @@
 use std::ops::Range;
 
 use pastnet_evidence::Reading;
+use pastnet_protocol::get_clock_error_ms;
 use serde::{Deserialize, Serialize};
 
-/// A reading's index and timestamp.
-type End = (u32, u64);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Readings that are all final and have a bound on their clock. The default stands for other readings, which end a chain.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chain {
-    first: End,
-    last: End,
+    indices: Range<u64>,
+    /// The timestamps that it encloses. Another reading can share that of its first or its last one.
+    pub range_ms: Range<u64>,
+    first_ms: u64,
     /// The greatest time by which one of its readings was received after its timestamp.
     pub max_delay_ms: u64,
 }
 
-impl Chain {
-    /// Returns the timestamps that it encloses. Another reading can share that of an end.
-    pub fn get_range_ms(&self) -> Range<u64> {
-        let start_ms = if self.first.0 == 0 {
-            0
-        } else {
-            self.first.1 + 1
-        };
-        start_ms.min(self.last.1)..self.last.1
-    }
-}
-
 /// Appends `later` to `chains`, as part of the last one if it continues that.
-pub fn append_chain(chains: &mut Vec<Chain>, later: Chain) {
+pub fn append_chain(chains: &mut Vec<Chain>, mut later: Chain) {
     match chains.last_mut() {
-        Some(chain) if chain.last.0.checked_add(1) == Some(later.first.0) => {
-            (chain.last, chain.max_delay_ms) =
-                (later.last, chain.max_delay_ms.max(later.max_delay_ms));
+        Some(chain) if chain.indices.is_empty() && later.indices.is_empty() => {}
+        Some(chain) if !chain.indices.is_empty() && chain.indices.end == later.indices.start => {
+            (chain.indices.end, chain.range_ms.end) = (later.indices.end, later.range_ms.end);
+            chain.max_delay_ms = chain.max_delay_ms.max(later.max_delay_ms);
         }
-        _ => chains.push(later),
+        previous => {
+            // Nothing precedes a sensor's first reading.
+            let is_first = previous.is_none() && later.indices.start == 0;
+            later.range_ms.start = if is_first { 0 } else { later.first_ms + 1 };
+            chains.push(later);
+        }
     }
 }
 
 /// Returns the chains of `readings`, which ascend by time and index.
 pub fn list_chains(readings: &[Reading]) -> Vec<Chain> {
     let mut chains = Vec::new();
-    for reading in readings.iter().filter(|it| it.is_final()) {
-        let (end, received_ms) = (
-            (reading.index, reading.timestamp_ms),
-            u64::from(reading.received_at_s.unwrap_or(0)) * 1000 + 999,
-        );
-        let max_delay_ms = received_ms.saturating_sub(reading.timestamp_ms);
-        append_chain(
-            &mut chains,
-            Chain {
-                first: end,
-                last: end,
-                max_delay_ms,
-            },
-        );
+    for reading in readings {
+        let (index, time_ms) = (u64::from(reading.index), reading.timestamp_ms);
+        let received_ms = u64::from(reading.received_at_s.unwrap_or(0)) * 1000 + 999;
+        let chain =
+            (reading.is_final() && get_clock_error_ms(&reading.payload).is_some()).then(|| Chain {
+                indices: index..index + 1,
+                range_ms: time_ms..time_ms,
+                first_ms: time_ms,
+                max_delay_ms: received_ms.saturating_sub(time_ms),
+            });
+        append_chain(&mut chains, chain.unwrap_or_default());
     }
     chains
 }

@@ -127,7 +127,7 @@ impl HistoryReader {
         }
         chains
             .values_mut()
-            .for_each(|chains| chains.retain(|it| overlaps(&it.get_range_ms(), range_ms)));
+            .for_each(|chains| chains.retain(|it| overlaps(&it.range_ms, range_ms)));
         Ok(chains)
     }
 

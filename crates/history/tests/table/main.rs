@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use basin::{Basin, COUNTER, GAUGE, METER, SENSORS};
 use pastnet_evidence::Reading;
 use pastnet_evidence::test_support::CELL;
-use pastnet_history::{AuditReport, Chain, HistoryReader, audit_archive};
+use pastnet_history::{AuditReport, HistoryReader, audit_archive};
 use pastnet_rows::DAY_MS;
 use pastnet_totals::volume::Volume;
 use pastnet_totals::{SiteIntegrator, TotalKind, TotalsRequest};
@@ -81,7 +81,7 @@ fn assert_chains_are_complete(basin: &Basin, old_reader: &HistoryReader) -> usiz
         .unwrap()
     {
         let expected = basin.query_readings(sensor);
-        for range_ms in chains.iter().map(Chain::get_range_ms) {
+        for range_ms in chains.into_iter().map(|it| it.range_ms) {
             // It can span a partition whose signatures a newer record distrusts.
             let Ok(mut readings) =
                 old_reader.read_readings((registry, basin.now_ms), &[sensor], &range_ms)
@@ -98,6 +98,7 @@ fn assert_chains_are_complete(basin: &Basin, old_reader: &HistoryReader) -> usiz
                 )
             };
             assert_eq!(list_indices(&actual), list_indices(&expected));
+            assert!(actual.iter().all(Reading::is_certified));
             count += actual.len();
         }
     }
