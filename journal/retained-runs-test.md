@@ -20,7 +20,7 @@ A limit of `2 k + 1` for repairs would have fixed only the first, and would have
 
 - Firmware before 0.5.0 loses a block to the receipt for a corrupt frame. Release 0.5.0 loses one reading in the same scenario, and the three failing seeds pass without corruption.
 - The replica can lack one of a thief's refuted readings, as in [the field tests](field-fault-tests.md). That needs no run: with `rewrite`, 10 of 100 seeds of a two-minute scenario show it.
-- Of the seeds 500 to 899 with `--long-outages`, 708 fails: one reading of a 0.5.0 sensor stays `pending` after a replacement during a jam. That firmware sends no run, and the cause is not traced.
+- Of the seeds 500 to 899 with `--long-outages`, 708 fails: one reading of a 0.5.0 sensor stays `pending` after a replacement during a jam. That firmware sends no run. [The cause](double-window-repair.md) was in the repair of double windows.
 - At 30% loss, a 51-byte radio with a period of 1 s needs up to 15 minutes to deliver a jam of 4 minutes. Four of eight seeds miss a `settle_timeout` of 3 minutes, and all of 24 verify within an hour.
 
 ## Without a finding

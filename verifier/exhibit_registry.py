@@ -49,6 +49,7 @@ from exhibit_sites import (
 
 ROOT_KINDS = {"parameters", "stations", "cells", "replacement", "recovery", "operator", "lease"}
 ROOT_KINDS |= {"revocation", "rekeys", "root_list", "delivery_limit", "migration", "record_list"}
+ROOT_KINDS |= {"value_secrets"}
 OPERATOR_KINDS = {"reader", "sensor_range", "declaration", "withdrawal", "sites", "amendment"}
 OPERATOR_KINDS |= {"end_of_service", "activation", "address_change", "time_zone", "series"}
 OPERATOR_KINDS |= {"site_series", "site_link"}

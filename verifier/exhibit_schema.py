@@ -136,6 +136,7 @@ HEADERS: dict[str, Schema] = {
     },
     "migration": {"listed_records": [Digest]},
     "rekeys": {"cell": U16},
+    "value_secrets": {"cell": U16},
     "reader": NAMED_KEY,
     "sensor_range": ExactMembers(first_sensor=U32, key_epoch=Omissible(U16)),
     "sites": {"cell": U16, "sites": [[U32]]},

@@ -66,7 +66,7 @@ if [[ $fixture == *-0.4.0.tar.xz ]]; then sed -Ei 's/^(weir,([^,]*,){12})2030,/\
 if [ -f total-counter.csv ]; then sed -i '2s/,0$/,1/; 2s/60.004992/60.004903/g' total-counter.csv; fi
 # The rises of a new register count without its meter change too.
 if [ -f total-meter-change.csv ]; then sed -i s/,0.113487,/,0.189195,/ total-meter-change.csv; fi
-if [ -d radio ]; then run_pastnet sensor --deployment radio --id sensor-0 --export radio.state > /dev/null; fi
+if [ -d radio ]; then run_pastnet sensor --deployment radio --id sensor-0 --plain-values --export radio.state > /dev/null; fi
 
 run_pastnet up --timeout 120s
 require_rows rows.csv 'at the first start'
@@ -80,6 +80,7 @@ if [[ $fixture == *-0.1.0.tar.xz ]]; then
 fi
 require_rows rows.csv 'by the upgrade steps'
 require_totals 'by the upgrade steps'
+run_pastnet log | grep value_secrets > /dev/null
 
 run_pastnet fleet --duration 5s --history history.jsonl
 # sensor-0 is declared compromised.

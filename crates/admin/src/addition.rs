@@ -67,6 +67,14 @@ impl Session {
         let stations = builder.add_stations(&addition.inventory.stations, &mut rng)?;
         let mut placement_rng = create_placement_rng(&addition.inventory.stations);
         builder.add_cells(&stations, addition.cell_count, &mut placement_rng)?;
+        let (mut new_cells, old_cells) = (
+            builder.get_registry().list_cells(),
+            self.get_registry().list_cells(),
+        );
+        new_cells.retain(|cell| !old_cells.contains(cell));
+        if !new_cells.is_empty() {
+            builder.add_value_secrets(&self.deployment.load_issuer()?, &new_cells)?;
+        }
         require_distinct_addresses(&builder)?;
         let mut change = builder.finish();
         let mut sensors = addition.inventory.sensors;

@@ -94,7 +94,10 @@ fn retain_compatible_records(
         times_ms.contains(&record.get_issued_at_ms())
             && (matches!(
                 body,
-                RecordBody::Stations(_) | RecordBody::Cells(_) | RecordBody::Rekeys(_)
+                RecordBody::Stations(_)
+                    | RecordBody::Cells(_)
+                    | RecordBody::Rekeys(_)
+                    | RecordBody::ValueSecrets(_)
             ) || !body.get_slot_changes().is_empty())
     };
     records.retain(|record| !is_discarded(record));

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{Registry, SlotId, Tenure};
-use pastnet_protocol::{CellId, RekeySecret, SensorId, SlotSecret};
+use pastnet_protocol::{CellId, RekeySecret, SensorId, SlotSecret, ValueSecret};
 use pastnet_sensor::{CellSecrets, Sensor, SensorConfig};
 
 use pastnet_storage::config_files::Seed;
@@ -28,7 +28,8 @@ impl SensorIssuer {
     }
 
     /// Returns the initial state of `sensor`, valid from `now_ms` on, for a device that hears one
-    /// station. Two devices with one sensor's state would fork it, so issue each sensor once.
+    /// station. Two devices with one sensor's state would fork it, so issue each sensor once. The sensor
+    /// encrypts its values, unless its cell is from an earlier release and has no value secret yet.
     pub fn issue_state(
         &self,
         registry: &Registry,
@@ -59,7 +60,12 @@ impl SensorIssuer {
             rekey_secret: &self.derive_rekey_secret(cell),
             key_epoch,
         };
-        Ok(Sensor::provision(config, &secrets, first_index, now_ms)?)
+        let mut sensor = Sensor::provision(config, &secrets, first_index, now_ms)?;
+        if registry.list_value_secrets(cell).next().is_some() {
+            let secret = self.derive_value_secret(cell, key_epoch);
+            sensor.enable_encryption(&secret.derive_key(config.sensor))?;
+        }
+        Ok(sensor)
     }
 
     /// Returns the secret of the current holder of `slot`. It depends on the holder's signing root,
@@ -112,6 +118,12 @@ impl SensorIssuer {
     /// Returns the secret behind the rekey chains of the sensors of `cell`.
     pub fn derive_rekey_secret(&self, cell: CellId) -> RekeySecret {
         RekeySecret(self.derive_secret("pastnet rekey secret v1", &[&cell.0.to_le_bytes()]))
+    }
+
+    /// Returns the secret behind the value keys of the sensors of `cell` in `key_epoch`.
+    pub fn derive_value_secret(&self, cell: CellId, key_epoch: u16) -> ValueSecret {
+        let fields: [&[u8]; _] = [&cell.0.to_le_bytes(), &key_epoch.to_le_bytes()];
+        ValueSecret(self.derive_secret("pastnet value secret v1", &fields))
     }
 
     fn derive_secret(&self, context: &str, fields: &[&[u8]]) -> [u8; 32] {

@@ -98,6 +98,7 @@ fn provision_with_placement(
         Some(mut rng) => builder.add_cells(&station_ids, spec.cell_count, &mut rng)?,
         None => builder.add_cells(&station_ids, spec.cell_count, rng)?,
     }
+    builder.add_value_secrets(&issuer, &builder.get_registry().list_cells())?;
     builder.add_sensors(&spec.sensors)?;
     let Change {
         registry,

@@ -1,10 +1,10 @@
-//! Builds the records that carry the keys of a slot's new holder to the sensors.
+//! Builds the records that carry the keys of a new key epoch to the sensors and the members.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use pastnet_evidence::{RecordBody, Registry, RekeyMessage, Rekeys, Scope, Tenure};
-use pastnet_protocol::{CellId, SensorId, seal_rekey};
+use pastnet_evidence::{RecordBody, Registry, RekeyMessage, Rekeys, Scope, Tenure, ValueSecrets};
+use pastnet_protocol::{CellId, SensorId, seal_rekey, seal_value_rekey};
 use rayon::prelude::*;
 
 use crate::change::ChangeBuilder;
@@ -12,7 +12,7 @@ use crate::issuer::{SensorIssuer, get_key_epoch};
 use crate::list_defined_sensors;
 
 /// Keeps a record of rekey messages at about 300 KB.
-const MAX_RECORD_REKEYS: usize = 1024;
+const MAX_RECORD_REKEYS: usize = 512;
 
 /// Exceeds the round trip, by which a clock that passed the check can be ahead of the stations'.
 const REKEY_TIME_MARGIN_MS: u64 = 10_000;
@@ -45,6 +45,26 @@ pub fn list_sensors_without_rekeys(registry: &Registry, cell: CellId) -> BTreeSe
 }
 
 impl ChangeBuilder {
+    /// Gives the present members of each of `cells` its value secrets, unless a record does so already.
+    /// Needs the root key.
+    pub fn add_value_secrets(&mut self, issuer: &SensorIssuer, cells: &[CellId]) -> Result<()> {
+        let (registry, mut bodies) = (self.get_registry(), Vec::new());
+        for &cell in cells {
+            let (slot_secrets, key_epoch) = issuer.derive_cell_secrets(registry, cell)?;
+            let derive_secret = |key_epoch| issuer.derive_value_secret(cell, key_epoch);
+            let earlier = Vec::from_iter((0..key_epoch).map(derive_secret));
+            let body =
+                ValueSecrets::wrap(cell, (&derive_secret(key_epoch), &earlier), &slot_secrets);
+            if registry
+                .list_value_secrets(cell)
+                .all(|other| *other != body)
+            {
+                bodies.push(RecordBody::ValueSecrets(body));
+            }
+        }
+        self.add_records(bodies)
+    }
+
     /// Adds the messages that the earlier slot changes of `cell` made for too few sensors. A sensor that
     /// was defined later may have been issued from an older registry. Needs the root key.
     pub fn add_missing_rekeys(&mut self, issuer: &SensorIssuer, cell: CellId) -> Result<()> {
@@ -92,10 +112,19 @@ impl ChangeBuilder {
         let (slot, generation) = (tenure.slot, tenure.generation);
         let rekey_secret = issuer.derive_rekey_secret(cell);
         let secret = issuer.derive_tenure_secret(registry, cell, tenure)?;
+        let value_secret = issuer.derive_value_secret(cell, key_epoch.saturating_add(1));
         let create_message = |&sensor| RekeyMessage {
             sensor,
             message: seal_rekey(&rekey_secret, sensor, key_epoch, slot.0, &secret, past_ms)
                 .to_vec(),
+            value_message: seal_value_rekey(
+                &rekey_secret,
+                sensor,
+                key_epoch,
+                (slot.0, &secret, past_ms),
+                &value_secret.derive_key(sensor),
+            )
+            .to_vec(),
         };
         let bodies = sensors.par_chunks(MAX_RECORD_REKEYS).map(|chunk| {
             RecordBody::Rekeys(Rekeys {

@@ -365,6 +365,6 @@ impl ChangeBuilder {
             let tenure = tenure.context("the new station has not taken its slot")?;
             self.add_rekeys(issuer, (cell, &tenure), key_epoch, |_| true)?;
         }
-        Ok(())
+        self.add_value_secrets(issuer, &[cell])
     }
 }

@@ -119,7 +119,7 @@ fn rekey_message_carries_no_future_time() {
         (builder.replace_station(&deployment.issuer, &succession, "test", &mut rng)).map(drop)
     });
     let records = change.unwrap().records;
-    let RecordBody::Rekeys(rekeys) = records.last().unwrap().get_body() else {
+    let RecordBody::Rekeys(rekeys) = records[records.len() - 2].get_body() else {
         panic!("expected rekey messages");
     };
     let rekey = &rekeys.messages[0];

@@ -64,13 +64,15 @@ fn sensor_that_a_replacement_did_not_know_gets_its_messages_with_the_next() {
         for record in registry.list_scope_records(Scope::Cell(CELL)) {
             if let RecordBody::Rekeys(rekeys) = record.get_body() {
                 for entry in &rekeys.messages {
-                    sensor.handle_datagram(0, &entry.message, |_| {});
+                    sensor.handle_datagram(0, &entry.value_message, |_| {});
                 }
             }
         }
     }
     let expected = issuer.issue_state(&registry, id, START_MS).unwrap();
     assert_eq!(sensor.key_epoch(), 4);
+    let [actual_key, expected_key] = [&sensor, &expected].map(|it| it.get_value_key().unwrap().0);
+    assert_eq!(actual_key, expected_key);
     for slot in 0..7 {
         let [actual, expected] = [&sensor, &expected].map(|state| state.get_slot_keys(slot));
         assert!((actual.link_key, actual.time_chain) == (expected.link_key, expected.time_chain));

@@ -151,6 +151,16 @@ impl Fleet {
         })
     }
 
+    /// Whether every sensor encrypts its values.
+    pub fn is_encrypting(&self) -> bool {
+        (self.devices.iter()).all(|device| device.sensor.get_value_key().is_some())
+    }
+
+    /// Erases the sensors' value keys for good.
+    pub fn disable_encryption(&mut self) {
+        (self.devices.iter_mut()).for_each(|device| device.sensor.disable_encryption());
+    }
+
     /// Lets at most `count` of its audible stations hear each sensor, until the fleet is opened again.
     pub fn limit_relays(&mut self, count: NonZeroUsize) {
         for device in &mut self.devices {

@@ -330,6 +330,8 @@ mod tests {
             .issuer
             .issue_state(&provisioned.registry, id, START_MS))
         .unwrap();
+        // The log holds plain frames.
+        sensor.disable_encryption();
         sensor.set_clock(0, START_MS, 1);
         sensor.take_reading(0, &[None]).unwrap();
         let mut buffer = [0; MAX_FRAME_BYTES];

@@ -8,6 +8,9 @@
  *   2. sends the frames of pastnet_poll_transmit until it returns 0;
  *   3. sleeps until a datagram arrives, pastnet_get_next_timeout or pastnet_get_next_sample_time.
  *
+ * Frames are encrypted, unless the state was exported with `--plain-values`. That needs no call and no
+ * random number.
+ *
  * Pointers must be valid and not NULL unless stated. Only pastnet_load_state accepts a sensor that
  * has not been loaded. */
 #ifndef PASTNET_SENSOR_H

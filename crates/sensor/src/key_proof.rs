@@ -48,7 +48,8 @@ impl Sensor {
 
     /// Records the new keys of `slot`. No run spans them, and the windows that do are distrusted.
     pub(crate) fn record_new_keys(&mut self, slot: u8) {
-        self.unproved_key_slots |= 1 << slot;
+        // An unused sensor does not know which slots its key epoch stands for, so each message counts.
+        self.unproved_key_slots |= 1 << slot | self.get_initial_unproved_slots();
         self.close_run();
         self.revoke_key_proof_run();
         self.distrust_windows(self.next_index());

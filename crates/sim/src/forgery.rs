@@ -147,7 +147,8 @@ pub fn create_request_header(sensor: SensorId, key_epoch: u16, origin: u8) -> Fr
     }
 }
 
-/// Decodes a frame of a sensor that `registry` defines, without checking its link tag.
+/// Decodes a frame of a sensor that `registry` defines, without checking its link tag. The payloads of an
+/// encrypted frame are ciphertext.
 pub fn decode_frame<'a>(
     registry: &Registry,
     datagram: &'a [u8],
@@ -157,13 +158,15 @@ pub fn decode_frame<'a>(
         .ok()?
         .layout();
     let mut blocks = Vec::new();
-    frame
-        .decode_blocks(&layout, |block| {
-            blocks.push(OwnedBlock {
-                reading: block.reading.into(),
-                witnesses: block.witnesses.to_vec(),
-            })
+    let add_block = |block: BlockRef<'_>| {
+        blocks.push(OwnedBlock {
+            reading: block.reading.into(),
+            witnesses: block.witnesses.to_vec(),
         })
-        .ok()?;
+    };
+    match frame.is_encrypted() {
+        true => frame.split_blocks(&layout, add_block).ok()?,
+        false => frame.decode_blocks(&layout, add_block).ok()?,
+    }
     Some((frame, layout, blocks))
 }

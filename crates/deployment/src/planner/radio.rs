@@ -19,7 +19,7 @@ const FREQUENCY_COUNT: f64 = 8.0;
 /// The first byte, the packed header, the flags or gap check, and the link tag.
 const FRAME_OVERHEAD_BYTES: usize = 16;
 /// What the general layout adds for a sample period that is no multiple of 5 s.
-const GENERAL_HEADER_BYTES: usize = 6;
+const GENERAL_HEADER_BYTES: usize = 7;
 const CHALLENGE_BYTES: f64 = 8.0;
 const CHALLENGE_INTERVAL_S: f64 = 600.0;
 const ACK_BYTES: usize = 24;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::stations::{self, validate_backhaul_addresses};
 use super::{
     AddressChange, Amendment, Attestation, FieldValue, Scope, SensorBatch, SeriesRecord, SiteLink,
-    SiteList, SiteSeriesRecord, Station, hex_list,
+    SiteList, SiteSeriesRecord, Station, ValueSecrets, hex_list,
 };
 use crate::{Hash, SlotId, get_key_period};
 
@@ -47,6 +47,7 @@ pub enum RecordBody {
     Replacement(Replacement),
     Recovery(Recovery),
     Rekeys(Rekeys),
+    ValueSecrets(ValueSecrets),
     RootList(RootList),
     Migration(Migration),
     RecordList(RecordList),
@@ -387,6 +388,9 @@ pub struct RekeyMessage {
     pub sensor: SensorId,
     #[serde(with = "hex")]
     pub message: Vec<u8>,
+    /// The message for firmware that encrypts its values. Releases up to 0.5.0 made none.
+    #[serde(with = "hex", default, skip_serializing_if = "Vec::is_empty")]
+    pub value_message: Vec<u8>,
 }
 
 /// Carries the keys of a slot's new generation to sensors. A large cell needs several records.
@@ -424,6 +428,7 @@ impl RecordBody {
             Self::Replacement(_) => "replacement",
             Self::Recovery(_) => "recovery",
             Self::Rekeys(_) => "rekeys",
+            Self::ValueSecrets(_) => "value_secrets",
             Self::RootList(_) => "root_list",
             Self::Migration(_) => "migration",
             Self::RecordList(_) => "record_list",
@@ -437,6 +442,15 @@ impl RecordBody {
         match self {
             _ if (self.get_slot_changes().iter()).any(|change| change.inheritance.is_some()) => 7,
             Self::SiteSeries(_) | Self::SiteLink(_) => 7,
+            Self::ValueSecrets(_) => 7,
+            Self::Rekeys(rekeys)
+                if rekeys
+                    .messages
+                    .iter()
+                    .any(|it| !it.value_message.is_empty()) =>
+            {
+                7
+            }
             Self::Sensors(batch) if batch.sensors.iter().flatten().any(|it| !it.ids.is_empty()) => {
                 7
             }
@@ -562,6 +576,7 @@ impl RecordBody {
             Self::SiteSeries(body) => Scope::Cell(body.home.cell()),
             Self::Sites(list) => Scope::Cell(list.cell),
             Self::Rekeys(rekeys) => Scope::Cell(rekeys.cell),
+            Self::ValueSecrets(secrets) => Scope::Cell(secrets.cell),
             _ => Scope::Global,
         }
     }

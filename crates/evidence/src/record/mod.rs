@@ -17,6 +17,7 @@ mod series;
 mod sites;
 mod stations;
 mod time_confirmation;
+mod value_secrets;
 mod version_1;
 
 use std::fmt;
@@ -44,6 +45,7 @@ pub use series::{
 pub use sites::{AdoptedRecord, SiteEntry, SiteLink, SiteMigration, SiteSeriesRecord, StableIds};
 pub use stations::{AddressChange, MAX_BACKHAUL_ADDRESSES, Station, StationAddresses};
 pub use time_confirmation::TimeConfirmation;
+pub use value_secrets::ValueSecrets;
 
 use crate::hash::hash_parts;
 use crate::signature::is_ed25519_valid;

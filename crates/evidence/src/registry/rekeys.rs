@@ -3,10 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use pastnet_protocol::{CellId, SensorId, get_rekey_epoch};
+use pastnet_protocol::{CellId, SensorId, SlotSecret, ValueSecret, get_rekey_epoch};
 
 use super::Registry;
-use crate::{RecordBody, Rekeys, Scope};
+use crate::{RecordBody, Rekeys, Scope, ValueSecrets};
 
 impl Registry {
     /// Returns the lowest key epoch for which any definition lets the state of `sensor` be issued.
@@ -18,6 +18,21 @@ impl Registry {
             _ => None,
         });
         key_epochs.min().unwrap_or(0)
+    }
+
+    /// Iterates over the `value_secrets` records of `cell`. Without one, its sensors get no value key.
+    pub fn list_value_secrets(&self, cell: CellId) -> impl Iterator<Item = &ValueSecrets> {
+        (self.list_scope_records(Scope::Cell(cell))).filter_map(|record| match record.get_body() {
+            RecordBody::ValueSecrets(secrets) => Some(secrets),
+            _ => None,
+        })
+    }
+
+    /// Returns the value secrets of `cell` that the holder of `slot_secret` can read, by key epoch.
+    pub fn unwrap_value_secrets(&self, cell: CellId, slot_secret: &SlotSecret) -> Vec<ValueSecret> {
+        let mut records = Vec::from_iter(self.list_value_secrets(cell));
+        records.sort_by_key(|it| it.earlier_secrets.len());
+        (records.iter().rev().find_map(|it| it.unwrap(slot_secret))).unwrap_or_default()
     }
 
     /// Returns the `rekeys` records of `cell` with their key epochs, earliest issued first. It omits those

@@ -12,9 +12,12 @@ mod reputation;
 mod row;
 mod search;
 mod series;
+mod value_keys;
 
 use pastnet_evidence::{Registry, SlotId, SlotSet};
-use pastnet_protocol::{CellId, Quorum, SensorId, SlotSecret, WindowLayout, get_clock_error_ms};
+use pastnet_protocol::{
+    CellId, Quorum, SensorId, SlotSecret, ValueSecret, WindowLayout, get_clock_error_ms,
+};
 
 pub use self::change_log::ChangeLog;
 pub use self::closed::ClosedRange;
@@ -129,6 +132,8 @@ pub(crate) struct Ledger {
     /// Indexed by sensor number.
     series: Vec<Series>,
     state: CellState,
+    /// Indexed by key epoch.
+    value_secrets: Vec<ValueSecret>,
 }
 
 impl Ledger {
@@ -156,14 +161,20 @@ impl Ledger {
             needs_proofs: false,
         };
         let series = Vec::new();
-        let mut ledger = Self { series, state };
+        let mut ledger = Self {
+            series,
+            state,
+            value_secrets: Vec::new(),
+        };
         ledger.update_sensors(registry);
         ledger
     }
 
-    /// Creates a series for each sensor that `registry` has gained, and applies changed definitions.
+    /// Creates a series for each sensor that `registry` has gained, and applies changed definitions
+    /// and new value secrets.
     pub fn update_sensors(&mut self, registry: &Registry) {
         let CellState { rules, secret, .. } = &self.state;
+        self.value_secrets = registry.unwrap_value_secrets(rules.cell, secret);
         let layout = WindowLayout {
             slot_count: rules.quorum.slot_count() as u8,
             window_length: 1,

@@ -298,18 +298,21 @@ impl Origin {
                 is_deferred = true;
                 continue;
             }
+            let plain_bytes = ledger.decrypt_frame(frame);
+            let plain = &Frame::parse(&plain_bytes).unwrap_or(*frame);
             let is_orphaned =
                 frame.origin() != context.membership.slot.0 || !io.saver.rekeys.has_own_keys(frame);
             if is_orphaned {
                 is_deferred |= !(context.is_ready()
                     && self.has_capacity(context)
-                    && convert_orphaned_frame(context, ledger, frame, |frame| {
+                    && ledger.can_decrypt(frame)
+                    && convert_orphaned_frame(context, ledger, plain, |frame| {
                         self.add_frame(io, frame)
                     }));
                 continue;
             }
             match self.authenticate_frame(io, frame) {
-                Some(true) => remove_request(ledger, frame, |frame| self.add_frame(io, frame)),
+                Some(true) => remove_request(ledger, plain, |frame| self.add_frame(io, frame)),
                 is_authentic => is_deferred |= is_authentic.is_none(),
             }
         }
@@ -374,9 +377,10 @@ impl Origin {
         let Some(series) = io.ledger.get_series(frame.sensor()) else {
             return (context.is_caught_up && context.is_clock_confirmed).then_some(false);
         };
-        (io.saver.rekeys.has_own_keys(frame)).then(|| {
+        let is_authentic = (io.saver.rekeys.has_own_keys(frame)).then(|| {
             frame.origin() == context.membership.slot.0 && frame.verify_link_tag(series.link_key())
-        })
+        })?;
+        (!is_authentic || io.ledger.can_decrypt(frame)).then_some(is_authentic)
     }
 
     fn add_frame(&mut self, io: &mut OriginIo<'_>, frame: &Frame<'_>) {
@@ -389,7 +393,8 @@ impl Origin {
             }
             self.flush_ms = self.flush_ms.min(now.monotonic_ms + delay_ms);
         }
-        push_item(&mut self.next.frames, frame.as_bytes());
+        let plain_bytes = io.ledger.decrypt_frame(frame);
+        push_item(&mut self.next.frames, &plain_bytes);
         self.next.frame_count += 1;
         if self.next.frames.len() >= MAX_BATCH_BYTES || self.next.frame_count >= MAX_LIST_FRAMES {
             self.flush_batch(context, io.actions);

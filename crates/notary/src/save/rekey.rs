@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pastnet_evidence::{Hash, RecordBody, Registry, Scope, SlotId};
+use pastnet_evidence::{Hash, RecordBody, Registry, RekeyMessage, Scope, SlotId};
 use pastnet_protocol::{CellId, Frame, SensorId};
 
 #[derive(Default)]
 pub struct Rekeys {
     /// By sensor and the key epoch that the message applies to.
-    messages: BTreeMap<(SensorId, u16), Vec<u8>>,
+    messages: BTreeMap<(SensorId, u16), RekeyMessage>,
     /// The `rekeys` records that [`Self::load`] has read.
     record_ids: BTreeSet<Hash>,
     /// The first key epoch in which sensors hold this notary's keys.
@@ -35,7 +35,7 @@ impl Rekeys {
         (self.messages, self.first_own_epoch) = Default::default();
         for (key_epoch, rekeys) in registry.list_rekeys(cell) {
             for entry in &rekeys.messages {
-                (self.messages).insert((entry.sensor, key_epoch), entry.message.clone());
+                (self.messages).insert((entry.sensor, key_epoch), entry.clone());
             }
             if rekeys.slot == slot {
                 self.first_own_epoch = self.first_own_epoch.max(key_epoch.saturating_add(1));
@@ -50,9 +50,15 @@ impl Rekeys {
 
     /// Iterates over the messages that the sender of `frame` needs, in order.
     pub fn list_messages(&self, frame: &Frame<'_>) -> impl Iterator<Item = &[u8]> {
-        let sensor = frame.sensor();
-        (frame.key_epoch()..=u16::MAX)
-            .map_while(move |key_epoch| Some(self.messages.get(&(sensor, key_epoch))?.as_slice()))
+        let (sensor, is_encrypted) = (frame.sensor(), frame.is_encrypted());
+        (frame.key_epoch()..=u16::MAX).map_while(move |key_epoch| {
+            let entry = self.messages.get(&(sensor, key_epoch))?;
+            let message = match is_encrypted {
+                true => &entry.value_message,
+                false => &entry.message,
+            };
+            (!message.is_empty()).then_some(message.as_slice())
+        })
     }
 
     /// Iterates over the sensors that have a message with this notary's keys.

@@ -281,6 +281,8 @@ impl Saver {
         {
             return Some(BlockState::Halted);
         }
+        let plain_bytes = ledger.decrypt_frame(frame);
+        let frame = &Frame::parse(&plain_bytes).unwrap_or(*frame);
         let series = ledger.get_series(sensor);
         let Some(series) = series.filter(|series| self.decode_frame(frame, series.layout(), 0))
         else {

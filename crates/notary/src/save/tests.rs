@@ -42,6 +42,8 @@ impl TestSlot {
         let mut sensor: Sensor = (provisioned.issuer)
             .issue_state(&registry, SensorId::new(CELL, 0), START_MS)
             .unwrap();
+        // The tests put its frames into batches, which are plain.
+        sensor.disable_encryption();
         if !is_challenge {
             let mut config = *sensor.config();
             config.blocks_per_ack = 1;

@@ -84,7 +84,7 @@ fn store_blocks<'a>(
         // A copy includes what the peer got from other peers, forgeries too. A notary that lost
         // nothing keeps half of the peer's quota for repair.
         let is_expected = match purpose {
-            Purpose::Repair => series.is_awaited(block.reading.index),
+            Purpose::Repair => series.is_repairable(block.reading.index, ledger.rules().slot),
             _ => is_stale || ledger.has_spare_repair_capacity(slot, block.sensor),
         };
         let witness_bytes = series.layout().get_witness_bytes(block.reading.index);
@@ -520,7 +520,9 @@ impl ItemSet for WindowSet {
 
     fn is_needed(&self, io: &SlotIo<'_>, range: IndexRange) -> Result<bool> {
         let series = io.store.ledger().get_series(range.sensor);
-        Ok(series.is_some_and(|series| series.is_awaited(range.last_index)))
+        Ok(series.is_some_and(|series| {
+            series.is_repairable(range.last_index, io.context.membership.slot)
+        }))
     }
 
     fn create_hint(&self, io: &SlotIo<'_>, fetch: &Fetch<Self>, token: u32) -> Vec<u8> {

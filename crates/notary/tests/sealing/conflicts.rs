@@ -31,6 +31,8 @@ pub fn start_sealed_cell() -> (TestCell, usize) {
 /// so that only the test answers for it.
 fn start_captured_cell() -> (TestCell, usize, usize) {
     let mut cell = start_cell();
+    // The link tags decide when the frames for the stopped node are sent again, and so the row counts.
+    (cell.sensors.iter_mut()).for_each(pastnet_sensor::Sensor::disable_encryption);
     let (honest, captured) = (cell.find_holder(0), cell.find_holder(CAPTURED_SLOT.into()));
     cell.run_for(3000);
     cell.stations[captured].node = None;

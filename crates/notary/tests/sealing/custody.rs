@@ -26,6 +26,7 @@ use crate::{create_replacement, start_cell};
 /// Returns the `issued` state in the firmware of release 0.5, which alone needs custody keys.
 fn load_released_firmware(mut issued: pastnet_sensor::Sensor) -> Sensor {
     let mut state = [0; MAX_STATE_BYTES];
+    issued.disable_encryption();
     let length = issued.save_state(&mut state);
     Sensor::load_state(&state[..length]).unwrap()
 }

@@ -322,18 +322,25 @@ fn assert_spare_sensor_is_certified(key_epoch: u16) {
     replace_oldest_member(&mut cell, 4);
     spare.set_clock(cell.now_ms, cell.now_ms, 1);
     cell.sensors.push(spare);
-    cell.run_for(2 * INTERVAL_MS);
+    let mut closing_indices = std::collections::BTreeSet::new();
+    for _ in 0..2 * INTERVAL_MS / 100 {
+        cell.run_for(100);
+        cell.sensors[SENSOR_COUNT].for_each_stored_reading(|reading| {
+            closing_indices.extend((!reading.has_values()).then_some(reading.index))
+        });
+    }
     cell.is_sampling = false;
     cell.run_for(12 * INTERVAL_MS);
     assert!(cell.sensors[SENSOR_COUNT].is_drained());
     let indices = list_sealed_indices(&cell, STATION_COUNT, id);
-    // The sensor skips the samples during its key proof, whose closing block is sealed too.
+    // The sensor skips the samples during its key proof.
     let next_index = cell.sensors[SENSOR_COUNT].next_index();
-    assert_eq!(next_index, 15);
-    assert_eq!(indices.last(), Some(&(next_index - 1)));
+    assert_eq!((next_index, closing_indices.len()), (15, 1));
+    // The proof's closing block precedes every key proof, so it needs `k + 1` slots that await none.
+    let is_expected = |index: &u32| key_epoch > 0 || !closing_indices.contains(index);
     assert_eq!(
-        indices.len(),
-        next_index as usize,
+        indices,
+        Vec::from_iter((0..next_index).filter(is_expected)),
         "acked readings of the spare are not sealed"
     );
 }
@@ -344,7 +351,6 @@ fn spare_sensor_with_a_key_epoch_is_certified_after_five_replacements() {
 }
 
 #[test]
-#[should_panic(expected = "acked readings of the spare are not sealed")]
 fn spare_sensor_without_a_key_epoch_is_certified_after_five_replacements() {
     assert_spare_sensor_is_certified(0);
 }

@@ -415,6 +415,10 @@ pub(super) fn describe_record(registry: &Registry, record: &Record) -> String {
             format!("for the replacement of {}", describe_station(lease.station))
         }
         RecordBody::RootList(list) => format!("cell {}, {} root(s)", list.cell, list.roots.len()),
+        RecordBody::ValueSecrets(secrets) => {
+            let key_epoch = secrets.earlier_secrets.len();
+            format!("cell {}, up to key epoch {key_epoch}", secrets.cell)
+        }
         RecordBody::Rekeys(rekeys) => {
             format!(
                 "cell {}, slot {}, for {} sensor(s)",

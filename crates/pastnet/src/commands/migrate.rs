@@ -16,8 +16,9 @@ use crate::record_id::format_short_id;
 /// Afterwards only a cell can date an amendment or a retirement, only a withdrawal ends a cell's
 /// declaration, and an exhibit can withhold the other sensors. The earlier dates and declarations
 /// stay in force and are printed. Each rating, shift and annotation becomes one record of its site,
-/// unless that would change a value. Earlier exhibits still verify. Upgrade every station first.
-/// Needs the root key.
+/// unless that would change a value. Each cell gets the secret with which new sensors encrypt their
+/// values. Earlier exhibits still verify. Upgrade every station first. Needs the root key and the
+/// authority key.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  pastnet migrate")]
 pub struct Arguments {

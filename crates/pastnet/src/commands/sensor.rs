@@ -34,6 +34,9 @@ pub struct Arguments {
     /// print the addresses of its relays. The sensor can never run on this machine again
     #[arg(long, value_name = "FILE", conflicts_with = "RunArguments")]
     export: Option<PathBuf>,
+    /// Export a state that sends its values unencrypted, as firmware up to release 0.5 needs
+    #[arg(long, requires = "export")]
+    plain_values: bool,
     #[command(flatten)]
     run: RunArguments,
 }
@@ -71,6 +74,15 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Err(error) => tracing::warn!("using the local registry, which may be outdated: {error:#}"),
     }
     let mut fleet = open_fleet()?;
+    if arguments.plain_values {
+        fleet.disable_encryption();
+    } else {
+        ensure!(
+            fleet.is_encrypting(),
+            "sensor {name:?} would send its values unencrypted, because it or its cell is from an \
+             earlier release. Run `pastnet migrate` before a sensor's first use, or pass --plain-values"
+        );
+    }
     if let Some(radio) = deployment.load_radio_settings()? {
         fleet.reconfigure(|_, config| *config = radio.configure_sensor(*config))?;
     }

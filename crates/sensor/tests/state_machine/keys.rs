@@ -355,3 +355,23 @@ fn spare_sensor_takes_no_reading_before_its_key_proof_despite_a_full_buffer_a_ja
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the samples of the jam are skipped")]
+fn spare_sensor_with_seven_new_keys_samples_in_a_jam_that_precedes_its_key_proof() {
+    let mut harness = Harness::new();
+    harness.restart(86_400_000);
+    let since_ms = harness.wall_ms;
+    for slot in 0..7 {
+        let message = replace_slot(&mut harness, slot, slot.into(), since_ms);
+        assert_eq!(harness.deliver_datagram(&message), ReplyOutcome::Rekeyed);
+    }
+    // The ack of the challenge is then in flight.
+    harness.run_for(10);
+    harness.loss = 1.0;
+    harness.run_for(3_600_000);
+    assert!(
+        harness.taken.len() > 300,
+        "the samples of the jam are skipped"
+    );
+}

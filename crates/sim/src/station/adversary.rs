@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
+use pastnet_deployment::create_sensor_config;
 use pastnet_evidence::read::Request;
 use pastnet_evidence::{Hash, Registry, Signature, Signer, get_key_period};
 use pastnet_notary::message::{CellMessage, PeerMessage};
 use pastnet_notary::{Input, Output};
-use pastnet_protocol::{CellId, LinkKey, SensorId, SlotSecret, StationId};
+use pastnet_protocol::{CellId, Frame, LinkKey, SensorId, SlotSecret, StationId};
 use pastnet_storage::FileSystem;
 use pastnet_storage::config_files::decode_key;
 use pastnet_storage::key_files::{SIGNER_FILE, get_slot_file_name};
@@ -216,9 +217,30 @@ impl Adversary {
 
     /// Returns the station's slot in the cell of `sensor`, and its link key for that sensor.
     pub fn derive_link_key(&self, registry: &Registry, sensor: SensorId) -> Option<(u8, LinkKey)> {
+        let (slot, secret) = self.read_slot_secret(registry, sensor)?;
+        Some((slot, secret.derive_link_key(sensor)))
+    }
+
+    /// Returns the plain form of the frame in `datagram`, or `None` if this station cannot read it.
+    pub fn decrypt_frame(&self, registry: &Registry, datagram: &[u8]) -> Option<Vec<u8>> {
+        let (frame, mut bytes) = (Frame::parse(datagram).ok()?, datagram.to_vec());
+        if frame.is_encrypted() {
+            let sensor = frame.sensor();
+            let (_, slot_secret) = self.read_slot_secret(registry, sensor)?;
+            let secrets = registry.unwrap_value_secrets(sensor.cell(), &slot_secret);
+            let key = secrets
+                .get(usize::from(frame.key_epoch()))?
+                .derive_key(sensor);
+            let layout = create_sensor_config(registry, sensor).ok()?.layout();
+            key.decrypt_frame(&mut bytes, &layout).ok()?;
+        }
+        Some(bytes)
+    }
+
+    fn read_slot_secret(&self, registry: &Registry, sensor: SensorId) -> Option<(u8, SlotSecret)> {
         let tenure = registry.get_tenure(sensor.cell(), self.station)?;
         let name = get_slot_file_name(sensor.cell(), tenure.slot, tenure.generation);
         let secret = SlotSecret(*decode_key(&self.keys.read_file(&name).ok()??)?);
-        Some((tenure.slot.0, secret.derive_link_key(sensor)))
+        Some((tenure.slot.0, secret))
     }
 }

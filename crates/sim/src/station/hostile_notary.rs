@@ -54,6 +54,9 @@ impl Adversary {
 
     /// Notes the readings of a frame for false testimony, and injects conflicting ones.
     pub(super) fn observe_frame(&mut self, registry: &Registry, datagram: &[u8]) {
+        let Some(datagram) = &self.decrypt_frame(registry, datagram) else {
+            return;
+        };
         if self.has_behaviour(Behaviour::InjectRuns) {
             self.inject_run(registry, datagram);
         }

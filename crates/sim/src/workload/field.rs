@@ -57,7 +57,13 @@ pub fn issue_sensors(
                 .unwrap_or(defaults.max_frame_bytes),
             ..defaults
         };
-        issuer.issue_configured_state(&topology.registry, config, plan.class.first_index, now_ms)
+        let (registry, class) = (&topology.registry, &plan.class);
+        let mut sensor =
+            issuer.issue_configured_state(registry, config, class.first_index, now_ms)?;
+        if class.emulates_release_0_2 || class.emulates_release_0_5 {
+            sensor.disable_encryption();
+        }
+        Ok(sensor)
     };
     topology
         .sensors

@@ -110,7 +110,11 @@ impl Ledger {
                     _ => (UNSUPPORTED_DELAY_FACTOR * tail_delay_ms) << (2 * count.min(8)),
                 };
                 if idle_ms >= delay_ms.min(MAX_REPAIR_INTERVAL_MS) {
-                    let range = series.create_range(window.first_index, window.last_index);
+                    let double = series.find_deferred_window(window, state.rules.slot);
+                    let last_index = double.unwrap_or(window.last_index);
+                    let range = series.create_range(window.first_index, last_index);
+                    // The last repair's blocks cause no check by themselves if the second half is sealed.
+                    window.is_changed = double.is_some() && count > 0;
                     let asks_all = count > 0 && progress != Progress::Unsupported;
                     ranges.push((range, asks_all));
                     if !is_held_by_peer {
@@ -178,6 +182,27 @@ impl Series {
             first_index,
             last_index,
         }
+    }
+
+    /// Returns the last index of the double window that `window` starts, if its witness is deferred. The
+    /// second half then has that witness, also once its own readings are certified.
+    fn find_deferred_window(&self, window: &OpenWindow, slot: SlotId) -> Option<u32> {
+        let (_, last_index) = self.layout.get_double_window(window.last_index)?;
+        let is_deferred = |row: &Row| self.read_witness(row, slot) == Some(0);
+        (self
+            .get_index_rows(window.last_index)
+            .iter()
+            .any(is_deferred))
+        .then_some(last_index)
+    }
+
+    /// Returns true if the block at `index` can complete a window that `slot` has not vouched for.
+    pub fn is_repairable(&self, index: u32, slot: SlotId) -> bool {
+        let first_half = index.checked_sub(self.layout.window_length.into());
+        self.is_awaited(index)
+            || (first_half.and_then(|index| self.find_open_window(index).ok()))
+                .and_then(|offset| self.find_deferred_window(&self.open_windows[offset], slot))
+                .is_some_and(|last_index| index <= last_index)
     }
 
     /// Returns the rows in `range` that came from an origin or are vouched for, certified or

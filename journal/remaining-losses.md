@@ -1,0 +1,50 @@
+# Why the remaining losses remain
+
+Each loss in `known-issues/` that concerns sensors should need old firmware, exceed the fault budget, or be the trade-off of the window length. The budget of a cell is `k` captured and `f - 1` unavailable slots.
+A slot whose present keys a sensor lacks gives it no share, so it is unavailable to that sensor.
+
+## Old firmware
+
+| Issue | Why no station can prevent it |
+|---|---|
+| `J15`, `old-firmware`, `feed8-1`, `stations2-4` | The sensor evicts, skips or withholds before any station can act. Each has its own entry |
+| `old-firmware-corrupt-frame` | Its receipt quotes only the link tag, which only the origin can check, and in an outage the relay cannot reach that. A receipt after two equal copies would halve the rate at which such a sensor frees its buffer, and so skip samples in every outage |
+| `first-reading-with-new-keys`, `old-spare-sensor` | [A thief sends the same blocks](bug-stations2-4-idle-sensor.md). Later firmware sends a key proof first |
+| `sample-during-rekeying` | The sensor leaves the tags out, so no witness exists |
+
+The last two rows could be narrowed by sending at most `f - 1` rekey messages ahead of a key proof. Successors would have to ack with inherited link keys meanwhile. That was not built.
+
+The test of `old-spare-sensor` ran the present firmware, and failed only because it demanded a seal of the key proof's closing block. That block has no value, and by design precedes every proof.
+
+## Beyond the fault budget
+
+**`jam-during-key-proof`.** The sensor has missed `f` or more replacements, so `f` slots were unavailable to it. Until `k + 1` members have answered its challenge, its time may come from retired keys, and
+[tags for `f` new slots would let that time verify](bug-sensors-16-retired-keys-set-the-clock.md). With `n - k` new keys, until the successors have its key proof, every reading that it could make is one that a thief
+could make later from the same messages. Either way the cell must refuse the reading in one of two runs that it cannot tell apart. The sensor cannot keep tagging with its old keys instead: it learns that more messages follow only after it has applied
+one, and both sets take 128 more bytes for each slot.
+
+**`recent-successors-lost`.** `n - k` members are lost for good, and with them the only record of when each sensor opened their messages. Take two runs. In one, the sensor opened the messages before the outage. In the other it was jammed
+since before the replacements, its readings were certified with inherited secrets, and its thief opens the messages and writes the outage anew. The `k` survivors may be captured, and say the same in both. The seals differ only in their receive times:
+a prompt one shows own keys at `k + 1` slots, of which one is honest, and so proves only the oldest message. A rule needs `k + 1` proved slots, so any that verifies the first run verifies the second.
+
+**`J10`, `L31`, `history-3`, `sensors-16`.** Their entries were checked again, and hold.
+
+| Issue | Takes | Budget |
+|---|---|---|
+| [`J10`](bug-known-J10-declared-seal-signers.md) | `k + 1` declared stations: a seal has `q` signers, and `q - k = f` is at least `k + 1` | `k` |
+| [`L31`](bug-known-L31-cut-off-members.md) | `q` members that are cut off and named as lost | `f - 1` |
+| [`history-3`](bug-history-3-receive-times-in-the-future.md) | `q` clocks with one false time. It loses no reading | A wrong clock disagrees with a quorum |
+| [`sensors-16`](bug-sensors-16-retired-keys-set-the-clock.md) | The keys of `q` slots | `k` |
+
+**`thief-reuses-indices`** also takes `f` missed replacements. [Its argument](bug-thief-reuses-indices-after-replacements.md) predates inherited secrets, and they do not change it. A successor could demand a witness of the old keys at
+the first index of the new ones. But the thief can replay an overheard one, so it must be dated at the rekeying, which no released firmware sends and no successor of a declared station can check.
+
+## The trade-off of the window length
+
+`destroyed-sensor` and [`unheard-large-blocks`](retained-runs.md#what-stays): the witnesses of a reading travel in up to `L - 1` later blocks. With `L = 1` no reading that reaches a station lacks them.
+
+## None of these
+
+**`upgrade-with-five-successors`** needs stations of release 0.4.0 and one member that is down, and is within the budget. The readings verify if that member returns. Seals prove the messages of only the `f` oldest members unconditionally.
+A conditional proof looks sufficient: if `r` older slots have testified, either one is honest, or at most `k - r` successors are captured, and then the seals prove the message of each successor that has `f + k - r - 1` later ones.
+That changes who may vouch, and an earlier rule of this kind was forged, so it needs a model check first. It was not built.
