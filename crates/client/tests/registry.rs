@@ -27,6 +27,25 @@ fn refresh_registry(cell: &mut MockCell) -> Result<Arc<Registry>, ClientError> {
 }
 
 #[test]
+fn new_record_among_many_is_found_by_comparison_in_a_cell_of_two_releases() {
+    let mut cell = MockCell::new(0);
+    let known = Vec::from_iter((0..100).map(|offset| cell.keys.declare_sensor(START_MS + offset)));
+    cell.initial_registry = Arc::new(cell.keys.registry.clone());
+    let registry = Arc::clone(&cell.initial_registry);
+    write_records(&mut cell, Arc::clone(&registry), known).unwrap();
+    let declaration = cell.keys.declare_sensor(START_MS - 1);
+    cell.set_behavior(5, Behavior::Down);
+    write_records(&mut cell, registry, vec![declaration.clone()]).unwrap();
+    cell.discard_responses();
+    // The quorum needs station 5, which refuses the comparison and lacks the record.
+    cell.set_behavior(5, Behavior::Honest);
+    cell.set_behavior(1, Behavior::Down);
+    cell.set_behavior(3, Behavior::Down);
+    let registry = refresh_registry(&mut cell).unwrap();
+    assert!(registry.get_record(&declaration.id()).is_some());
+}
+
+#[test]
 fn acknowledged_records_are_found_despite_two_faulty_stations() {
     let mut template = MockCell::new(0);
     let declaration = template.keys.declare_sensor(START_MS);

@@ -44,7 +44,7 @@ pub use pastnet_storage::config_files::{Seed, generate_seed, read_key_file, writ
 pub use pastnet_storage::{ListenAddresses, LoraSettings, StationDirectory};
 pub use planner::{
     CaptureRisk, FireReport, Layout, MAX_CELLS_PER_RELAY, MIN_NOTARY_RELIABILITY, PlanReport,
-    RadioPlan, RadioSettings, SMALL_FIRE_KM, Swap,
+    RadioPlan, RadioSettings, SMALL_FIRE_KM, Swap, estimate_daily_disk_bytes,
 };
 pub use provision::{Provisioned, create_placement_rng, provision};
 pub use queued_rows::{QUEUED_ROWS_FILE, QueuedRow};

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_client::get_station_name;
+use pastnet_deployment::estimate_daily_disk_bytes;
 use pastnet_evidence::read::{LoraProblem, PeerStatus, SLOW_ROUND_TRIP_MS, SlotStatus, Status};
 use pastnet_evidence::{Member, Registry, Station};
 use pastnet_protocol::{CellId, SensorId, StationId};
@@ -11,9 +12,7 @@ use crate::{
     Cause, CellHealth, DeploymentState, Health, SilentSensor, StationHealth, StationState,
 };
 
-const DAY_MS: f64 = 86_400_000.0;
-/// An upper estimate of the sealed size of one value, evidence included.
-const SEALED_BYTES_PER_VALUE: f64 = 2.0;
+const DAY_MS: u64 = 86_400_000;
 /// A seal waits this long, plus two testimony intervals, for the missing testimony of a reading.
 const WITNESS_DELAY_MS: u64 = 60_000;
 const MIN_DISK_DAYS: u64 = 30;
@@ -85,6 +84,13 @@ struct SlotFindings {
     bytes_per_day: f64,
 }
 
+/// Returns the UTC date `day_count` days after `time_ms`, unless that is beyond the year 9999.
+fn format_later_date(time_ms: u64, day_count: u64) -> Option<String> {
+    let later_ms = day_count.checked_mul(DAY_MS)?.checked_add(time_ms)?;
+    let time = jiff::Timestamp::from_millisecond(later_ms.try_into().ok()?).ok()?;
+    Some(time.strftime("%F").to_string())
+}
+
 struct Assessor<'a> {
     registry: &'a Registry,
     observations: &'a BTreeMap<StationId, Result<Observation, String>>,
@@ -113,7 +119,8 @@ impl<'a> Assessor<'a> {
             .copied()
             .filter(|slot| is_serving(slot))
             .collect();
-        let bytes_per_day = self.assess_sensors(cell, &serving);
+        self.assess_sensors(cell, &serving);
+        let bytes_per_day = estimate_daily_disk_bytes(self.registry, cell);
         self.assess_anomalies(cell, members, &reported);
         for member in members {
             self.assess_member(cell, member.station, &reported)
@@ -206,17 +213,13 @@ impl<'a> Assessor<'a> {
         }
     }
 
-    /// Lists the cell's silent sensors, and returns the expected daily growth of its segments.
-    fn assess_sensors(&mut self, cell: CellId, serving: &[&SlotStatus]) -> f64 {
-        let mut bytes_per_day = 0.0;
+    /// Lists the cell's silent sensors.
+    fn assess_sensors(&mut self, cell: CellId, serving: &[&SlotStatus]) {
         for (id, sensor) in self.registry.list_cell_sensors(cell) {
             if self.registry.is_sensor_retired(id) {
                 continue;
             }
             self.health.sensor_count += 1;
-            let values_per_day =
-                sensor.variables.len() as f64 * DAY_MS / sensor.sample_period_ms as f64;
-            bytes_per_day += values_per_day * SEALED_BYTES_PER_VALUE;
             let get_time_s =
                 |slot: &&SlotStatus| slot.last_reading_s.get(id.number() as usize).copied();
             let Some(last_reading_s) = find_median(serving.iter().map(get_time_s)) else {
@@ -241,7 +244,6 @@ impl<'a> Assessor<'a> {
                 self.health.awaited_sensors.push(id);
             }
         }
-        bytes_per_day
     }
 
     fn assess_member(
@@ -353,6 +355,9 @@ impl<'a> Assessor<'a> {
         let observation = observation.and_then(|result| result.as_ref().ok());
         let available_bytes =
             observation.and_then(|observation| observation.status.disk_available_bytes);
+        let is_disk_full = observation.is_some_and(|observation| observation.status.is_disk_full);
+        let disk_days_left = (available_bytes.filter(|_| bytes_per_day > 0.0))
+            .map(|bytes| (bytes as f64 / bytes_per_day) as u64 * u64::from(!is_disk_full));
         let health = StationHealth {
             station: station.id,
             id: station.name.clone(),
@@ -373,9 +378,9 @@ impl<'a> Assessor<'a> {
             }),
             error,
             clock_offset_ms: observation.map(compute_clock_offset_ms),
-            disk_days_left: available_bytes
-                .filter(|_| bytes_per_day > 0.0)
-                .map(|bytes| (bytes as f64 / bytes_per_day) as u64),
+            disk_days_left,
+            disk_full_on: disk_days_left
+                .and_then(|days| format_later_date(self.health.as_of_ms, days)),
             spooled_frames: observation.map(|observation| observation.status.relay.spooled_frames),
             spool_hours: observation
                 .and_then(|observation| Some(observation.status.relay.spool_hours? as u64)),
@@ -399,11 +404,10 @@ impl<'a> Assessor<'a> {
                     .clock_offset_ms
                     .is_some_and(|offset_ms| offset_ms.unsigned_abs() > tolerance_ms / 2),
             ),
+            (Cause::DiskFull, is_disk_full),
             (
                 Cause::DiskLow,
-                health
-                    .disk_days_left
-                    .is_some_and(|days| days < MIN_DISK_DAYS),
+                !is_disk_full && disk_days_left.is_some_and(|days| days < MIN_DISK_DAYS),
             ),
             (
                 Cause::RelaySpooling,

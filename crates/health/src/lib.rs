@@ -122,6 +122,8 @@ pub struct StationHealth {
     pub clock_offset_ms: Option<i64>,
     /// Free disk space divided by the expected growth of the station's sealed segments.
     pub disk_days_left: Option<u64>,
+    /// The UTC date on which those days end, and the station stops acking.
+    pub disk_full_on: Option<String>,
     pub spooled_frames: Option<u64>,
     /// The further hours of an outage for which the station's spool would take all frames that it hears.
     pub spool_hours: Option<u64>,
@@ -163,6 +165,7 @@ pub enum Cause {
     TimeUnconfirmed,
     SensorDeclaredByCell,
     CellAtRisk,
+    DiskFull,
     StationUnknown,
     StationDeclared,
     StationMisbehaving,
@@ -213,6 +216,7 @@ impl Cause {
             Self::StationCatchingUp => "Stations that are catching up",
             Self::OldSealsMissing => "Stations that still copy their old seals",
             Self::ClockOffset => "Stations with a wrong clock",
+            Self::DiskFull => "Stations that ack nothing, because their disks are full",
             Self::DiskLow => "Stations with under 30 days of disk left",
             Self::SealOverdue => "Cells without a seal for three intervals",
             Self::RelaySpooling => "Relays with undelivered frames",

@@ -122,8 +122,9 @@ fn station_problems_are_grouped_by_cause() {
         match station {
             0 => status.wall_ms += 5_100,
             1 => status.wall_ms = u64::MAX,
-            // Two sensors at 10 s grow by 34,560 bytes a day.
-            2 => status.disk_available_bytes = Some(345_600),
+            // Two sensors at 10 s grow by 224,064 bytes a day, most of which are the 24 seals.
+            2 => status.disk_available_bytes = Some(2_240_640),
+            5 => (status.is_disk_full, status.disk_available_bytes) = (true, Some(1 << 20)),
             3 => status.slots.clear(),
             4 => {
                 status.relay.lora.problem = Some(pastnet_evidence::read::LoraProblem::CannotAnswer)
@@ -141,12 +142,15 @@ fn station_problems_are_grouped_by_cause() {
     let expected = BTreeMap::from([
         (Cause::StationCatchingUp, list_names(&["station-3"])),
         (Cause::ClockOffset, list_names(&["station-0", "station-1"])),
+        (Cause::DiskFull, list_names(&["station-5"])),
         (Cause::DiskLow, list_names(&["station-2"])),
         (Cause::RadioCannotAnswer, list_names(&["station-4"])),
     ]);
     assert_eq!(health.problems, expected);
     assert_eq!(health.stations[0].clock_offset_ms, Some(5_000));
     assert_eq!(health.stations[2].disk_days_left, Some(10));
+    let dates = [2, 5].map(|index| health.stations[index].disk_full_on.as_deref());
+    assert_eq!(dates, [Some("2027-01-25"), Some("2027-01-15")]);
 }
 
 #[test]

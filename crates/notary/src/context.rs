@@ -8,6 +8,7 @@ use pastnet_evidence::{Parameters, Registry, Signer, SlotId, SlotSet, get_period
 use pastnet_protocol::{CellId, MAX_SLOTS, Quorum, SensorId, StationId};
 
 use crate::clock::LinkDelays;
+use crate::disk_space::DiskState;
 use crate::ledger::Arrival;
 use crate::message::{CellMessage, PeerMessage};
 use crate::store::Store;
@@ -90,6 +91,7 @@ pub struct Context<'a> {
     /// True if the wall clock is plausible and a quorum agrees with it.
     pub is_clock_confirmed: bool,
     pub is_caught_up: bool,
+    pub disk_state: DiskState,
     /// This slot and those whose heartbeats arrive.
     pub live_slots: SlotSet,
     pub delays: LinkDelays,
@@ -116,6 +118,11 @@ impl<'a> Context<'a> {
         (self.registry)
             .get_tenure(cell, self.membership.get_own_station())
             .is_some_and(|tenure| tenure.generation > 0)
+    }
+
+    /// Returns true if the notary must store nothing of its cell but records.
+    pub fn is_disk_exhausted(&self) -> bool {
+        self.disk_state == DiskState::Exhausted
     }
 
     /// Returns true if the notary may vouch.

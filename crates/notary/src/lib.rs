@@ -10,6 +10,7 @@ mod backlog;
 mod clock;
 mod context;
 mod diagnosis;
+mod disk_space;
 mod endorsement;
 pub mod frame_list;
 mod gossip;
@@ -41,6 +42,7 @@ mod time_mark;
 mod tuning;
 
 pub use clock::MAX_CLOCK_OFFSET_MS;
+pub use disk_space::{DATA_RESERVE_BYTES, EXHAUSTED_DISK_BYTES, MIN_FREE_DISK_BYTES};
 pub use logic::{FORWARDER_IP, FatalError, Input, Now, Output, StationLogic};
 pub use node::{Node, NodeConfig};
 pub use pastnet_evidence::read::{PeerStatus, RelayStatus, SlotStatus, Status};

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pastnet_evidence::read::{Refusal, Request, Response, Selection, StatementQuery, SummaryPoll};
+use pastnet_evidence::read::{
+    BucketDigest, Refusal, Request, Response, Selection, StatementQuery, SummaryPoll,
+};
 use pastnet_evidence::{
     Record, RecordBody, Registry, RootFingerprint, Scope, SlotId, TimeConfirmation,
     list_station_cells,
@@ -13,6 +15,7 @@ use pastnet_storage::FileSystem;
 
 use crate::backlog::BlockState;
 use crate::context::Context;
+use crate::disk_space::{DiskSpace, DiskState, FULL_DISK_REASON};
 use crate::gossip::Gossip;
 use crate::keys::{KeyStore, MAX_CONFIRMATION_OFFSET_MS};
 use crate::message::{CellMessage, PeerMessage, RegistryMessage};
@@ -63,6 +66,8 @@ impl Node {
         data: Arc<dyn FileSystem>,
         now: Now,
     ) -> Result<Self> {
+        let disk = DiskSpace::open(keys, data);
+        let (keys, data) = disk.get_directories();
         let keys = KeyStore::open(keys, now)?;
         let station = Station {
             min_round_trip_ms: 0,
@@ -70,6 +75,7 @@ impl Node {
             config,
             registry_store: RegistryStore::open(&config, &keys, data.clone())?,
             data,
+            disk,
             keys,
         };
         let mut node = Self {
@@ -85,8 +91,17 @@ impl Node {
             maintenance_ms: now.monotonic_ms,
             maintenance_count: 0,
         };
+        node.measure_disks();
         node.update_notaries()?;
         Ok(node)
+    }
+
+    /// A notary that has missed messages for lack of space catches up as after a restart.
+    fn measure_disks(&mut self) {
+        if self.station.disk.measure_disks() {
+            self.notaries.values().for_each(Notary::request_reopen);
+        }
+        self.station.registry_store.space_limit = self.station.disk.get_space_limit();
     }
 
     /// Opens, adapts, reopens and closes notaries to match the registry.
@@ -241,14 +256,9 @@ impl Node {
         let (store, now) = (&mut self.station.registry_store, self.station.now);
         let cell = match request {
             Request::GetRecords { ids } => return Ok(Response::Records(store.get_records(&ids))),
-            Request::ListRecords { scope } => {
-                let ids = store.registry().list_record_ids(scope);
-                return Ok(
-                    match self.notaries.values().any(|notary| notary.is_stale()) {
-                        true => Response::IncompleteRecordIds(ids),
-                        false => Response::RecordIds(ids),
-                    },
-                );
+            Request::ListRecords { scope } => return Ok(self.list_records(scope, &[])),
+            Request::CompareRecords { scope, digests } => {
+                return Ok(self.list_records(scope, &digests));
             }
             Request::PutRecords { records } => {
                 let rejection = store.store_client_records(&records)?;
@@ -261,6 +271,14 @@ impl Node {
                     return Ok(Response::Refused(Refusal::Leased));
                 }
                 return Ok(rejection.map_or(Response::Stored, refuse_request));
+            }
+            Request::PutSegment { .. } if self.station.disk.get_state() == DiskState::Exhausted => {
+                return Ok(refuse_request(FULL_DISK_REASON));
+            }
+            Request::WriteBack { ref excerpts, .. }
+                if !store.space_limit.admit_excerpts(excerpts) =>
+            {
+                return Ok(refuse_request(FULL_DISK_REASON));
             }
             Request::ConfirmTime(confirmation) => return self.confirm_time(&confirmation),
             Request::Summary { .. }
@@ -304,6 +322,17 @@ impl Node {
         Ok(response.unwrap_or(Response::Refused(Refusal::NotMember)))
     }
 
+    /// Returns the ids of `scope`, apart from those that match the reader's `digests`.
+    fn list_records(&self, scope: Scope, digests: &[BucketDigest]) -> Response {
+        let ids = self.station.registry().list_record_ids(scope);
+        if self.notaries.values().any(|notary| notary.is_stale()) {
+            return Response::IncompleteRecordIds(ids);
+        } else if digests.is_empty() {
+            return Response::RecordIds(ids);
+        }
+        Response::compare_records(ids, digests)
+    }
+
     fn confirm_time(&mut self, confirmation: &TimeConfirmation) -> Result<Response> {
         let (now, time_ms) = (self.station.now, confirmation.time_ms);
         if !confirmation.is_authorized(self.station.registry(), self.station.config.station) {
@@ -342,6 +371,7 @@ impl Node {
         let delay_ms = tuning.compute_task_delay_ms(cell, now.wall_ms, MAINTENANCE_INTERVAL_MS);
         self.maintenance_ms = now.monotonic_ms + delay_ms;
         self.station.keys.run_maintenance(now)?;
+        self.measure_disks();
         let io = &self.station.create_relay_io(&mut self.outbox);
         self.relay.run_maintenance(io)?;
         let delays = (self.notaries.values()).map(|notary| notary.clock.quorum_delays());
@@ -412,7 +442,8 @@ impl StationLogic for Node {
     }
 
     fn get_next_timeout(&self) -> u64 {
-        let timeouts_ms = self.notaries.values().map(Notary::get_next_timeout);
+        let disk_state = self.station.disk.get_state();
+        let timeouts_ms = (self.notaries.values()).map(|it| it.get_next_timeout(disk_state));
         (timeouts_ms.fold(self.maintenance_ms, u64::min)).min(self.relay.get_next_timeout())
     }
 
@@ -441,6 +472,7 @@ impl StationLogic for Node {
             key_period: self.station.keys.signer.period(),
             awaits_time_confirmation: !self.notaries.is_empty()
                 && !self.station.keys.is_clock_plausible(now),
+            is_disk_full: self.station.disk.get_state() != DiskState::Available,
             disk_available_bytes: self.station.data.get_available_bytes(),
             relay: self.relay.get_status(now),
             slots: (self.notaries.values())

@@ -11,6 +11,7 @@ use pastnet_protocol::CellId;
 use pastnet_storage::key_files::REGISTRY_FILE;
 use pastnet_storage::{FileSystem, Log};
 
+use crate::disk_space::{FULL_DISK_REASON, SpaceLimit};
 use crate::keys::{KeyStore, create_key_file_error};
 use crate::marks::{MarkStore, skip_lost_sequences};
 use crate::membership_file::MembershipFile;
@@ -27,6 +28,7 @@ pub(crate) struct RegistryStore {
     digests: BTreeMap<Scope, u64>,
     /// The cells whose slots have lifted their [fence](crate::replacement::Fence).
     pub unfenced_cells: Vec<CellId>,
+    pub space_limit: SpaceLimit,
 }
 
 impl RegistryStore {
@@ -64,6 +66,7 @@ impl RegistryStore {
         Ok(Self {
             membership_file,
             unfenced_cells: Vec::new(),
+            space_limit: SpaceLimit::NONE,
             digests: compute_digests(&registry),
             registry,
             log,
@@ -84,7 +87,14 @@ impl RegistryStore {
     /// Makes the valid ones of `records` durable, and returns the reason if any was rejected.
     pub fn store_records(&mut self, mut records: Vec<Record>) -> Result<Option<String>> {
         records.retain(|record| !self.is_fenced(record));
+        // Only stored records use up the limit, so that invalid ones cannot displace a later declaration.
+        let (mut limit, offered_count) = (self.space_limit, records.len());
+        records.retain(|it| self.registry.get_record(&it.id()).is_some() || limit.admit_record(it));
+        let lacks_space = records.len() < offered_count;
         let (new_records, error) = self.registry.insert_valid(records);
+        for record in &new_records {
+            self.space_limit.admit_record(record);
+        }
         if !new_records.is_empty() {
             self.log.append(&encode_records(&new_records));
             self.log.commit()?;
@@ -94,7 +104,8 @@ impl RegistryStore {
                 self.membership_file.save_records(&self.registry)?;
             }
         }
-        Ok(error.map(|error| error.to_string()))
+        let space_error = lacks_space.then(|| FULL_DISK_REASON.to_owned());
+        Ok(space_error.or(error.map(|error| error.to_string())))
     }
 
     /// Like [`Self::store_records`], but also rejects the records that would have no effect or exceed a quota.

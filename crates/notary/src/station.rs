@@ -8,6 +8,7 @@ use pastnet_evidence::Registry;
 use pastnet_protocol::StationId;
 use pastnet_storage::FileSystem;
 
+use crate::disk_space::DiskSpace;
 use crate::keys::KeyStore;
 use crate::message::PeerMessage;
 use crate::registry_store::RegistryStore;
@@ -22,6 +23,7 @@ pub(crate) struct Station {
     pub min_round_trip_ms: u64,
     pub config: NodeConfig,
     pub data: Arc<dyn FileSystem>,
+    pub disk: DiskSpace,
     pub keys: KeyStore,
     pub registry_store: RegistryStore,
 }

@@ -9,6 +9,7 @@ use pastnet_storage::MemoryFileSystem;
 
 use crate::clock::LinkDelays;
 use crate::context::{Context, Membership};
+use crate::disk_space::{DiskSpace, DiskState};
 use crate::keys::KeyStore;
 use crate::registry_store::RegistryStore;
 use crate::station::Station;
@@ -56,6 +57,7 @@ impl Environment {
             now: get_now(0),
             config,
             registry_store: RegistryStore::open(&config, &keys, data.clone()).unwrap(),
+            disk: DiskSpace::open(disk, data.clone()),
             data,
             keys,
         };
@@ -82,6 +84,7 @@ impl Environment {
             is_clock_plausible: true,
             is_clock_confirmed: true,
             is_caught_up: true,
+            disk_state: DiskState::Available,
             live_slots: SlotSet::from_count(7),
             delays: LinkDelays::default(),
         }

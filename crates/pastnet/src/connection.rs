@@ -23,7 +23,13 @@ pub struct Connection {
 impl Connection {
     /// Opens the deployment in `directory`. Stations are dialled on demand.
     pub fn open(directory: &Path) -> Result<Self> {
-        let deployment = Deployment::open(directory)?;
+        Self::open_selection(directory, &[], &[])
+    }
+
+    /// Like [`Self::open`], for a command that concerns only the `sensors` and `sites` with these names,
+    /// unless there are none. It loads only their cells' records.
+    pub fn open_selection(directory: &Path, sensors: &[String], sites: &[String]) -> Result<Self> {
+        let deployment = Deployment::open(directory)?.with_reader_selection(sensors, sites);
         let client = Client::open(&deployment)?;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(WORKER_THREAD_COUNT)

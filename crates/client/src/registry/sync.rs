@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pastnet_evidence::read::{Refusal, Request, Response};
+use pastnet_evidence::read::{BucketDigest, RecordBuckets, Refusal, Request, Response};
 use pastnet_evidence::{Hash, Record, Registry, Scope};
 use pastnet_protocol::{CellId, StationId};
 
@@ -14,8 +14,15 @@ use crate::{ClientError, Operation, OutgoingRequest, ReaderOptions};
 /// One station's list of one scope.
 type ListKey = (StationId, Scope);
 
+/// The reader's own ids of one scope, which a station need not send.
+struct OwnIds {
+    buckets: RecordBuckets,
+    digests: Vec<BucketDigest>,
+}
+
 enum ListState {
-    Requested,
+    /// With the ids that the request has compared, if any.
+    Requested(Option<Arc<OwnIds>>),
     /// With the listed ids, or `None` for a list that does not count.
     Fetching(RecordFetch, Option<Vec<Hash>>),
     Failed {
@@ -164,17 +171,41 @@ impl RegistrySync {
         stations.len() > self.get_spare_count()
             && keys.any(|key| {
                 let state = self.lists.get(&key);
-                matches!(state, Some(ListState::Requested | ListState::Fetching(..)))
+                matches!(
+                    state,
+                    Some(ListState::Requested(_) | ListState::Fetching(..))
+                )
             })
     }
 
     fn handle_outcome(&mut self, now_ms: u64, key: ListKey, outcome: Outcome) {
         let state = self.lists.remove(&key);
+        // A station of release 0.5 knows no comparison.
+        if let (Some(ListState::Requested(Some(_))), Err(Failure::Refused(Refusal::Invalid(_)))) =
+            (&state, &outcome)
+        {
+            (self.requests).send(key.0, &Request::ListRecords { scope: key.1 }, key);
+            self.lists.insert(key, ListState::Requested(None));
+            return;
+        }
         let fetch = outcome.and_then(|response| match (state, response) {
-            (Some(ListState::Requested), Response::RecordIds(ids)) => {
+            (
+                Some(ListState::Requested(Some(own))),
+                Response::RecordComparison {
+                    shared_buckets,
+                    other_ids,
+                },
+            ) => {
+                let fetch = RecordFetch::new(&self.view.0, &other_ids);
+                Ok((
+                    fetch,
+                    Some([own.buckets.list_ids(&shared_buckets), other_ids].concat()),
+                ))
+            }
+            (Some(ListState::Requested(_)), Response::RecordIds(ids)) => {
                 Ok((RecordFetch::new(&self.view.0, &ids), Some(ids)))
             }
-            (Some(ListState::Requested), Response::IncompleteRecordIds(ids)) => {
+            (Some(ListState::Requested(_)), Response::IncompleteRecordIds(ids)) => {
                 Ok((RecordFetch::new(&self.view.0, &ids), None))
             }
             (Some(ListState::Fetching(mut fetch, ids)), Response::Records(records)) => fetch
@@ -224,11 +255,21 @@ impl RegistrySync {
                 }
             }
         }
+        let mut scope_ids = BTreeMap::new();
         for (&key, state) in &mut self.lists {
             if matches!(state, ListState::Failed { retry_at_ms } if *retry_at_ms <= now_ms) {
-                self.requests
-                    .send(key.0, &Request::ListRecords { scope: key.1 }, key);
-                *state = ListState::Requested;
+                let scope = key.1;
+                let own: &Option<Arc<OwnIds>> = scope_ids.entry(scope).or_insert_with(|| {
+                    let buckets = RecordBuckets::new(self.view.0.list_record_ids(scope), None);
+                    let digests = buckets.list_digests();
+                    (!digests.is_empty()).then(|| Arc::new(OwnIds { buckets, digests }))
+                });
+                let request = match own.as_ref().map(|own| own.digests.clone()) {
+                    Some(digests) => Request::CompareRecords { scope, digests },
+                    None => Request::ListRecords { scope },
+                };
+                self.requests.send(key.0, &request, key);
+                *state = ListState::Requested(own.clone());
             }
         }
     }

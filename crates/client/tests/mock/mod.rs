@@ -351,6 +351,10 @@ impl MockCell {
                 Response::Stored
             }
             (Behavior::Omit, Request::ListRecords { .. }) => Response::RecordIds(Vec::new()),
+            (_, Request::CompareRecords { scope, digests }) if station.is_multiple_of(2) => {
+                let ids = self.stations[station].registry.list_record_ids(scope);
+                Response::compare_records(ids, &digests)
+            }
             (Behavior::PhantomRecord, Request::ListRecords { .. }) => {
                 Response::RecordIds(vec![[9; 32]])
             }
@@ -656,6 +660,10 @@ impl MockStation {
             ),
             Request::ListRecords { scope } => {
                 Response::RecordIds(self.registry.list_record_ids(scope))
+            }
+            // The stations with odd numbers answer as release 0.5 does.
+            Request::CompareRecords { .. } => {
+                Response::Refused(Refusal::Invalid("unknown".to_owned()))
             }
             Request::PutRecords { records } => match self.registry.insert_all(records) {
                 Ok(_) => Response::Stored,

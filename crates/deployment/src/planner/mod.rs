@@ -3,6 +3,7 @@
 mod availability;
 mod capture;
 mod cells;
+mod disk;
 mod fire;
 mod layout;
 mod load;
@@ -19,6 +20,7 @@ use rayon::prelude::*;
 use smallvec::SmallVec;
 
 pub use cells::{Candidate, MIN_NOTARY_RELIABILITY, choose_cell_count, form_cells};
+pub use disk::estimate_daily_disk_bytes;
 pub use fire::SMALL_FIRE_KM;
 pub use layout::{FireReport, Layout, Swap};
 use load::LoadTable;

@@ -10,10 +10,13 @@ use pastnet_table::abbreviate;
 use super::availability::compute_no_quorum_probability;
 use super::capture::compute_capture_probability;
 use super::cells::{Candidate, DEFAULT_RELIABILITY, MIN_NOTARY_RELIABILITY};
-use super::{FireReport, Layout, MAX_CELLS_PER_RELAY, Topology};
+use super::{FireReport, Layout, MAX_CELLS_PER_RELAY, Topology, estimate_daily_disk_bytes};
 use crate::coverage::Coverage;
 use crate::time::format_duration;
 
+const DECADE_DAYS: f64 = 3653.0;
+/// What a member needs besides its seals: its log, its registry, and room for its spool.
+const BASE_DISK_BYTES: f64 = 2e9;
 const CAPTURED_PERCENTAGES: [usize; 5] = [1, 2, 5, 10, 20];
 
 /// The risk when `captured_count` stations are captured uniformly at random.
@@ -36,6 +39,8 @@ pub struct PlanReport {
     pub sample_period_counts: BTreeMap<u64, usize>,
     /// Expected readings per second, by cell.
     pub cell_loads: Vec<f64>,
+    /// By cell, an upper estimate of the bytes of ten years of seals, which each member stores.
+    pub decade_disk_bytes: Vec<f64>,
     pub max_cells_per_relay: usize,
     /// The number of cells that have two or more members in one region.
     pub shared_region_cell_count: usize,
@@ -106,6 +111,9 @@ impl PlanReport {
             station_count,
             sensor_count: topology.sensor_count,
             cell_loads: topology.loads.get_cell_loads().to_vec(),
+            decade_disk_bytes: (topology.cells.iter())
+                .map(|cell| DECADE_DAYS * estimate_daily_disk_bytes(registry, *cell))
+                .collect(),
             max_cells_per_relay: topology.loads.get_max_cells_per_relay(),
             shared_region_cell_count: topology
                 .cells
@@ -167,6 +175,13 @@ impl fmt::Display for PlanReport {
         writeln!(
             formatter,
             "readings/s        {total_load:.1} ({min_load:.1} to {max_load:.1} per cell)"
+        )?;
+        let max_disk_bytes = self.decade_disk_bytes.iter().copied().fold(0.0, f64::max);
+        writeln!(
+            formatter,
+            "disk for 10 years {:.0} GB on each member, and {:.0} GB on a station that only relays",
+            ((max_disk_bytes + BASE_DISK_BYTES) / 1e9).ceil(),
+            BASE_DISK_BYTES / 1e9
         )?;
         writeln!(
             formatter,

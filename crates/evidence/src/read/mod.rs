@@ -259,6 +259,12 @@ pub enum Request {
         cell: CellId,
         queries: Vec<SignatureQuery>,
     },
+    /// Like [`Self::ListRecords`], for a reader whose ids of `scope` have these [`RecordBuckets::list_digests`].
+    /// Release 0.5 refuses it.
+    CompareRecords {
+        scope: Scope,
+        digests: Vec<BucketDigest>,
+    },
 }
 
 impl Request {
@@ -347,6 +353,24 @@ pub enum Response {
         table: Vec<u8>,
         numbers: Vec<Vec<u32>>,
     },
+    /// The station's record ids are the reader's in `shared_buckets`, and `other_ids`.
+    RecordComparison {
+        shared_buckets: Vec<u8>,
+        other_ids: Vec<Hash>,
+    },
+}
+
+impl Response {
+    /// Returns the answer of a station with `ids` to a [`Request::CompareRecords`] with at least one digest.
+    pub fn compare_records(ids: Vec<Hash>, digests: &[BucketDigest]) -> Self {
+        let buckets = RecordBuckets::new(ids, Some(digests.len()));
+        let shared_buckets = buckets.find_shared_buckets(digests);
+        let others = (0..=u8::MAX).filter(|index| !shared_buckets.contains(index));
+        Self::RecordComparison {
+            other_ids: buckets.list_ids(&Vec::from_iter(others)),
+            shared_buckets,
+        }
+    }
 }
 
 /// Why a station does not serve a request.

@@ -18,7 +18,9 @@ pub struct Status {
     /// True while the station acks and signs nothing, because its clock is over 7 days after its last
     /// key period or before it, and neither an operator nor `k + 1` peers have confirmed that.
     pub awaits_time_confirmation: bool,
-    /// The free space for the data directory, if it is known.
+    /// True while the station acks nothing for lack of space.
+    pub is_disk_full: bool,
+    /// The space that the data directory can take until then, if it is known.
     pub disk_available_bytes: Option<u64>,
     pub relay: RelayStatus,
     pub slots: Vec<SlotStatus>,

@@ -14,6 +14,7 @@ use crate::backlog::{BlockState, expand_backlog, is_backlog};
 use crate::clock::{ClockAgreement, MAX_CLOCK_OFFSET_MS};
 use crate::context::{Actions, Context, Membership, SlotIo};
 use crate::diagnosis::Diagnosis;
+use crate::disk_space::DiskState;
 use crate::frame_list::Receiver;
 use crate::message::{CellMessage, Heartbeat, PeerMessage, SealMessage};
 use crate::packed::iterate_items;
@@ -193,6 +194,10 @@ impl Notary {
         !self.needs_reopen() && self.view == RegistryView::new(registry, cell)
     }
 
+    pub fn request_reopen(&self) {
+        self.store.request_reopen();
+    }
+
     pub fn needs_reopen(&self) -> bool {
         self.store.needs_reopen()
     }
@@ -249,6 +254,8 @@ impl Notary {
                 let (origins, io) = &mut self.split_origins(context, peer);
                 origins[1].handle_spooled(io, token, &frames);
             }
+            PeerMessage::CoverageQueries { .. } | PeerMessage::Stretches { .. }
+                if context.disk_state != DiskState::Available => {}
             PeerMessage::CoverageQueries { token, queries, .. } => {
                 let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
                 self.stretches.handle_queries(io, (peer, token), queries);
@@ -273,6 +280,9 @@ impl Notary {
     }
 
     fn route_message(&mut self, context: &Context<'_>, message: CellMessage<'_>) -> Result<()> {
+        if !context.disk_state.admits_message(&message) {
+            return Ok(());
+        }
         let slot = context.sender;
         let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
         match message {
@@ -337,13 +347,16 @@ impl Notary {
         Ok(())
     }
 
-    pub fn get_next_timeout(&self) -> u64 {
+    pub fn get_next_timeout(&self, disk_state: DiskState) -> u64 {
+        let storing_ms = match disk_state {
+            DiskState::Exhausted => u64::MAX,
+            _ => (self.testifier.get_next_timeout()).min(self.sync.get_next_timeout()),
+        };
         (self.commit_ms.min(self.heartbeat_ms))
             .min(self.origins[0].get_next_timeout())
             .min(self.origins[1].get_next_timeout())
             .min(self.saver.get_next_timeout())
-            .min(self.testifier.get_next_timeout())
-            .min(self.sync.get_next_timeout())
+            .min(storing_ms)
     }
 
     pub fn handle_timeout(&mut self, context: &Context<'_>) -> Result<()> {
@@ -355,8 +368,10 @@ impl Notary {
             io.store.commit()?;
             self.last_commit_ms = now_ms;
         } else if now_ms >= self.testifier.get_next_timeout().min(self.heartbeat_ms) {
-            missing_testimony = self.testifier.retry_deferred(io)?;
-            self.testifier.handle_timeout(io)?;
+            if !context.is_disk_exhausted() {
+                missing_testimony = self.testifier.retry_deferred(io)?;
+                self.testifier.handle_timeout(io)?;
+            }
             if now_ms >= self.heartbeat_ms {
                 self.heartbeat_ms =
                     context.get_next_task_ms(context.parameters().testimony_interval_ms);
@@ -385,10 +400,12 @@ impl Notary {
         self.saver.run_maintenance();
         self.stretches.run_maintenance();
         let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
-        self.sync
-            .run_maintenance(io, self.testifier.has_backlog(context))?;
-        self.testifier.schedule_vouching(context.now.monotonic_ms);
-        self.sealer.run_maintenance(io)?;
+        if !context.is_disk_exhausted() {
+            self.sync
+                .run_maintenance(io, self.testifier.has_backlog(context))?;
+            self.testifier.schedule_vouching(context.now.monotonic_ms);
+            self.sealer.run_maintenance(io)?;
+        }
         self.inherited_secrets.run_maintenance(io)?;
         let mut records = Vec::from_iter(self.attester.run_maintenance(io));
         if context.get_signer().is_some() {
@@ -413,6 +430,7 @@ impl Notary {
             is_clock_plausible,
             is_clock_confirmed: is_clock_plausible && self.clock.has_quorum(now),
             is_caught_up: self.is_caught_up(),
+            disk_state: station.disk.get_state(),
             live_slots: self.clock.get_live_peers(now).with(self.membership.slot),
             delays: self.clock.quorum_delays(),
         }

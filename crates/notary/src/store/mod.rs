@@ -177,6 +177,10 @@ impl Store {
         self.needs_reopen.get() || (self.is_stale && !self.fence.is_fully_lifted())
     }
 
+    pub fn request_reopen(&self) {
+        self.needs_reopen.set(true);
+    }
+
     /// Returns true if no further signature of `station` may be stored.
     pub fn is_fenced(&self, registry: &Registry, station: StationId) -> bool {
         registry.is_station_retiring(self.cell(), station)

@@ -229,6 +229,9 @@ impl Synchronizer {
 
     /// Sends the requests that the last input has made possible, and ends the catch-up when it can.
     fn advance(&mut self, io: &mut SlotIo<'_>) -> Result<()> {
+        if io.context.is_disk_exhausted() {
+            return Ok(());
+        }
         let (quorum, peers) = (io.context.quorum(), self.list_peers(io));
         let membership = io.context.membership;
         // The copies have skipped what only a stale disk needs, so the next heartbeats restart them.

@@ -8,6 +8,7 @@ mod cell;
 mod clock;
 mod conflicts;
 mod custody;
+mod full_disk;
 mod golden;
 mod history;
 mod inheritance;

@@ -87,7 +87,11 @@ struct Input<'a> {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let connection = Connection::open(&arguments.deployment.directory)?;
+    let directory = &arguments.deployment.directory;
+    let connection = match arguments.stations.is_empty() && arguments.sensors_file.is_none() {
+        true => Connection::open_selection(directory, &arguments.sensors, &[])?,
+        false => Connection::open(directory)?,
+    };
     let mut input = Input::read(&connection, &arguments)?;
     // Without a quorum it is still sent, since the stations that store it spread it later.
     let refresh_result = input.refresh(&connection);

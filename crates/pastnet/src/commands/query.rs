@@ -87,7 +87,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         format != Format::Parquet || arguments.output.is_some() || !io::stdout().is_terminal(),
         "parquet is a binary format; pass --output"
     );
-    let connection = Connection::open(&arguments.deployment.directory)?;
+    let directory = &arguments.deployment.directory;
+    let connection = match arguments.all {
+        true => Connection::open(directory)?,
+        false => Connection::open_selection(directory, &arguments.sensors, &arguments.sites)?,
+    };
     // Another operator may have added sensors or variables, whose absence would make the result incomplete.
     let refresh_result = match arguments.all {
         true => connection.refresh_registry(),

@@ -300,16 +300,7 @@ fn format_report(report: &StatusReport<'_>) -> String {
             sum_cells(|cell| cell.skipped_samples).to_string(),
         ),
         ("Largest clock offset", format_figure(clock_offset_ms, "ms")),
-        (
-            "Least disk left",
-            format_figure(
-                stations
-                    .clone()
-                    .filter_map(|station| station.disk_days_left)
-                    .min(),
-                "days",
-            ),
-        ),
+        ("Least disk left", format_disk_left(stations.clone())),
         (
             "Least spool left",
             format_figure(
@@ -349,6 +340,16 @@ fn format_report(report: &StatusReport<'_>) -> String {
         report.off_schedule_sensors,
     );
     text + &format_list("Relays with silent sensors", &relays)
+}
+
+/// Returns the days until the first disk is full, with its station and the date.
+fn format_disk_left<'a>(stations: impl Iterator<Item = &'a StationHealth>) -> String {
+    let forecasts = stations.filter_map(|it| Some((it.disk_days_left?, &it.id, &it.disk_full_on)));
+    match forecasts.min() {
+        None => "unknown".to_owned(),
+        Some((days, _, None)) => format!("{days} days"),
+        Some((days, id, Some(date))) => format!("{days} days ({id} is full on {date})"),
+    }
 }
 
 /// Returns each release with its number of stations, and their names if they are few.

@@ -210,6 +210,16 @@ impl FileSystem for FaultyFileSystem {
     fn generate_salt(&self) -> io::Result<u32> {
         self.inner.generate_salt()
     }
+
+    /// Only a `low_disk` gives the disk a known size.
+    fn get_available_bytes(&self) -> Option<u64> {
+        let mut faults =
+            (self.disk.timeline).list_station_faults(self.disk.station, get_wall_time_ms());
+        faults.find_map(|kind| match kind {
+            FaultKind::LowDisk { free_kib } => Some(free_kib.saturating_mul(1024)),
+            _ => None,
+        })
+    }
 }
 
 struct FaultyFile {

@@ -86,6 +86,9 @@ pub enum FaultKind {
     },
     /// Files cannot grow.
     FullDisk {},
+    /// Another program leaves only `free_kib` of the data's disk. Unlike at [`Self::FullDisk`], the station
+    /// has had its reserve from the start, and must keep running.
+    LowDisk { free_kib: u64 },
     /// The next fsync fails.
     FailedFsync {},
     /// The station restarts with an empty data directory.

@@ -55,6 +55,8 @@ pub struct Host {
     pub successor: Option<StationId>,
     /// Whether a corrupted byte excuses a fatal error.
     is_corrupted: bool,
+    /// The size of the data's disk during a `low_disk`.
+    low_capacity_bytes: Option<u64>,
     /// The data directories that `old_disk` faults restore, by fault index.
     snapshots: BTreeMap<usize, MemorySnapshot>,
     inbox: VecDeque<Packet>,
@@ -87,6 +89,7 @@ impl Host {
             has_lost_connections: false,
             successor: None,
             is_corrupted: false,
+            low_capacity_bytes: None,
             snapshots: BTreeMap::new(),
             inbox: VecDeque::new(),
             overflowed_peers: BTreeSet::new(),
@@ -233,6 +236,7 @@ impl Host {
             },
             seed: self.random.random(),
         };
+        self.apply_low_capacity(now_ms);
         let (keys, data) = (Arc::new(self.keys.clone()), Arc::new(self.data.clone()));
         self.process = Some(FaultyStation::open(
             config,
@@ -242,6 +246,20 @@ impl Host {
             self.context.timeline.clone(),
         )?);
         Ok(())
+    }
+
+    /// Gives a known size to a disk that has a `low_disk` at some time, so that its station makes a reserve.
+    fn apply_low_capacity(&self, now_ms: u64) {
+        let timeline = &self.context.timeline;
+        let mut faults = timeline
+            .faults
+            .iter()
+            .filter(|it| it.stations.contains(&self.station));
+        if faults.any(|fault| matches!(fault.kind, FaultKind::LowDisk { .. }))
+            && !(timeline.list_station_faults(self.station, now_ms)).any(FaultKind::fails_disk)
+        {
+            (self.data).set_capacity(Some(self.low_capacity_bytes.unwrap_or(u32::MAX.into())));
+        }
     }
 
     fn handle_fatal_error(&mut self, now_ms: u64, error: &FatalError) {
@@ -316,6 +334,7 @@ impl Host {
             self.data.clear_faults();
             self.restart_ms = now_ms;
         }
+        self.apply_low_capacity(now_ms);
         self.next_timeout_ms = now_ms;
     }
 
@@ -339,6 +358,13 @@ impl Host {
             } => failing_disk.fail_calls_after(call_count),
             FaultKind::FailedFsync {} => failing_disk.fail_next_sync(),
             FaultKind::FullDisk {} => self.data.set_capacity(Some(self.data.get_used_bytes())),
+            FaultKind::LowDisk { free_kib } => {
+                // A disk that has never run a station, or has just been erased, gets the space for a reserve.
+                let reserve_bytes = pastnet_notary::DATA_RESERVE_BYTES;
+                let used_bytes = self.data.get_used_bytes().max(reserve_bytes);
+                self.low_capacity_bytes =
+                    Some(used_bytes.saturating_add(free_kib.saturating_mul(1024)));
+            }
             FaultKind::CorruptDisk { .. } => {
                 let corrupted = self.data.corrupt_random_byte("");
                 tracing::debug!("station {} corrupted {corrupted:?}", self.station.0);
@@ -361,6 +387,9 @@ impl Host {
 
     /// Power that was to fail inside a disk call fails now at the latest.
     fn end_fault(&mut self, kind: &FaultKind) {
+        if let FaultKind::LowDisk { .. } = kind {
+            self.low_capacity_bytes = None;
+        }
         if let FaultKind::PowerLoss {
             torn,
             after_disk_calls: Some(_),

@@ -13,6 +13,8 @@ mod links;
 mod outage;
 mod rolling;
 
+use super::{Fault, FaultKind, StationSelector};
+use pastnet_notary::{EXHAUSTED_DISK_BYTES, MIN_FREE_DISK_BYTES};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -149,6 +151,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     links::add_field_conditions(&mut generator.scenario);
     generator.add_retirement();
     add_history(&mut generator.scenario);
+    add_low_disks(&mut generator.scenario);
     generator.scenario.faults.sort_by_key(|fault| fault.at.ms);
     generator.scenario
 }
@@ -163,6 +166,31 @@ fn add_history(scenario: &mut Scenario) {
         scenario.deployment.recent_history = Some(Interval { ms: recent_ms });
         scenario.deployment.history_pause = Some(Interval { ms: pause_ms });
     }
+}
+
+/// Makes some or all disks reach a limit of their free space after a few more writes, or have none at once.
+fn add_low_disks(scenario: &mut Scenario) {
+    let random = &mut crate::create_random(scenario.seed, "low disks", 0);
+    // A scenario with a required yield has its one disturbance.
+    if !random.random_ratio(1, 12) || scenario.expect != Expectations::default() {
+        return;
+    }
+    let limit_bytes = [MIN_FREE_DISK_BYTES, EXHAUSTED_DISK_BYTES, 0][random.random_range(0..3)];
+    let free_kib = limit_bytes / 1024 + random.random_range(0..30);
+    let start_ms = random.random_range(2000..scenario.duration.ms / 2);
+    let duration_ms = random.random_range(5000..scenario.duration.ms / 2);
+    let station_count = scenario.deployment.stations;
+    let count = [1, 2, station_count / 2, station_count][random.random_range(0..4)];
+    scenario.faults.push(Fault {
+        stations: Some(StationSelector {
+            count: Some(count),
+            ..StationSelector::default()
+        }),
+        ..faults::create_fault(
+            (start_ms, Some(duration_ms)),
+            FaultKind::LowDisk { free_kib },
+        )
+    });
 }
 
 fn generate_radio(random: &mut ChaCha8Rng, max_rate: f64, max_delay_ms: u64) -> RadioConditions {
