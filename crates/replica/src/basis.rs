@@ -13,16 +13,22 @@ pub const UNCERTIFIED_MS: u64 = u64::MAX;
 /// Besides what is in force, the terms name records that no longer are. Two records that cancel each
 /// other therefore do not restore the earlier basis, whose successor a client may have seen.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Basis(Vec<(u64, [u8; 8])>);
+pub struct Basis(Vec<(u64, Digest)>);
+
+pub type Digest = [u8; 8];
+
+/// The value of the term at a sensor's compromise time.
+const COMPROMISE_TERM: &str = "compromised";
+
+pub fn digest_value(value: impl Serialize) -> Digest {
+    let bytes = postcard::to_stdvec(&value).expect("terms have no type that postcard rejects");
+    let digest = blake3::hash(&bytes);
+    std::array::from_fn(|index| digest.as_bytes()[index])
+}
 
 impl Basis {
-    fn add_term(&mut self, time_ms: u64, value: impl Serialize) {
-        let bytes = postcard::to_stdvec(&value).expect("terms have no type that postcard rejects");
-        let digest = blake3::hash(&bytes);
-        (self.0).push((
-            time_ms,
-            std::array::from_fn(|index| digest.as_bytes()[index]),
-        ));
+    pub fn add_term(&mut self, time_ms: u64, value: impl Serialize) {
+        self.0.push((time_ms, digest_value(value)));
     }
 
     fn add_record(&mut self, registry: &Registry, time_ms: u64, record: &Record) {
@@ -35,33 +41,16 @@ impl Basis {
         }
     }
 
-    /// Returns the terms that all sensors of `cell` share.
+    /// Returns the terms that all sensors of `cell` share. [`crate::captures`] has the effect of declared
+    /// stations on certified readings.
     pub fn from_cell(registry: &Registry, cell: CellId) -> Self {
         let mut basis = Self::default();
-        let stations = registry
-            .list_tenures(cell)
-            .iter()
-            .map(|tenure| tenure.station);
-        let declared =
-            stations.filter(|station| !registry.list_station_declarations(*station).is_empty());
-        // Every certificate has `k + 1` undeclared signers while at most `k` stations are declared.
-        let affects_certificates = declared.clone().count() > registry.parameters().quorum.k.into();
-        let get_time_ms = |period: u32| match affects_certificates {
-            true => convert_period_to_ms(period),
-            false => UNCERTIFIED_MS,
-        };
-        for station in declared {
+        for station in registry.list_tenures(cell).iter().map(|own| own.station) {
             for record in registry.list_station_declarations(station) {
-                if let RecordBody::Declaration(declaration) = record.get_body() {
-                    basis.add_record(
-                        registry,
-                        get_time_ms(declaration.get_capture_period()),
-                        record,
-                    );
-                }
+                basis.add_record(registry, UNCERTIFIED_MS, record);
             }
-            if let Some(period) = registry.get_capture_period(station) {
-                basis.add_term(get_time_ms(period), ("captured", station.0));
+            if registry.get_capture_period(station).is_some() {
+                basis.add_term(UNCERTIFIED_MS, ("captured", station.0));
             }
         }
         for (record, _) in registry.list_delivery_limits() {
@@ -70,22 +59,37 @@ impl Basis {
             }
         }
         for recovery in registry.list_recoveries(cell) {
-            basis.add_term(0, ("recovery", recovery.at_ms));
+            basis.add_term(UNCERTIFIED_MS, ("recovery", recovery.at_ms));
         }
         basis
     }
 
-    /// Returns the basis of `sensor`, if `self` is that of its cell.
-    pub fn extend_to_sensor(&self, registry: &Registry, sensor: SensorId) -> Self {
-        let mut basis = self.clone();
+    /// Returns the terms of the declarations of `sensor`.
+    pub fn from_declarations(registry: &Registry, sensor: SensorId) -> Self {
+        let mut basis = Self::default();
         for record in registry.list_sensor_declarations(sensor) {
             if let RecordBody::Declaration(declaration) = record.get_body() {
                 basis.add_record(registry, declaration.at_ms, record);
             }
         }
         if let Some(time_ms) = registry.get_compromise_time_ms(sensor) {
-            basis.add_term(time_ms, "compromised");
+            basis.add_term(time_ms, COMPROMISE_TERM);
         }
+        basis
+    }
+
+    /// Returns this basis without `declarations` and without its compromise time.
+    pub fn remove_declarations(&self, declarations: &Self) -> Self {
+        let compromise = digest_value(COMPROMISE_TERM);
+        let is_kept =
+            |term: &&(u64, Digest)| term.1 != compromise && !declarations.0.contains(term);
+        Self(self.0.iter().filter(is_kept).copied().collect())
+    }
+
+    /// Returns the basis of `sensor`, if `self` is that of its cell.
+    pub fn extend_to_sensor(&self, registry: &Registry, sensor: SensorId) -> Self {
+        let mut basis = Self::from_declarations(registry, sensor);
+        basis.0.extend(&self.0);
         for record in registry.list_service_end_records(Device::Sensor(sensor)) {
             if let RecordBody::EndOfService(end) = record.get_body() {
                 basis.add_record(registry, end.at_ms, record);
@@ -149,31 +153,6 @@ impl Basis {
             .filter_map(|basis| Some(basis.0.get(index)?.0))
             .min()
     }
-}
-
-/// Returns a digest of the declarations in force of `cell`'s stations, or 0 while they are too few to
-/// void a proof.
-pub fn digest_captures(registry: &Registry, cell: CellId) -> u64 {
-    let captures = Vec::from_iter(registry.list_tenures(cell).iter().filter_map(|tenure| {
-        Some([
-            tenure.station.0.into(),
-            registry.get_capture_period(tenure.station)?,
-        ])
-    }));
-    if captures.len() <= registry.parameters().quorum.k.into() {
-        return 0;
-    }
-    let mut bytes = Vec::from_iter(
-        captures
-            .as_flattened()
-            .iter()
-            .flat_map(|number| number.to_be_bytes()),
-    );
-    for exposure in registry.list_exposures(cell) {
-        bytes.extend(format!("{exposure:?}").as_bytes());
-    }
-    let digest = blake3::hash(&bytes);
-    u64::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]))
 }
 
 fn convert_period_to_ms(period: u32) -> u64 {

@@ -14,12 +14,15 @@ use pastnet_protocol::{CellId, SensorId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::basis::{Basis, digest_captures};
+use crate::basis::Basis;
+use crate::captures::Captures;
 use crate::database::Database;
-use crate::history::History;
+use crate::history::{CellTerms, History};
 use crate::positions::PositionQueue;
+use crate::recovery::find_recovery_start_ms;
 use crate::run::Run;
 use crate::series::{Content, OpenRange, Series};
+use crate::series_changes::SensorRecords;
 use crate::{Proof, lock_mutex};
 
 /// Requests wait for a cell's first proof until this long after the start, and for a later one until
@@ -124,6 +127,7 @@ impl CellState {
             return;
         }
         let cell_basis = Basis::from_cell(&update.registry, cell);
+        let captures = Captures::from_cell(&update.registry, cell);
         for sensor in std::mem::take(&mut self.unacknowledged_sensors) {
             let basis = cell_basis.extend_to_sensor(&update.registry, sensor);
             let is_named = update
@@ -131,9 +135,10 @@ impl CellState {
                 .binary_search(&sensor)
                 .is_err();
             match self.edit_series(sensor) {
-                Some(series) if is_named && series.basis == basis => {
-                    let declarations = update.registry.list_sensor_declarations(sensor);
-                    series.acknowledge_basis(now_ms, !declarations.is_empty())
+                Some(series)
+                    if is_named && series.basis == basis && series.captures == captures =>
+                {
+                    series.acknowledge_basis(now_ms)
                 }
                 _ => drop(self.unacknowledged_sensors.insert(sensor)),
             }
@@ -307,14 +312,14 @@ impl Cell {
             });
         }
 
-        (loaded.values_mut()).for_each(|series| series.loaded_version = series.version);
+        loaded.values_mut().for_each(Series::finish_loading);
         let state = &mut *self.lock_state();
         if state.registry_length >= registry.len() {
             return registry;
         }
         let logged_ms = loaded
             .values()
-            .map(|series| series.changes.get_last_logged_ms().max(series.version))
+            .map(|series| series.get_last_logged_ms().max(series.version))
             .max();
         let now_ms = state.advance_log_time(logged_ms.unwrap_or(0));
         // This drops the sensors that a revocation has voided.
@@ -323,52 +328,47 @@ impl Cell {
             Basis::from_cell(&registry, self.id),
             registry.list_recoveries(self.id).count(),
         );
-        let captures_digest = digest_captures(&registry, self.id);
+        let captures = Captures::from_cell(&registry, self.id);
         // A seal that is signed later than this after a receipt keeps its testimony.
         let max_seal_delay_ms = registry
             .parameters()
             .seal_interval_ms
             .saturating_add(2 * KEY_PERIOD_MS);
         for sensor in sensors {
-            let basis = cell_basis.extend_to_sensor(&registry, sensor);
+            let records = SensorRecords::new(&registry, (&cell_basis, &captures), sensor);
             let series = state.series.get_or_insert_with(sensor, || {
                 (loaded.remove(&sensor))
-                    .unwrap_or_else(|| Series::new(basis.clone(), recovery_count))
+                    .unwrap_or_else(|| Series::new(records.basis.clone(), recovery_count))
             });
-            let has_declarations = !registry.list_sensor_declarations(sensor).is_empty();
-            let changed_from_ms = series.set_basis(now_ms, basis, has_declarations);
-            let has_new_captures = std::mem::replace(&mut series.captures_digest, captures_digest)
-                != captures_digest
-                && captures_digest != 0;
+            let delay_ms = series.max_delay_ms.saturating_add(max_seal_delay_ms);
+            // The replica can hold testimony that the cell has replaced by a seal which is now void.
+            let voided_ms = captures.list_changes(&series.captures, delay_ms, true);
+            let known_count = std::mem::replace(&mut series.recovery_count, recovery_count);
+            let compromise_ms = records.compromise_ms;
+            let effects = series.set_records(now_ms, records);
             if !series.is_basis_acknowledged() {
                 state.unacknowledged_sensors.insert(sensor);
             }
-            if let Some(from_ms) = changed_from_ms {
-                // A recovery can lose readings that the replica has.
-                if std::mem::replace(&mut series.recovery_count, recovery_count) != recovery_count {
-                    state.reopen_range(sensor, 0..u64::MAX, &Content::Unknown);
-                    self.poll_request.notify_one();
-                }
-                // The replica can hold testimony that the cell has replaced by a seal which is now void.
-                if has_new_captures {
-                    let from_ms = from_ms.saturating_sub(max_seal_delay_ms);
-                    state.reopen_range(
-                        sensor,
-                        from_ms..u64::MAX,
-                        &Content::Reopened(Instant::now()),
-                    );
-                    self.poll_request.notify_one();
-                }
-                state.edit_series(sensor);
-                if let Some(to_ms) = registry
-                    .get_compromise_time_ms(sensor)
-                    .filter(|to_ms| from_ms < *to_ms)
-                {
-                    state
-                        .unchecked_ranges
-                        .push(super::create_range(sensor, &(from_ms..to_ms)));
-                }
+            if known_count != recovery_count {
+                let from_ms = find_recovery_start_ms(&registry, self.id, known_count);
+                let range_ms = from_ms.saturating_sub(delay_ms)..u64::MAX;
+                state.reopen_range(sensor, range_ms, &Content::Unknown);
             }
+            for range_ms in voided_ms {
+                state.reopen_range(sensor, range_ms, &Content::Reopened(Instant::now()));
+            }
+            let Some(effects) = effects else {
+                continue;
+            };
+            state.edit_series(sensor);
+            let last_ms = compromise_ms.map_or(0..0, |time_ms| time_ms.saturating_sub(1)..time_ms);
+            if let Some(range_ms) = effects.changed_ms.overlapping(&last_ms).next() {
+                let range = super::create_range(sensor, &(range_ms.start..last_ms.end));
+                state.unchecked_ranges.push(range);
+            }
+        }
+        if !state.reopened_ranges.is_empty() {
+            self.poll_request.notify_one();
         }
         state.registry_length = registry.len();
         registry
@@ -405,7 +405,7 @@ impl Cell {
     pub(crate) fn store_series(&self, sensors: &[SensorId]) {
         for sensors in sensors.chunks(MAX_SERIES_PER_TRANSACTION) {
             let registry = self.client.get_registry();
-            let cell_basis = Basis::from_cell(&registry, self.id);
+            let terms = CellTerms::new(&registry, self.id);
             let (mut database, mut state) = (self.lock_database(), self.lock_state());
             let version = state.advance_log_time(0);
             let snapshots = Vec::from_iter(sensors.iter().filter_map(|sensor| {
@@ -416,7 +416,7 @@ impl Cell {
             database.run_transaction(|database| {
                 for (sensor, (runs, previous), series) in snapshots {
                     let versions = (&series.entry_versions, version);
-                    History::open(database, &registry, &cell_basis, sensor, versions)
+                    History::open(database, &registry, &terms, sensor, versions)
                         .store_runs(runs, &previous);
                     database.put_entry(sensor.0, 0, &series);
                 }

@@ -29,6 +29,15 @@ pub struct ChangedRange {
     pub has_removal: bool,
 }
 
+impl ChangedRange {
+    pub fn new_removal(range_ms: Range<u64>) -> Self {
+        Self {
+            range_ms,
+            has_removal: true,
+        }
+    }
+}
+
 /// Ascending by the time of logging. It is inline, because each feed request reads that of every sensor.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ChangeHistory(SmallVec<[Change; MAX_CHANGES]>);

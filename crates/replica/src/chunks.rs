@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use pastnet_client::Page;
+use pastnet_client::{IndexMerger, Page, Series};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry};
 use pastnet_protocol::SensorId;
@@ -26,36 +26,47 @@ pub struct Chunk {
     pub ends_page: bool,
 }
 
-/// A range, and the last of its readings that has been returned.
-type ReturnedPart = (SensorRange, Reading);
-
 /// Like [`PageReader`], but it checks the proof and the records before each chunk, and reads the
-/// remainder of the page again if they no longer hold.
+/// remainder of the page again if they no longer hold. Each sensor's readings are in index order.
 pub struct ChunkReader {
     replica: Arc<Replica>,
     detail: Detail,
+    /// The requested ranges, from those of the present sensor on.
+    ranges: VecDeque<SensorRange>,
     /// Each but the first repeats the remainder of a page of the previous one.
-    readers: Vec<(PageReader, Option<ReturnedPart>)>,
-    /// The present page. Its readings are in `remaining`.
+    readers: Vec<PageReader>,
+    /// The present page. Its readings are in `current` and `remaining`.
     page: Option<Page>,
-    remaining: VecDeque<(SensorRange, std::vec::IntoIter<Reading>)>,
-    last_returned: Option<ReturnedPart>,
+    current: Option<(SensorRange, std::vec::IntoIter<Reading>)>,
+    remaining: VecDeque<Series>,
+    /// That of the present sensor, if it has several series.
+    merger: Option<IndexMerger>,
+    /// The present sensor's last reading that has been returned.
+    last_returned: Option<Reading>,
+    /// A range that is read again, and the last of its readings that had been returned.
+    repeated_parts: Vec<(SensorRange, Reading)>,
 }
 
 impl Replica {
-    /// Reads `ranges` in their order.
+    /// Reads `ranges` in their order. Those of one sensor are adjacent and ascend.
     pub fn read_chunks(
         self: &Arc<Self>,
         ranges: impl IntoIterator<Item = SensorRange>,
         detail: Detail,
     ) -> ChunkReader {
+        let ranges = ranges.into_iter().filter(|own| own.from_ms < own.to_ms);
+        let ranges = VecDeque::from_iter(ranges);
         ChunkReader {
             replica: self.clone(),
             detail,
-            readers: vec![(self.read_ranges(ranges, detail), None)],
+            readers: vec![self.read_ranges(ranges.clone(), detail)],
+            ranges,
             page: None,
+            current: None,
             remaining: VecDeque::new(),
+            merger: None,
             last_returned: None,
+            repeated_parts: Vec::new(),
         }
     }
 }
@@ -66,22 +77,67 @@ impl ChunkReader {
         &mut self,
         attestation: &mut Attestation,
     ) -> ReplicaResult<Option<Chunk>> {
-        if !self.remaining.is_empty() && !self.is_page_current().await? {
-            let ranges = self.remaining.drain(..).map(|(range, _)| range);
-            let reader = self.replica.read_ranges(ranges, self.detail);
-            self.readers.push((reader, self.last_returned.take()));
-        }
-        let starts_page = self.remaining.is_empty();
-        while self.remaining.is_empty() {
-            let Some((reader, _)) = self.readers.last_mut() else {
+        // The verdicts of a page that has just been read are fresh.
+        let (mut starts_page, mut is_fresh) = (false, false);
+        loop {
+            let has_readings = self.current.is_some() || !self.remaining.is_empty();
+            if has_readings && !is_fresh && !self.is_page_current().await? {
+                self.repeat_page();
+            }
+            is_fresh = true;
+            if self.current.is_some() {
+                return Ok(self.take_chunk(starts_page));
+            } else if let Some(series) = self.remaining.pop_front() {
+                is_fresh = !self.start_sensor(series.get_range(), attestation).await?;
+                starts_page |= !is_fresh;
+                self.start_series(series);
+            } else if let Some(reader) = self.readers.last_mut() {
+                self.page = reader.read_page(attestation).await?;
+                match &mut self.page {
+                    Some(page) => self
+                        .remaining
+                        .extend(page.series.iter_mut().map(take_readings)),
+                    None => drop(self.readers.pop()),
+                }
+                starts_page = true;
+            } else {
                 return Ok(None);
-            };
-            match reader.read_page(attestation).await? {
-                Some(page) => self.start_page(page),
-                None => drop(self.readers.pop()),
             }
         }
-        Ok(self.take_chunk(starts_page))
+    }
+
+    /// Starts to read the remainder of the page again.
+    fn repeat_page(&mut self) {
+        let current = self.current.take().map(|(range, _)| range);
+        if let Some(range) = current {
+            (self.repeated_parts).extend(self.last_returned.clone().map(|last| (range, last)));
+            (self.merger.iter_mut()).for_each(|merger| merger.rewind(self.last_returned.clone()));
+        }
+        let later = self.remaining.drain(..).map(|series| series.get_range());
+        let reader = (self.replica).read_ranges(current.into_iter().chain(later), self.detail);
+        self.readers.push(reader);
+    }
+
+    /// Collects the uncertified readings of the sensor of `range`, if that is the first of several series.
+    /// Returns whether it did.
+    async fn start_sensor(
+        &mut self,
+        range: SensorRange,
+        attestation: &mut Attestation,
+    ) -> ReplicaResult<bool> {
+        while (self.ranges.pop_front_if(|own| own.sensor != range.sensor)).is_some() {
+            (self.merger, self.last_returned) = (None, None);
+            self.repeated_parts.clear();
+        }
+        let ranges = (self.ranges.iter().copied()).take_while(|own| own.sensor == range.sensor);
+        let ranges = Vec::from_iter(ranges);
+        if self.merger.is_some() || ranges == [range] {
+            return Ok(false);
+        }
+        let readings = (self.replica).collect_uncertified(&ranges, self.detail, attestation);
+        let merger = self.merger.insert(IndexMerger::new(readings.await?));
+        merger.rewind(self.last_returned.clone());
+        Ok(true)
     }
 
     async fn is_page_current(&mut self) -> ReplicaResult<bool> {
@@ -98,32 +154,102 @@ impl ChunkReader {
         Ok(is_current)
     }
 
-    fn start_page(&mut self, mut page: Page) {
-        for series in &mut page.series {
-            let (sensor, mut readings) = (series.sensor, std::mem::take(&mut series.readings));
-            let parts = self.readers.iter().filter_map(|(_, part)| part.as_ref());
-            for (range, last) in parts.filter(|(range, _)| range.sensor == sensor) {
-                readings.retain(|reading| {
-                    !range.contains(reading.timestamp_ms)
-                        || reading.as_reading_ref() > last.as_reading_ref()
-                });
-            }
-            (self.remaining).push_back((series.get_range(), readings.into_iter()));
+    fn start_series(&mut self, mut series: Series) {
+        for (range, last) in &self.repeated_parts {
+            series.readings.retain(|reading| {
+                !range.contains(reading.timestamp_ms)
+                    || reading.as_reading_ref() > last.as_reading_ref()
+            });
         }
-        self.page = Some(page);
+        if let Some((merger, page)) = self.merger.as_mut().zip(self.page.as_ref()) {
+            let ranges = self.ranges.iter();
+            let last = ranges.take_while(|own| own.sensor == series.sensor).last();
+            let is_last = last.is_none_or(|last| last.to_ms <= series.to_ms);
+            let (registry, as_of_ms) = page.get_verdict_inputs();
+            merger.merge_series(&mut series, (&registry, as_of_ms), is_last);
+        }
+        self.current = Some((series.get_range(), series.readings.into_iter()));
     }
 
     fn take_chunk(&mut self, starts_page: bool) -> Option<Chunk> {
-        let (range, remaining) = self.remaining.front_mut()?;
+        let (range, remaining) = self.current.as_mut()?;
         let (range, readings) = (*range, Vec::from_iter(remaining.take(MAX_CHUNK_READINGS)));
-        (self.remaining).pop_front_if(|(_, remaining)| remaining.as_slice().is_empty());
-        self.last_returned = readings.last().map(|last| (range, last.clone()));
+        (self.current).take_if(|(_, remaining)| remaining.as_slice().is_empty());
+        self.last_returned = readings.last().cloned().or(self.last_returned.take());
         Some(Chunk {
             registry: self.page.as_ref()?.registry.clone(),
             sensor: range.sensor,
             readings,
             starts_page,
-            ends_page: self.remaining.is_empty(),
+            ends_page: self.current.is_none() && self.remaining.is_empty(),
         })
+    }
+}
+
+/// Returns `series`, which keeps only its range.
+fn take_readings(series: &mut Series) -> Series {
+    Series {
+        readings: std::mem::take(&mut series.readings),
+        ..*series
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::test_support::{SENSOR, START_MS};
+    use pastnet_evidence::{ReadingFacts, Verdict, VerdictContext};
+
+    use super::*;
+    use crate::read::tests::{create_cell, create_proof, create_replica};
+    use crate::series::tests::create_facts;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn uncertified_readings_are_in_index_order_across_pages_and_a_repeated_page() {
+        const COUNT: u32 = 120_000;
+        let directory = tempfile::tempdir().unwrap();
+        let cell = create_cell(directory.path());
+        let get_time_ms = |index: u32| START_MS + 1000 * u64::from(index);
+        let end_ms = get_time_ms(COUNT);
+        (cell.status).send_modify(|status| status.proof = Some(create_proof(end_ms)));
+        let create_forgery = |(index, time_index)| ReadingFacts {
+            is_refuted: true,
+            ..create_facts(index, get_time_ms(time_index) + 1, 1)
+        };
+        let forgeries = [
+            (5, 110_000),
+            (40_000, 70_000),
+            (100_000, 9),
+            (2 * COUNT, 60_000),
+        ];
+        let genuine = (0..COUNT).map(|index| create_facts(index, get_time_ms(index), 2));
+        let mut facts = Vec::from_iter(genuine.chain(forgeries.map(create_forgery)));
+        let context = VerdictContext::new(&cell.apply_records(), SENSOR, end_ms);
+        {
+            let mut state = cell.lock_state();
+            let series = state.edit_series(SENSOR).unwrap();
+            series.acknowledge_basis(end_ms);
+            let all = Vec::from_iter(&facts);
+            series.apply_update((end_ms, &context), (&(0..end_ms), None), &all, &[]);
+        }
+        cell.store_series(&[SENSOR]);
+        let replica = create_replica(cell, directory.path());
+        let range = SensorRange::new(SENSOR, 0, end_ms);
+        let mut chunks = replica.read_chunks([range], Detail::DefaultRows);
+        let (mut attestation, mut rows, mut page_count) = (Attestation::default(), Vec::new(), 0);
+        while let Some(chunk) = chunks.read_chunk(&mut attestation).await.unwrap() {
+            page_count += usize::from(chunk.ends_page);
+            rows.extend(
+                (chunk.readings.iter()).map(|row| (row.index, row.timestamp_ms, row.verdict)),
+            );
+            if rows.len() == 3 * MAX_CHUNK_READINGS {
+                chunks.repeat_page();
+            }
+        }
+        facts.sort_by_key(|facts| (facts.index, facts.timestamp_ms));
+        let get_row = |facts: &ReadingFacts| match facts.is_refuted {
+            true => (facts.index, facts.timestamp_ms, Verdict::Conflict),
+            false => (facts.index, facts.timestamp_ms, Verdict::Verified),
+        };
+        assert!(page_count >= 3 && rows == Vec::from_iter(facts.iter().map(get_row)));
     }
 }

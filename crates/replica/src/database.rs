@@ -25,7 +25,7 @@ const SCHEMA: &str = "
 const VERSION: u32 = 4;
 /// Its entries lack the last fields of their types, which then decode from zeros.
 const MIN_VERSION: u32 = 3;
-const MAX_ADDED_FIELDS: usize = 3;
+const MAX_ADDED_FIELDS: usize = 16;
 const KEY_CONTEXT: &str = "pastnet replica entries, version 3";
 
 /// A type of value, which is stored under a sensor and a time.

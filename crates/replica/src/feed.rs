@@ -52,6 +52,15 @@ impl Mark {
     }
 }
 
+/// How the rows of one sensor may differ from those at a [`Mark`].
+#[derive(Default)]
+pub struct SensorChanges {
+    /// Ascending and disjoint.
+    pub ranges: Vec<ChangedRange>,
+    /// From this timestamp on, the rows outside `ranges` differ only in that they are `tainted` now.
+    pub tainted_from_ms: Option<u64>,
+}
+
 impl Snapshot<'_> {
     /// Returns whether `q` slots have named all records that affect the sensors that `is_needed` accepts.
     pub fn are_records_acknowledged(&self, is_needed: impl Fn(&SensorId) -> bool) -> bool {
@@ -103,39 +112,49 @@ impl Snapshot<'_> {
         }
         let has_changed = |sensor: &SensorId| {
             (state.series.get(*sensor))
-                .is_some_and(|series| series.changes.get_last_logged_ms() > mark.logged_until_ms)
+                .is_some_and(|series| series.get_last_logged_ms() > mark.logged_until_ms)
         };
         sensors.iter().copied().filter(has_changed).collect()
     }
 
-    /// Returns the ranges of `sensor` from `from_ms` on that may differ from what they were at `mark`.
-    /// They ascend and are disjoint.
-    pub fn list_changes(&self, sensor: SensorId, from_ms: u64, mark: &Mark) -> Vec<ChangedRange> {
+    /// Returns how the rows of `sensor` from `from_ms` on may differ from what they were at `mark`. Without
+    /// `accepts_taint`, all of that is in the ranges.
+    pub fn list_changes(
+        &self,
+        (sensor, from_ms): (SensorId, u64),
+        mark: &Mark,
+        accepts_taint: bool,
+    ) -> SensorChanges {
         let state = self.cell.lock_state();
         let Some(series) = state.series.get(sensor) else {
-            return Vec::new();
+            return SensorChanges::default();
         };
-        let open_ranges_ms = series.open_ranges.iter().map(|open| open.range_ms.clone());
-        let create_removal = |range_ms| ChangedRange {
-            range_ms,
-            has_removal: true,
+        let after_ms = match mark.is_foreign() {
+            true => mark.as_of_ms.saturating_sub(FOREIGN_MARK_MARGIN_MS),
+            false => mark.logged_until_ms,
         };
-        let mut changes: Vec<ChangedRange> = if mark.is_foreign() {
+        let mut changes = Vec::from_iter(series.list_changes(after_ms));
+        let mut tainted_from_ms = series.find_tainted_from_ms(after_ms);
+        if let Some(logged_ms) = tainted_from_ms {
+            // The series can have a later record than the snapshot, or the declaration has been withdrawn.
+            let compromise_ms =
+                (self.registry.get_compromise_time_ms(sensor)).filter(|_| accepts_taint);
+            changes.push(ChangedRange::new_removal(
+                logged_ms..compromise_ms.unwrap_or(u64::MAX),
+            ));
+            tainted_from_ms = compromise_ms.map(|time_ms| time_ms.max(logged_ms).max(from_ms));
+        }
+        if mark.is_foreign() {
             // The other gateway may have shown a row without a certificate that this one never had.
-            let changes = series
-                .changes
-                .list_changes(mark.as_of_ms.saturating_sub(FOREIGN_MARK_MARGIN_MS));
-            let widen_range = |range_ms: Range<u64>| {
-                range_ms.start.saturating_sub(1)..range_ms.end.saturating_add(1)
-            };
-            (changes
-                .map(|changed| widen_range(changed.range_ms))
-                .chain(open_ranges_ms))
-            .map(create_removal)
-            .collect()
-        } else {
-            series.changes.list_changes(mark.logged_until_ms).collect()
-        };
+            changes.retain(|changed| !changed.range_ms.is_empty());
+            for changed in &mut changes {
+                let Range { start, end } = changed.range_ms;
+                *changed =
+                    ChangedRange::new_removal(start.saturating_sub(1)..end.saturating_add(1));
+            }
+            let open_ranges_ms = series.open_ranges.iter().map(|open| open.range_ms.clone());
+            changes.extend(open_ranges_ms.map(ChangedRange::new_removal));
+        }
         for changed in &mut changes {
             changed.range_ms.start = changed.range_ms.start.max(from_ms);
         }
@@ -149,6 +168,9 @@ impl Snapshot<'_> {
             }
             is_merged
         });
-        changes
+        SensorChanges {
+            ranges: changes,
+            tainted_from_ms,
+        }
     }
 }

@@ -4,16 +4,17 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pastnet_client::rows::intersect_ranges;
-use pastnet_evidence::{ReadingFacts, Registry, VerdictContext, compress, decompress};
-use pastnet_protocol::SensorId;
+use pastnet_evidence::{ReadingFacts, Registry, Verdict, VerdictContext, compress, decompress};
+use pastnet_protocol::{CellId, SensorId};
 use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 
-use crate::basis::{Basis, get_latest_time_ms};
+use crate::basis::{Basis, UNCERTIFIED_MS, get_latest_time_ms};
+use crate::captures::Captures;
 use crate::database::{Database, StoredValue};
 use crate::run::Run;
 use crate::series::needs_reopening;
-use crate::{Statistics, VerdictSet};
+use crate::{Statistics, VerdictSet, get_verdict_index};
 
 pub const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: u64 = 24 * HOUR_MS;
@@ -128,9 +129,67 @@ struct Validity {
     basis: Basis,
 }
 
-impl Validity {
-    fn holds_under(&self, basis: &Basis) -> bool {
-        basis.restrict(self.latest_ms) == self.basis
+/// What the verdicts of all sensors of a cell depend on.
+#[derive(Default)]
+pub struct CellTerms {
+    basis: Basis,
+    captures: Captures,
+}
+
+impl CellTerms {
+    pub fn new(registry: &Registry, cell: CellId) -> Self {
+        Self {
+            basis: Basis::from_cell(registry, cell),
+            captures: Captures::from_cell(registry, cell),
+        }
+    }
+}
+
+/// Tells which rollups of one sensor hold.
+struct RollupCheck<'a> {
+    basis: Basis,
+    captures: &'a Captures,
+    compromise_ms: Option<u64>,
+    versions: &'a EntryVersions,
+}
+
+impl RollupCheck<'_> {
+    /// Returns the terms that affect the readings of `day`, if those were signed by `latest_ms`.
+    fn restrict_basis(&self, day: u64, latest_ms: u64) -> Basis {
+        let mut basis = self.basis.restrict(latest_ms);
+        if let Some(digest) = self.captures.digest_range(day * DAY_MS, latest_ms) {
+            basis.add_term(latest_ms, digest);
+        }
+        basis
+    }
+
+    fn is_valid(&self, day: u64, validity: &Validity, version: u64) -> bool {
+        self.versions.accepts_day(day, version)
+            && self.restrict_basis(day, validity.latest_ms) == validity.basis
+    }
+
+    /// Makes `channels`, which are rollups of `day`, hold under the present records. Returns false if only
+    /// its readings can tell. A declaration from five years back therefore reads none but those of its first day.
+    fn update_rollups<'s>(
+        &self,
+        (day, validity, version): (u64, &Validity, u64),
+        channels: impl Iterator<Item = &'s mut Statistics>,
+    ) -> bool {
+        // A declaration can make default output show an uncertified reading.
+        if self
+            .compromise_ms
+            .is_none_or(|time_ms| day * DAY_MS < time_ms)
+            || validity.latest_ms == UNCERTIFIED_MS
+        {
+            return self.is_valid(day, validity, version);
+        }
+        for statistics in channels {
+            let earlier = std::mem::take(statistics);
+            statistics.missing_count = earlier.missing_count;
+            statistics.verdict_counts[get_verdict_index(Verdict::AfterCompromise)] =
+                earlier.verdict_counts.iter().sum();
+        }
+        self.versions.accepts_day(day, version)
     }
 }
 
@@ -189,9 +248,8 @@ pub struct History<'a> {
     database: &'a mut Database,
     sensor: SensorId,
     sample_period_ms: u64,
-    basis: Basis,
+    check: RollupCheck<'a>,
     context: VerdictContext,
-    versions: &'a EntryVersions,
     /// That of the entries which are written.
     version: u64,
 }
@@ -203,19 +261,23 @@ impl<'a> History<'a> {
     pub fn open(
         database: &'a mut Database,
         registry: &Registry,
-        cell_basis: &Basis,
+        terms: &'a CellTerms,
         sensor: SensorId,
         (versions, version): (&'a EntryVersions, u64),
     ) -> Self {
         Self {
-            versions,
             version: version.max(1),
             database,
             sensor,
             sample_period_ms: registry
                 .get_sensor(sensor)
                 .map_or(0, |definition| definition.sample_period_ms),
-            basis: cell_basis.extend_to_sensor(registry, sensor),
+            check: RollupCheck {
+                basis: terms.basis.extend_to_sensor(registry, sensor),
+                captures: &terms.captures,
+                compromise_ms: registry.get_compromise_time_ms(sensor),
+                versions,
+            },
             // Rollups have only verified readings, so an expiry changes none.
             context: VerdictContext::new(registry, sensor, 0),
         }
@@ -261,10 +323,7 @@ impl<'a> History<'a> {
         for rollups in rollups.chunk_by(|first, second| first.0 / 24 == second.0 / 24) {
             let day = rollups[0].0 / 24;
             match self.database.get_entry::<Day>(self.sensor.0, day) {
-                Some(entry)
-                    if !entry.validity.holds_under(&self.basis)
-                        || !self.versions.accepts_day(day, entry.version) =>
-                {
+                Some(entry) if !self.check.is_valid(day, &entry.validity, entry.version) => {
                     self.rebuild_day(day)
                 }
                 entry => self.store_day(day, entry.unwrap_or_default(), rollups.to_vec()),
@@ -295,7 +354,7 @@ impl<'a> History<'a> {
             entry.validity.latest_ms = entry.validity.latest_ms.max(latest_ms);
             entry.hours.insert((hour % 24) as u8, statistics);
         }
-        entry.validity.basis = self.basis.restrict(entry.validity.latest_ms);
+        entry.validity.basis = self.check.restrict_basis(day, entry.validity.latest_ms);
         entry.version = self.version;
         self.database.put_entry(self.sensor.0, day, &entry);
         if entry.hours.len() == 24 {
@@ -318,7 +377,7 @@ impl<'a> History<'a> {
             self.sensor.0,
             day * 24..(day + 1) * 24,
             |hour, entry: Hour| {
-                hours.push((hour, entry.into_runs(hour, self.versions)));
+                hours.push((hour, entry.into_runs(hour, self.check.versions)));
                 true
             },
         );
@@ -337,31 +396,31 @@ impl<'a> History<'a> {
         length_ms: u64,
         mut visit: impl FnMut(u64, Vec<Statistics>),
     ) {
-        let (indices, basis) = (
-            range_ms.start.div_ceil(length_ms)..range_ms.end / length_ms,
-            self.basis.clone(),
-        );
+        let indices = range_ms.start.div_ceil(length_ms)..range_ms.end / length_ms;
         if indices.is_empty() {
             return;
         } else if length_ms == DAY_MS {
-            return self
-                .database
-                .visit_entries(self.sensor.0, indices, |day, entry: DayTotal| {
-                    if entry.validity.holds_under(&basis)
-                        && self.versions.accepts_day(day, entry.version)
-                    {
+            return self.database.visit_entries(
+                self.sensor.0,
+                indices,
+                |day, mut entry: DayTotal| {
+                    let key = (day, &entry.validity, entry.version);
+                    if self.check.update_rollups(key, entry.channels.iter_mut()) {
                         visit(day * DAY_MS, entry.channels);
                     }
                     true
-                });
+                },
+            );
         }
         let (mut days, mut rebuilt_day) = (indices.start / 24..indices.end.div_ceil(24), None);
         loop {
             let mut invalid_day = None;
             self.database
-                .visit_entries(self.sensor.0, days.clone(), |day, entry: Day| {
-                    if !entry.validity.holds_under(&basis)
-                        || !self.versions.accepts_day(day, entry.version)
+                .visit_entries(self.sensor.0, days.clone(), |day, mut entry: Day| {
+                    let key = (day, &entry.validity, entry.version);
+                    if !self
+                        .check
+                        .update_rollups(key, entry.hours.values_mut().flatten())
                     {
                         invalid_day = Some(day).filter(|day| Some(*day) != rebuilt_day);
                         return invalid_day.is_none();
@@ -405,7 +464,7 @@ mod tests {
             History::open(
                 database,
                 registry,
-                &Basis::from_cell(registry, CELL),
+                &CellTerms::new(registry, CELL),
                 SENSOR,
                 (versions, 0),
             )
@@ -424,7 +483,7 @@ mod tests {
             History::open(
                 database,
                 &cell.registry,
-                &Basis::default(),
+                &CellTerms::default(),
                 SENSOR,
                 (versions, 0),
             )
@@ -442,6 +501,20 @@ mod tests {
             [2, 1, 0]
         );
         assert_eq!(count_values(database, &cell.registry, DAY_MS), [3]);
+        // A wholly tainted day needs no reading.
+        cell.declare_sensor(start_ms);
+        let (terms, mut totals) = (CellTerms::default(), Vec::new());
+        History::open(database, &cell.registry, &terms, SENSOR, (versions, 0)).visit_rollups(
+            &(0..u64::MAX),
+            DAY_MS,
+            |_, channels| totals.push(channels),
+        );
+        let context = VerdictContext::new(&cell.registry, SENSOR, 0);
+        let readings = Vec::from_iter(facts[..48].iter().map(|facts| context.evaluate(facts)));
+        assert_eq!(
+            totals,
+            [Statistics::compute(&readings, VerdictSet::VERIFIED, 0)]
+        );
     }
 
     #[test]
@@ -461,7 +534,7 @@ mod tests {
             History::open(
                 database,
                 &cell.registry,
-                &Basis::default(),
+                &CellTerms::default(),
                 SENSOR,
                 versions,
             )
@@ -482,7 +555,7 @@ mod tests {
             History::open(
                 database,
                 &cell.registry,
-                &Basis::default(),
+                &CellTerms::default(),
                 SENSOR,
                 (versions, 2),
             )

@@ -216,12 +216,9 @@ impl Cell {
             let installed_at_ms = registry
                 .get_sensor(sensor)
                 .map_or(0, |definition| definition.installed_at_ms);
-            let Some(tail_ms) = series.open_ranges.last().map(|open| open.range_ms.start) else {
-                continue;
-            };
-            // A series without a closed range may have lost its entry.
-            let from_ms = if tail_ms == 0 { 0 } else { imported_ms };
-            if from_ms.max(installed_at_ms).saturating_add(2 * interval_ms) < now_ms {
+            // A new series may be of a new sensor, or have lost its entry.
+            let from_ms = installed_at_ms.max(imported_ms * u64::from(series.loaded_version > 0));
+            if !series.open_ranges.is_empty() && from_ms.saturating_add(2 * interval_ms) < now_ms {
                 import.sensors.insert(sensor, ChainEnd::default());
                 import.from_ms = import.from_ms.min(from_ms);
             }
@@ -229,7 +226,7 @@ impl Cell {
         Some(import).filter(|import| !import.sensors.is_empty())
     }
 
-    /// Closes the awaited parts of `range_ms`, of which `readings` are all.
+    /// Closes the awaited parts of `range_ms` that the follower has never had. `readings` are all of `range_ms`.
     fn close_awaited_ranges(
         &self,
         sensor: SensorId,
@@ -241,7 +238,9 @@ impl Cell {
         let now_ms = state.advance_log_time(0);
         if let Some(series) = state.edit_series(sensor) {
             let awaited_ms = (series.list_awaited_ranges())
-                .map(|awaited_ms| intersect_ranges(awaited_ms, &range_ms));
+                .map(|awaited_ms| intersect_ranges(awaited_ms, &range_ms))
+                .filter(|awaited_ms| !awaited_ms.is_empty())
+                .flat_map(|awaited_ms| Vec::from_iter(series.followed_ms.gaps(&awaited_ms)));
             for range_ms in Vec::from_iter(awaited_ms) {
                 series.apply_update((now_ms, context), (&range_ms, None), readings, &[]);
             }

@@ -7,6 +7,7 @@
 
 mod attestation;
 mod basis;
+mod captures;
 mod cell;
 mod change_history;
 mod chunks;
@@ -18,10 +19,12 @@ mod history;
 mod import;
 mod positions;
 mod read;
+mod recovery;
 mod run;
 mod scan;
 mod segment_transfer;
 mod series;
+mod series_changes;
 mod snapshot;
 mod tasks;
 
@@ -49,7 +52,7 @@ pub use crate::cell::Cell;
 pub use crate::change_history::ChangedRange;
 pub use crate::detached::DetachedCell;
 pub use crate::error::{ReplicaError, ReplicaResult};
-pub use crate::feed::Mark;
+pub use crate::feed::{Mark, SensorChanges};
 pub use crate::history::{HOUR_MS, ROLLUP_LENGTHS_MS};
 pub use crate::read::Detail;
 #[cfg(feature = "test-support")]

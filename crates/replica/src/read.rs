@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pastnet_client::{ClientError, Page, PageStream, Query, Series};
-use pastnet_evidence::Registry;
 use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Reading, Registry};
 use pastnet_protocol::SensorId;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
@@ -52,6 +52,8 @@ pub struct PageReader {
     remote: Option<PageStream>,
     /// What is left of [`RENEWAL_TIMEOUT`].
     renewal_timeout: Duration,
+    /// Whether the stations are asked only for uncertified readings.
+    is_uncertified_only: bool,
 }
 
 impl Replica {
@@ -70,7 +72,40 @@ impl Replica {
             detail,
             remote: None,
             renewal_timeout: RENEWAL_TIMEOUT,
+            is_uncertified_only: false,
         }
+    }
+
+    /// Returns the readings of `ranges`, which are of one sensor, that have no certificate.
+    pub(crate) async fn collect_uncertified(
+        self: &Arc<Self>,
+        ranges: &[SensorRange],
+        detail: Detail,
+        attestation: &mut Attestation,
+    ) -> ReplicaResult<Vec<Reading>> {
+        let (mut parts, mut readings) = (Vec::new(), Vec::new());
+        for &range in ranges {
+            let cell = self.get_cell(range.sensor.cell())?;
+            let snapshot = cell.take_snapshot(attestation).await;
+            let parts_ms = match detail.needs_stations(&snapshot.registry, range.sensor) {
+                true => Vec::from_iter(Some(range.from_ms..range.to_ms)),
+                false => snapshot.list_irregular_parts(range),
+            };
+            parts.extend(
+                parts_ms
+                    .iter()
+                    .map(|part_ms| create_range(range.sensor, part_ms)),
+            );
+        }
+        let mut pages = PageReader {
+            is_uncertified_only: true,
+            ..self.read_ranges(parts, detail)
+        };
+        while let Some(page) = pages.read_page(attestation).await? {
+            let all = page.series.into_iter().flat_map(|series| series.readings);
+            readings.extend(all.filter(|reading| !reading.is_certified()));
+        }
+        Ok(readings)
     }
 
     /// Reads one time range of `sensors`, which ascend.
@@ -240,13 +275,16 @@ impl PageReader {
             to_ms
         };
         ranges.insert(missing.sensor, missing.from_ms..end_ms);
-        self.remote = Some(snapshot.cell.client.read(Query::from_ranges(ranges)));
+        self.remote = Some(snapshot.cell.client.read(Query {
+            is_uncertified_only: self.is_uncertified_only,
+            ..Query::from_ranges(ranges)
+        }));
         end_ms
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use std::path::Path;
     use std::sync::Mutex;
 
@@ -261,7 +299,7 @@ mod tests {
 
     const HEADER_MS: u64 = START_MS + 10_000;
 
-    fn create_proof(as_of_ms: u64) -> Proof {
+    pub fn create_proof(as_of_ms: u64) -> Proof {
         Proof {
             requested_at: Instant::now(),
             expires_at: Instant::now() + Duration::from_secs(86_400),
@@ -270,7 +308,7 @@ mod tests {
     }
 
     /// Returns a cell whose reads from the stations fail before they send a request.
-    fn create_cell(directory: &Path) -> Arc<Cell> {
+    pub fn create_cell(directory: &Path) -> Arc<Cell> {
         let transport = RequestClient::new(TransportKey::from_seed(&[1; 32]));
         let client =
             Client::new(TestCell::new(1).registry, transport).with_options(ReaderOptions {
@@ -281,12 +319,25 @@ mod tests {
         Arc::new(Cell::new(CELL, client, database))
     }
 
+    pub fn create_replica(cell: Arc<Cell>, directory: &Path) -> Arc<Replica> {
+        Arc::new(Replica {
+            client: cell.client.clone(),
+            directory: directory.into(),
+            key: Default::default(),
+            served_cells: Vec::new(),
+            cells: Mutex::new([(CELL, cell)].into()),
+            archive: None,
+            imports: Arc::new(tokio::sync::Semaphore::new(1)),
+            followers: tokio::runtime::Handle::current(),
+        })
+    }
+
     /// Lets the follower deliver `range_ms` of [`SENSOR`], open and without readings.
     fn deliver_empty_range(cell: &Cell, range_ms: &Range<u64>) {
         let context = VerdictContext::new(&cell.apply_records(), SENSOR, HEADER_MS);
         let mut state = cell.lock_state();
         let series = state.edit_series(SENSOR).unwrap();
-        series.acknowledge_basis(HEADER_MS, false);
+        series.acknowledge_basis(HEADER_MS);
         let open_ranges_ms = std::slice::from_ref(range_ms);
         series.apply_update((HEADER_MS, &context), (range_ms, None), &[], open_ranges_ms);
     }
@@ -301,16 +352,7 @@ mod tests {
         deliver_empty_range(&cell, &range_ms);
         let lagging = vec![(range_ms.clone(), Some(create_proof(lagging_ms)))];
         cell.lock_state().lagging.insert(SENSOR, lagging);
-        let replica = Arc::new(Replica {
-            client: cell.client.clone(),
-            directory: directory.path().into(),
-            key: Default::default(),
-            served_cells: Vec::new(),
-            cells: Mutex::new([(CELL, cell)].into()),
-            archive: None,
-            imports: Arc::new(tokio::sync::Semaphore::new(1)),
-            followers: tokio::runtime::Handle::current(),
-        });
+        let replica = create_replica(cell, directory.path());
         let mut attestation = Attestation::default();
         attestation.add_time(CELL, Some(HEADER_MS));
         if is_sent {

@@ -8,22 +8,26 @@ use std::ops::Range;
 
 use pastnet_client::rows::intersect_ranges;
 use pastnet_evidence::{Reading, ReadingFacts, Verdict, VerdictContext};
-use pastnet_protocol::Payload;
+use pastnet_protocol::{Payload, get_clock_error_ms};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::basis::{Basis, UNCERTIFIED_MS, get_latest_time_ms};
+use crate::captures::Captures;
 use crate::change_history::{ChangeHistory, ChangedRange};
 use crate::database::StoredValue;
 use crate::history::{EntryVersions, HOUR_MS};
 use crate::run::Run;
+use crate::series_changes::{RecordChanges, RecordEffects, limit_range_count};
 
 /// A longer closed range without readings is stored as one range, and not as empty hours.
 const MAX_EMPTY_HOURS: u64 = 48;
 /// The default `k`. With a greater one, the follower's limit for one listing bounds the invented rows.
 const MAX_INVENTING_STATIONS: usize = 2;
+/// Beyond this many, the nearest of [`Series::irregular_ms`] merge.
+const MAX_IRREGULAR_RANGES: usize = 512;
 
 #[derive(Clone, Debug, Default)]
 pub enum Content {
@@ -48,26 +52,38 @@ pub struct OpenRange {
 pub struct Series {
     /// The records whose effects are in `changes`.
     pub basis: Basis,
-    /// Until `q` slots have named the records of `basis`, the earliest time of their terms.
-    unacknowledged_from_ms: Option<u64>,
+    /// Until `q` slots have named the records of a new series, or of release 0.5, the earliest time of their terms.
+    pub(crate) unacknowledged_from_ms: Option<u64>,
     /// The recoveries of the cell, before which nothing that is closed was read.
     pub recovery_count: usize,
-    /// The [`super::basis::digest_captures`] under which the closed ranges were last opened again.
-    pub captures_digest: u64,
+    /// Only release 0.5 used this field.
+    unused: u64,
     /// Ascending and disjoint.
     pub open_ranges: Vec<OpenRange>,
     /// Closed ranges without readings, which have no entry in the history.
     pub empty_ranges_ms: Vec<Range<u64>>,
     pub changes: ChangeHistory,
     /// The greatest time by which a closed reading was received or signed after its timestamp.
-    max_delay_ms: u64,
-    /// The earliest timestamp of a closed reading without a certificate.
+    pub(crate) max_delay_ms: u64,
+    /// In an entry of release 0.5, the earliest timestamp of a closed reading without a certificate.
     first_uncertified_ms: u64,
     /// The closed ranges to which a reading can still be added; see [`pastnet_client::FollowerStart::gaps`].
     pub gaps_ms: RangeSet<u64>,
     pub entry_versions: EntryVersions,
     /// The time at which the series was last stored, and that of the entry which this process has loaded.
     pub version: u64,
+    /// The declared stations whose effects are in the changes.
+    pub captures: Captures,
+    /// What the records that `q` slots have yet to name affect.
+    pub(crate) unacknowledged_effects: Option<Box<RecordEffects>>,
+    pub(crate) record_changes: Option<Box<RecordChanges>>,
+    /// When the effects of a record were last logged. Every record can change the rows in `irregular_ms`.
+    pub(crate) records_logged_ms: u64,
+    /// These ranges include each closed reading without a certificate or a bound on its clock.
+    pub irregular_ms: RangeSet<u64>,
+    /// The ranges in which the follower has delivered readings. The stations' logs do not name those again,
+    /// and seals lack some of them, so the archive cannot stand in for these ranges.
+    pub followed_ms: RangeSet<u64>,
     #[serde(skip)]
     pub loaded_version: u64,
     /// The ranges whose readings have been replaced, and of which the history may have the earlier ones.
@@ -135,7 +151,7 @@ impl Series {
             basis,
             unacknowledged_from_ms: Some(0),
             recovery_count,
-            captures_digest: 0,
+            unused: 0,
             open_ranges: vec![OpenRange {
                 range_ms: 0..u64::MAX,
                 content: Content::Unknown,
@@ -147,6 +163,12 @@ impl Series {
             gaps_ms: RangeSet::new(),
             entry_versions: EntryVersions::default(),
             version: 0,
+            captures: Captures::default(),
+            unacknowledged_effects: None,
+            record_changes: None,
+            records_logged_ms: 0,
+            irregular_ms: RangeSet::new(),
+            followed_ms: RangeSet::new(),
             loaded_version: 0,
             replaced_ms: RangeSet::new(),
             unstored: Vec::new(),
@@ -154,6 +176,13 @@ impl Series {
             is_scheduled: false,
             found_latest: None,
         }
+    }
+
+    /// Completes a series that has been loaded from its entry.
+    pub fn finish_loading(&mut self) {
+        self.loaded_version = self.version;
+        let from_ms = std::mem::replace(&mut self.first_uncertified_ms, u64::MAX);
+        (self.irregular_ms).extend((from_ms < u64::MAX).then_some(from_ms..u64::MAX));
     }
 
     /// Iterates over the open ranges that the follower has yet to deliver.
@@ -181,7 +210,7 @@ impl Series {
         followed_until_ms < range_ms.end
     }
 
-    fn log_change(&mut self, now_ms: u64, range_ms: Range<u64>, has_removal: bool) {
+    pub(crate) fn log_change(&mut self, now_ms: u64, range_ms: Range<u64>, has_removal: bool) {
         self.found_latest = None;
         if !range_ms.is_empty() {
             (self.changes).add_change(
@@ -192,56 +221,6 @@ impl Series {
                 },
             );
         }
-    }
-
-    /// Changes the basis, and logs the rows that may differ under it. If it is new, returns the
-    /// timestamp from which closed readings may.
-    pub fn set_basis(&mut self, now_ms: u64, basis: Basis, has_declarations: bool) -> Option<u64> {
-        let difference_ms = self.basis.find_first_difference_ms(&basis)?;
-        self.basis = basis;
-        let earlier_ms = self.unacknowledged_from_ms.unwrap_or(u64::MAX);
-        self.unacknowledged_from_ms = Some(difference_ms.min(earlier_ms));
-        Some(self.log_record_effects(now_ms, difference_ms, has_declarations))
-    }
-
-    pub fn is_basis_acknowledged(&self) -> bool {
-        self.unacknowledged_from_ms.is_none()
-    }
-
-    /// Logs the effects of the new records again, now that `q` slots name them. Until now, another
-    /// gateway could have had a proof without them.
-    pub fn acknowledge_basis(&mut self, now_ms: u64, has_declarations: bool) {
-        if let Some(difference_ms) = self.unacknowledged_from_ms.take() {
-            self.log_record_effects(now_ms, difference_ms, has_declarations);
-        }
-    }
-
-    /// Logs the rows that terms from `difference_ms` on affect. Returns the timestamp from which closed readings are.
-    fn log_record_effects(
-        &mut self,
-        now_ms: u64,
-        difference_ms: u64,
-        has_declarations: bool,
-    ) -> u64 {
-        let from_ms = match difference_ms {
-            UNCERTIFIED_MS => u64::MAX,
-            _ if !has_declarations => difference_ms.saturating_sub(self.max_delay_ms),
-            _ => (difference_ms.saturating_sub(self.max_delay_ms)).min(self.first_uncertified_ms),
-        };
-        let open_ranges = self
-            .open_ranges
-            .iter()
-            .filter(|open| open.get_run().is_some_and(|run| run.get_size_bytes() > 0));
-        let gaps_ms = (self.gaps_ms.iter()).filter(|gap_ms| self.first_uncertified_ms < gap_ms.end);
-        for range_ms in Vec::from_iter(
-            gaps_ms
-                .chain(open_ranges.map(|open| &open.range_ms))
-                .cloned(),
-        ) {
-            self.log_change(now_ms, range_ms.start..range_ms.end.min(from_ms), true);
-        }
-        self.log_change(now_ms, from_ms..u64::MAX, true);
-        from_ms
     }
 
     /// Replaces the open ranges in `range_ms` by `inserted`, which ascend and lie in it.
@@ -412,13 +391,13 @@ impl Series {
         });
         readings.sort_by_key(|facts| facts.timestamp_ms);
         for facts in &readings {
-            match get_latest_time_ms(facts) {
-                UNCERTIFIED_MS => {
-                    self.first_uncertified_ms = self.first_uncertified_ms.min(facts.timestamp_ms)
-                }
-                latest_ms => {
-                    self.max_delay_ms = self.max_delay_ms.max(latest_ms - facts.timestamp_ms)
-                }
+            let (timestamp_ms, latest_ms) = (facts.timestamp_ms, get_latest_time_ms(facts));
+            if latest_ms != UNCERTIFIED_MS {
+                self.max_delay_ms = self.max_delay_ms.max(latest_ms - timestamp_ms);
+            }
+            if latest_ms == UNCERTIFIED_MS || get_clock_error_ms(&facts.payload).is_none() {
+                self.irregular_ms.insert(timestamp_ms..timestamp_ms + 1);
+                limit_range_count(&mut self.irregular_ms, MAX_IRREGULAR_RANGES);
             }
         }
         if self
@@ -537,6 +516,7 @@ pub mod tests {
 
     use super::*;
     use crate::history::Coverage;
+    use crate::series_changes::SensorRecords;
 
     /// Returns a reading that is pending in `state` 1, and verified with an ever earlier time in a later one.
     pub fn create_facts(index: u32, timestamp_ms: u64, state: u8) -> ReadingFacts {
@@ -642,25 +622,40 @@ pub mod tests {
     }
 
     #[test]
-    fn the_effect_of_a_record_is_logged_again_when_it_is_acknowledged() {
+    fn a_declaration_logs_a_taint_and_few_rows_and_again_when_it_is_acknowledged() {
+        const DECLARED_MS: u64 = START_MS + 10 * HOUR_MS;
         let (mut cell, mut series) = (TestCell::new(1), Series::new(Basis::default(), 0));
-        series.acknowledge_basis(START_MS, false);
-        cell.declare_sensor(START_MS);
-        let basis = Basis::default().extend_to_sensor(&cell.registry, SENSOR);
-        series.set_basis(START_MS + 1, basis, true);
+        let context = VerdictContext::new(&cell.registry, SENSOR, START_MS);
+        let create_hourly = |index: u32| {
+            let state = if index == 15 { 1 } else { 2 };
+            create_facts(index, START_MS + u64::from(index) * HOUR_MS, state)
+        };
+        let facts = Vec::from_iter((0..20).map(create_hourly));
+        let range = (&(0..START_MS + 20 * HOUR_MS), None);
+        series.apply_update((START_MS, &context), range, &Vec::from_iter(&facts), &[]);
+        series.acknowledge_basis(START_MS);
+        cell.declare_sensor(DECLARED_MS);
+        let shared = (&Basis::default(), &Captures::default());
+        series.set_records(
+            START_MS + 1,
+            SensorRecords::new(&cell.registry, shared, SENSOR),
+        );
         // The state survives a restart.
         let mut series: Series =
             postcard::from_bytes(&postcard::to_stdvec(&series).unwrap()).unwrap();
         assert!(!series.is_basis_acknowledged());
-        series.acknowledge_basis(START_MS + 2 * HOUR_MS, true);
-        let expected = ChangedRange {
-            range_ms: START_MS..u64::MAX,
-            has_removal: true,
-        };
+        series.acknowledge_basis(START_MS + 22 * HOUR_MS);
+        let (after_ms, uncertified_ms) = (START_MS + 21 * HOUR_MS, facts[15].timestamp_ms);
+        let expected = [
+            DECLARED_MS - series.max_delay_ms..DECLARED_MS,
+            uncertified_ms..uncertified_ms + 1,
+        ];
         assert_eq!(
-            Vec::from_iter(series.changes.list_changes(START_MS + HOUR_MS)),
-            [expected]
+            Vec::from_iter(series.list_changes(after_ms)),
+            expected.map(ChangedRange::new_removal)
         );
+        assert_eq!(series.find_tainted_from_ms(after_ms), Some(DECLARED_MS));
+        assert_eq!(series.find_tainted_from_ms(START_MS + 22 * HOUR_MS), None);
     }
 
     proptest! {

@@ -7,15 +7,14 @@ use std::time::Duration;
 
 use pastnet_client::rows::intersect_ranges;
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Reading, Registry, Verdict, VerdictContext};
+use pastnet_evidence::{Reading, ReadingFacts, Registry, Verdict, VerdictContext};
 use pastnet_protocol::SensorId;
 use rangemap::RangeSet;
 use tokio::time::Instant;
 
 use crate::Statistics;
 use crate::attestation::Attestation;
-use crate::basis::Basis;
-use crate::history::{Coverage, History, load_hours};
+use crate::history::{CellTerms, Coverage, History, load_hours};
 use crate::series::{Content, has_verified_row, is_overlapping, needs_reopening};
 use crate::{Cell, Proof};
 
@@ -49,6 +48,16 @@ pub struct LoadedRange {
     pub(crate) expired_ms: RangeSet<u64>,
     /// Whether a reading is `pending` only until the follower has looked for further evidence.
     pub has_reopened_part: bool,
+}
+
+/// Returns the reading of `facts`. One without a certificate keeps them, for [`pastnet_client::IndexMerger`].
+#[inline]
+fn evaluate_facts(context: &VerdictContext, facts: ReadingFacts) -> Reading {
+    let mut reading = context.evaluate(&facts);
+    if !reading.is_certified() {
+        reading.facts = Some(Box::new(facts));
+    }
+    reading
 }
 
 impl Cell {
@@ -118,8 +127,11 @@ impl Snapshot<'_> {
             .filter(|open| is_overlapping(&open.range_ms, &(range.from_ms..range.to_ms)))
         {
             match &open.content {
-                Content::Followed(run) => (loaded.readings)
-                    .extend(coverage.add_run(run).map(|facts| context.evaluate(&facts))),
+                Content::Followed(run) => (loaded.readings).extend(
+                    coverage
+                        .add_run(run)
+                        .map(|facts| evaluate_facts(&context, facts)),
+                ),
                 Content::Unknown => loaded.unknown_ms.extend(coverage.add_range(&open.range_ms)),
                 Content::Reopened(since) if since.elapsed() < MAX_REOPENED_AGE => {}
                 Content::Reopened(_) => {
@@ -137,7 +149,7 @@ impl Snapshot<'_> {
         }
         let mut reopened_ms = BTreeSet::new();
         let mut add_closed = |facts| {
-            let mut reading = context.evaluate(&facts);
+            let mut reading = evaluate_facts(&context, facts);
             // The follower has looked for the further evidence of a gap's unverifiable readings.
             if needs_reopening(&reading)
                 && (reading.verdict.is_pending() || !released_ms.contains(&reading.timestamp_ms))
@@ -207,6 +219,21 @@ impl Snapshot<'_> {
         loaded
     }
 
+    /// Returns the parts of `range` that can have a reading without a certificate, ascending.
+    pub(crate) fn list_irregular_parts(&self, range: SensorRange) -> Vec<Range<u64>> {
+        let (state, range_ms) = (self.cell.lock_state(), range.from_ms..range.to_ms);
+        let series = state.series.get(range.sensor);
+        let Some(series) = series.filter(|series| series.is_basis_acknowledged()) else {
+            return vec![range_ms];
+        };
+        let mut parts_ms = series.irregular_ms.clone();
+        parts_ms.extend(series.open_ranges.iter().map(|open| open.range_ms.clone()));
+        let lagging = state.lagging.get(&range.sensor).into_iter().flatten();
+        parts_ms.extend(lagging.map(|(lagging_ms, _)| lagging_ms.clone()));
+        let overlapping = parts_ms.overlapping(&range_ms);
+        Vec::from_iter(overlapping.map(|part_ms| intersect_ranges(part_ms, &range_ms)))
+    }
+
     /// Returns the latest verified reading of `sensor` that has values, or `None` if the caller must
     /// search. If that part of the sensor lags, `attestation` gets its earlier as-of time.
     pub fn get_latest(
@@ -247,7 +274,7 @@ impl Snapshot<'_> {
     /// Keeps the result of a search that began after this snapshot, unless the sensor has changed since.
     pub fn set_latest(&self, sensor: SensorId, reading: Option<&Reading>) {
         if let Some(series) = self.cell.lock_state().series.get_mut(sensor)
-            && series.changes.get_last_logged_ms() <= self.logged_until_ms
+            && series.get_last_logged_ms() <= self.logged_until_ms
         {
             series.found_latest = Some(Box::new(reading.cloned()));
         }
@@ -278,11 +305,11 @@ impl Snapshot<'_> {
         excluded_ms.extend(lagging.map(|(range_ms, _)| range_ms.clone()));
         let (versions, version) = (series.entry_versions.narrow(range_ms), series.version);
         drop(state);
-        let cell_basis = Basis::from_cell(&self.registry, self.cell.id);
+        let terms = CellTerms::new(&self.registry, self.cell.id);
         History::open(
             &mut database,
             &self.registry,
-            &cell_basis,
+            &terms,
             sensor,
             (&versions, version),
         )

@@ -38,6 +38,10 @@ pub async fn start_cell(
     imports: Arc<Semaphore>,
 ) {
     let registry = block_in_place(|| cell.apply_records());
+    tokio::spawn(super::recovery::check_recoveries(
+        cell.clone(),
+        archive.clone(),
+    ));
     let import =
         archive.and_then(|archive| block_in_place(|| cell.plan_import(&registry, archive)));
     let mut start = block_in_place(|| cell.create_follower_start());
@@ -159,6 +163,12 @@ impl Cell {
             let Some(series) = state.edit_series(sensor) else {
                 continue;
             };
+            let times_ms = update.readings.iter().map(|reading| reading.timestamp_ms);
+            (series.followed_ms).extend(
+                times_ms
+                    .max()
+                    .map(|last_ms| update.range.from_ms..last_ms + 1),
+            );
             series.apply_update(
                 (
                     now_ms,

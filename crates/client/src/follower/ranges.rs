@@ -312,10 +312,10 @@ impl OpenRange {
                 self.has_settled_ends[0] && part.from_ms == self.range.from_ms,
                 self.has_settled_ends[1] && part.to_ms == self.range.to_ms,
             ],
-            // A hole that has just left its sensor's last range is new.
-            opened_at_ms: match self.range.to_ms {
-                u64::MAX => self.reported_at_ms,
-                _ => self.opened_at_ms,
+            // Only new certificates narrow a range, so a backlog that is arriving keeps it young.
+            opened_at_ms: match part == self.range && part.to_ms < u64::MAX {
+                true => self.opened_at_ms,
+                false => self.reported_at_ms.max(self.opened_at_ms),
             },
             weight: (self.weight * readings.len())
                 .checked_div(self.readings.len())

@@ -22,6 +22,9 @@ const MAX_EXCESS_AGE_MS: u64 = 600_000;
 const MAX_NAMED_RANGES: usize = 4096;
 /// Changes within this many sample periods are read as one range, since they share their evidence.
 const MERGED_PERIODS: u64 = 200;
+/// A backlog arrives in a gap. The follower keeps pushed testimony only for open ranges, so it opens this
+/// much of the gap around a change that a quorum needs.
+const BACKLOG_MS: u64 = 7 * 86_400_000;
 /// Of a slot's changes that no quorum needs, one range is read in this time, after a burst.
 const OPTIONAL_INTERVAL_MS: u64 = 10_000;
 const OPTIONAL_BURST: u64 = 32;
@@ -156,7 +159,7 @@ impl CellFollower {
         let changed = self.list_changed_ranges(&proof);
         let mut needed = Vec::from_iter(
             (self.list_needed_ranges(&changed, &proof))
-                .map(|changed| self.widen_to_gaps(changed.range)),
+                .map(|changed| self.widen_to_gaps(changed.range, BACKLOG_MS)),
         );
         needed.dedup_by(|later, earlier| {
             let max_ms = MERGED_PERIODS.saturating_mul(self.get_sample_period_ms(later.sensor));
@@ -212,13 +215,14 @@ impl CellFollower {
         if to_ms < self.proof?.as_of_ms {
             range.to_ms = range.to_ms.min(to_ms);
         }
-        Some(self.widen_to_gaps(range))
+        Some(self.widen_to_gaps(range, 0))
     }
 
     /// Extends `range` over the short gaps at its ends and over its sensor's last gap. Those end at
-    /// final readings, so they can close.
-    fn widen_to_gaps(&self, mut range: SensorRange) -> SensorRange {
+    /// final readings, so they can close. A gap whose end is within `margin_ms` counts as short.
+    fn widen_to_gaps(&self, mut range: SensorRange, margin_ms: u64) -> SensorRange {
         let max_ms = MERGED_PERIODS.saturating_mul(self.get_sample_period_ms(range.sensor));
+        let max_ms = max_ms.max(margin_ms);
         for gap_ms in self.change_logs.list_gaps(range) {
             let is_last = gap_ms.end == u64::MAX;
             if is_last || range.from_ms.saturating_sub(gap_ms.start) <= max_ms {

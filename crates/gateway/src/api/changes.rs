@@ -17,7 +17,8 @@ use pastnet_client::rows::{Format, RowWriter, format_timestamp};
 use pastnet_evidence::{Reading, Record, SeriesEffect, Verdict};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_replica::{
-    Attestation, Cell, ChangedRange, Mark, Snapshot, VerdictSet, create_range, get_proof_rank,
+    Attestation, Cell, ChangedRange, Mark, SensorChanges, Snapshot, VerdictSet, create_range,
+    get_proof_rank,
 };
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
@@ -54,6 +55,10 @@ struct FeedParameters {
     from: Option<Parsed<Time>>,
     /// From the previous response of any gateway, which had the same other parameters.
     cursor: Option<String>,
+    /// Lets `updated` name the rows that a declaration taints, instead of sending each of them again.
+    #[param(value_type = Option<bool>)]
+    #[serde(default)]
+    changed_ranges: Parsed<bool>,
 }
 
 #[derive(Default, Serialize, ToSchema)]
@@ -77,6 +82,9 @@ struct Changes {
     /// Delete the rows in these ranges before you apply `rows`. Those that still exist are sent again,
     /// unlike the derived rows of a withdrawn rating.
     removed: Vec<RemovedRange>,
+    /// Give the rows in these ranges their new verdict, after `removed` and before `rows`. It is empty
+    /// without `changed_ranges=true`.
+    updated: Vec<UpdatedRange>,
     /// Rows may repeat. Apply them in order, as upserts on (sensor, index, timestamp, variable, value
     /// or else claimed_value). Of several rows with one key, the best proven is the last.
     #[schema(value_type = Vec<Row>)]
@@ -92,6 +100,16 @@ struct RemovedRange {
     /// The timestamp after the last, or `null` for no end.
     #[schema(format = DateTime)]
     to: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct UpdatedRange {
+    sensor: String,
+    /// The first timestamp. The range has no end.
+    #[schema(format = DateTime)]
+    from: String,
+    verdict: &'static str,
+    reason: Option<&'static str>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -213,6 +231,8 @@ struct Feed<'a> {
     selection: &'a RowSelection,
     verdicts: VerdictSet,
     has_all_rows: bool,
+    /// Whether the client applies [`Changes::updated`], and has every row that it selects after that.
+    accepts_updates: bool,
     writer: RowWriter<ElementChunks>,
     changes: Changes,
     /// See [`Cursor::lost_ranges_ms`].
@@ -372,16 +392,34 @@ impl Feed<'_> {
                 .copied
                 .filter(|copied| !is_moved && sensor.number() < copied.next_sensor_number)
             {
-                Some(copied) => snapshot.list_changes(sensor, from_ms, &copied.mark),
-                None => vec![ChangedRange {
-                    range_ms: from_ms..u64::MAX,
-                    has_removal: is_moved,
-                }],
+                Some(copied) => {
+                    let name = &self.selection.catalog.get_sensor(sensor).name;
+                    // An update, like a removal, applies to every sensor with that name.
+                    let accepts_taint = self.accepts_updates
+                        && registry
+                            .list_named_sensors(name)
+                            .into_iter()
+                            .all(|other| other == sensor);
+                    snapshot.list_changes((sensor, from_ms), &copied.mark, accepts_taint)
+                }
+                None => SensorChanges {
+                    ranges: vec![ChangedRange {
+                        range_ms: from_ms..u64::MAX,
+                        has_removal: is_moved,
+                    }],
+                    tainted_from_ms: None,
+                },
             };
+            (self.changes.updated).extend(changes.tainted_from_ms.map(|from_ms| UpdatedRange {
+                sensor: self.selection.catalog.get_sensor(sensor).name.clone(),
+                from: format_timestamp(from_ms),
+                verdict: Verdict::AfterCompromise.name(),
+                reason: Verdict::AfterCompromise.reason(),
+            }));
             for ChangedRange {
                 mut range_ms,
                 has_removal,
-            } in changes
+            } in changes.ranges
             {
                 if is_moved && sensors.binary_search(&sensor).is_err() {
                     self.add_removal(sensor, &range_ms);
@@ -592,8 +630,14 @@ pub async fn get_changes(
     State(gateway): State<Arc<Gateway>>,
     mut parameters: Parameters,
 ) -> ApiResult {
-    let (filter, FeedParameters { from, cursor }): (SensorFilter, _) =
-        (parameters.take_fields()?, parameters.take_fields()?);
+    let (
+        filter,
+        FeedParameters {
+            from,
+            cursor,
+            changed_ranges,
+        },
+    ): (SensorFilter, _) = (parameters.take_fields()?, parameters.take_fields()?);
     let options = RowOptions {
         format: Format::JsonLines,
         verdicts: (parameters
@@ -629,6 +673,9 @@ pub async fn get_changes(
         selection: &selection,
         verdicts: options.verdicts,
         has_all_rows: options.has_all_rows,
+        accepts_updates: changed_ranges.0
+            && (options.verdicts == VerdictSet::ALL
+                || !options.verdicts.contains(Verdict::AfterCompromise)),
         writer: options.create_writer(&selection, ElementChunks::default())?,
         changes: Changes::default(),
         lost_ranges_ms: std::mem::take(&mut cursor.lost_ranges_ms),

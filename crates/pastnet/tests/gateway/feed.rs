@@ -57,6 +57,19 @@ impl FeedCopy {
                     || to.is_some_and(|to| to <= timestamp.as_str())
             });
         }
+        let selected_verdict =
+            (self.parameters.split('&')).find_map(|own| own.strip_prefix("verdict="));
+        for range in changes["updated"].as_array().unwrap() {
+            self.rows.retain(|(sensor, _, timestamp, ..), row| {
+                if range["sensor"] == *sensor
+                    && timestamp.as_str() >= range["from"].as_str().unwrap()
+                {
+                    (row["verdict"], row["reason"]) =
+                        (range["verdict"].clone(), range["reason"].clone());
+                }
+                selected_verdict.is_none_or(|verdict| row["verdict"] == verdict)
+            });
+        }
         for row in serde_json::from_value::<Vec<Value>>(changes["rows"].take()).unwrap() {
             let get_text = |name: &str| row[name].as_str().unwrap().to_owned();
             let value = &row[if row["value"].is_null() {
@@ -72,7 +85,7 @@ impl FeedCopy {
                 value.to_string(),
             );
             self.received_row_count += 1;
-            match self.parameters.strip_prefix("verdict=") {
+            match selected_verdict {
                 Some(verdict) if row["verdict"] != verdict => self.rows.remove(&key),
                 _ => self.rows.insert(key, row),
             };
@@ -174,6 +187,41 @@ fn copies_follow_records_across_a_crash_and_a_restored_replica_without_another_r
     cluster.run_ok(&["withdraw", &id, "--reason", "test", "--yes"]);
     start_gateway();
     assert_eq!(assert_copies(), 0);
+}
+
+#[test]
+fn a_client_that_accepts_changed_ranges_gets_a_declaration_without_its_rows() {
+    let cluster = start_verified_basin();
+    let mut copies = [
+        "changed_ranges=true",
+        "changed_ranges=true&verdict=verified",
+        "changed_ranges=true&verdict=tainted",
+        "",
+    ]
+    .map(FeedCopy::new);
+    // Returns the number of rows that each copy has received for this.
+    let mut update_copies = || {
+        wait_for_new_proofs(&cluster);
+        let rows = query_all_rows(&cluster, &[]).unwrap();
+        copies.each_mut().map(|copy| {
+            let mut expected = rows.clone();
+            if let Some((_, verdict)) = copy.parameters.split_once("verdict=") {
+                expected.retain(|row| row["verdict"] == verdict);
+            }
+            copy.assert_rows(&cluster, &expected);
+            std::mem::take(&mut copy.received_row_count)
+        })
+    };
+    update_copies();
+    let id = declare_subject(&cluster, ["--sensor", "sensor-0"], 3_600_000);
+    let counts = update_copies();
+    let tainted_count = query_selected_rows(&cluster, "verdict", "tainted").len();
+    assert!(
+        counts[0].max(counts[1]) < tainted_count / 2 && counts[2].min(counts[3]) >= tainted_count,
+        "{counts:?} for {tainted_count} tainted rows"
+    );
+    cluster.run_ok(&["withdraw", &id, "--reason", "test", "--yes"]);
+    update_copies();
 }
 
 #[test]

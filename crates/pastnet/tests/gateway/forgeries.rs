@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::net::UdpSocket;
-use std::ops::Range;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pastnet_deployment::time::get_wall_time_ms;
@@ -26,52 +25,101 @@ fn find_colliding_payloads() -> [Vec<u8>; 2] {
     (0..).find_map(find_collision).unwrap()
 }
 
-/// Starts a cluster whose sensor `a` has two verified readings and a forgery of each. Each of
-/// [`find_colliding_payloads`] is genuine in one of them, so no order of payloads favors both.
-fn start_cluster_with_omitted_forgeries() -> Cluster {
-    let cluster = create_cluster_with_options(SENSORS, &["--window-length", "1"]);
+/// Sends `readings` of sensor `a` with valid or forged witnesses, until `query` has `row_count` rows with `verdict`.
+fn send_readings(
+    cluster: &Cluster,
+    readings: &[OwnedReading],
+    is_forged: bool,
+    (verdict, row_count): (&str, usize),
+) {
     let deployment = cluster.open_deployment();
     let registry = deployment.load_registry().unwrap();
     let sensor = registry.find_sensor("a").unwrap();
     let issuer = deployment.load_issuer().unwrap();
     let state = issuer.issue_state(&registry, sensor, 0).unwrap();
     let witness_length = usize::from(state.config().layout().witness_length);
-    let (payloads, start_ms) = (find_colliding_payloads(), get_wall_time_ms() - 60_000);
-    let create_block = |index: u32, is_forged: bool| {
-        let reading = OwnedReading {
-            index,
-            timestamp_ms: start_ms + 200 * u64::from(index),
-            payload: payloads[index as usize ^ usize::from(is_forged)].clone(),
-        };
+    let create_block = |reading: &OwnedReading| {
         let compute_witness = |slot| {
             let mut cursor = WitnessCursor::new(state.get_slot_keys(slot));
             let tag = (cursor.compute_tag(slot, sensor, &reading.as_reading())).unwrap();
             (if is_forged { !tag } else { tag }).to_le_bytes()[..witness_length].to_vec()
         };
-        let witnesses = (0..7).flat_map(compute_witness).collect();
-        OwnedBlock { reading, witnesses }
+        OwnedBlock {
+            reading: reading.clone(),
+            witnesses: (0..7).flat_map(compute_witness).collect(),
+        }
     };
+    let blocks = Vec::from_iter(readings.iter().map(create_block));
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-    // Sends both readings until `query` has their 4 rows with `verdict`.
-    let send_readings = |is_forged: bool, origins: Range<u8>, verdict: &str| {
-        let blocks = [0, 1].map(|index| create_block(index, is_forged));
-        wait_until("the stations hold the readings", || {
-            for origin in origins.clone() {
-                let key = LinkKey(state.get_slot_keys(origin).link_key);
-                let frames = encode_frames(sensor, 0, origin, &key, FrameMode::Unicast, &blocks);
-                let address = registry.list_stations().next().unwrap().radio_address;
-                socket.send_to(&frames[0], address).unwrap();
-            }
-            let (rows, _) = cluster.query_rows(&["--sensor", "a", "--all-rows"]);
-            count_rows(&rows, verdict) == 4
-        });
+    wait_until("the stations hold the readings", || {
+        // Every quorum has some of the forgeries' origins.
+        for origin in if is_forged { 2..7 } else { 0..2 } {
+            let key = LinkKey(state.get_slot_keys(origin).link_key);
+            let frames = encode_frames(sensor, 0, origin, &key, FrameMode::Unicast, &blocks);
+            let address = registry.list_stations().next().unwrap().radio_address;
+            socket.send_to(&frames[0], address).unwrap();
+        }
+        let (rows, _) = cluster.query_rows(&["--sensor", "a", "--all-rows"]);
+        count_rows(&rows, verdict) == row_count
+    });
+}
+
+/// Starts a cluster whose sensor `a` has two verified readings and a forgery of each. Each of
+/// [`find_colliding_payloads`] is genuine in one of them, so no order of payloads favors both.
+fn start_cluster_with_omitted_forgeries() -> Cluster {
+    let cluster = create_cluster_with_options(SENSORS, &["--window-length", "1"]);
+    let (payloads, start_ms) = (find_colliding_payloads(), get_wall_time_ms() - 60_000);
+    let create_readings = |is_forged: bool| {
+        [0, 1].map(|index: u32| OwnedReading {
+            index,
+            timestamp_ms: start_ms + 200 * u64::from(index),
+            payload: payloads[index as usize ^ usize::from(is_forged)].clone(),
+        })
     };
-    send_readings(false, 0..2, "verified");
+    send_readings(&cluster, &create_readings(false), false, ("verified", 4));
     // This also puts the receive times before the compromise time.
     wait_for_new_proofs(&cluster);
-    // Every quorum has some of these origins.
-    send_readings(true, 2..7, "unverifiable");
+    send_readings(&cluster, &create_readings(true), true, ("unverifiable", 4));
     cluster
+}
+
+/// The archive's seals lack a refuted reading, and no station names it again after the restart.
+#[test]
+fn a_restarted_gateway_keeps_a_refuted_row_of_an_open_range_that_the_archive_covers() {
+    let cluster = create_cluster_with_options(SENSORS, &["--window-length", "1"]);
+    let (payloads, start_ms) = (find_colliding_payloads(), get_wall_time_ms());
+    let create_reading = |index: u32, offset_ms: u64| OwnedReading {
+        index,
+        timestamp_ms: start_ms + offset_ms,
+        payload: payloads[0].clone(),
+    };
+    let genuine = [0, 1, 2, 3].map(|index| create_reading(index, 200 * u64::from(index)));
+    send_readings(&cluster, &genuine[..2], false, ("verified", 4));
+    send_readings(
+        &cluster,
+        &[create_reading(1, 300)],
+        true,
+        ("unverifiable", 2),
+    );
+    let mut copy = FeedCopy::new("all_rows=true");
+    let mut read_copy = |verified_count: usize| {
+        wait_for_new_proofs(&cluster);
+        wait_for("a copy with every row", || {
+            let rows = copy.update(&cluster)?;
+            let counts = ["verified", "unverifiable"].map(|verdict| count_rows(&rows, verdict));
+            (counts == [verified_count, 2])
+                .then_some(())
+                .ok_or(format!("{counts:?}"))
+        });
+    };
+    read_copy(4);
+    stop_gateway(&cluster, common::Signal::TERM);
+    send_readings(&cluster, &genuine[2..], false, ("verified", 8));
+    wait_until("every reading is sealed", || {
+        cluster.fetch_report("station-0").status.slots[0].sealed_readings >= 4
+    });
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    read_copy(8);
 }
 
 /// The same, after the declaration of `a`, with which default output shows the forgeries.

@@ -163,7 +163,7 @@ impl ReplicaCheck {
                 has_removal: false,
             };
             let changes = (self.mark.as_ref()).map_or(vec![whole], |copied| {
-                snapshot.list_changes(sensor, 0, copied)
+                snapshot.list_changes((sensor, 0), copied, false).ranges
             });
             let rows = self.rows.entry(sensor).or_default();
             for changed in changes {

@@ -21,6 +21,9 @@ const MAX_CACHED_SEGMENTS: usize = 16;
 const SEGMENT_COST_BYTES: usize = 4096;
 /// The budget charged for each lookup in a segment, besides the leaf: about the size of a proof.
 const LOOKUP_COST_BYTES: usize = 384;
+/// The most leaves that a lookup keeps for the next, which pays this fraction of their size.
+const MAX_RECENT_LEAVES: usize = 4;
+const RECENT_COST_DIVISOR: usize = 16;
 
 /// The leaves of one sensor that overlap `from_ms..until_ms`.
 #[derive(Debug, Default)]
@@ -60,6 +63,8 @@ pub struct SegmentScan<'a> {
     cache: ScanCache,
     /// See [`Self::set_sealed_span`].
     sealed_span_ms: Range<u64>,
+    /// The leaves of the latest [`Self::find_leaves`]. The seal of a backlog has one for many ranges of its sensor.
+    recent_leaves: BTreeMap<SegmentId, Leaf>,
 }
 
 /// The directory listings and the open segments of a scan.
@@ -89,6 +94,7 @@ impl<'a> SegmentScan<'a> {
             budget_bytes,
             cache,
             sealed_span_ms: 0..u64::MAX,
+            recent_leaves: BTreeMap::new(),
         })
     }
 
@@ -119,14 +125,26 @@ impl<'a> SegmentScan<'a> {
     /// Returns the first page of the sensor's leaves that overlap `range`. A leaf
     /// overlaps a range if the interval from its lowest to its highest timestamp does.
     pub fn find_leaves(&mut self, range: SensorRange) -> io::Result<LeafPage> {
+        let mut recent_leaves = std::mem::take(&mut self.recent_leaves);
+        let mut found_leaves = BTreeMap::new();
         let (items, until_ms) = self.find(range.from_ms, range.to_ms, |reader| {
-            Ok(reader.read_leaf(range.sensor)?.map(|leaf| Match {
+            let id = reader.id();
+            let recent = (recent_leaves.remove(&id)).filter(|leaf| leaf.sensor == range.sensor);
+            let (leaf, divisor) = match recent {
+                Some(leaf) => (Some(leaf), RECENT_COST_DIVISOR),
+                None => (reader.read_leaf(range.sensor)?, 1),
+            };
+            if found_leaves.len() < MAX_RECENT_LEAVES {
+                found_leaves.extend(leaf.clone().map(|leaf| (id, leaf)));
+            }
+            Ok(leaf.map(|leaf| Match {
                 first_ms: leaf.first_ms,
                 last_ms: leaf.last_ms,
-                size_bytes: leaf.bytes.len() * get_cost_factor(reader),
-                item: (reader.id().is_signed, leaf),
+                size_bytes: leaf.bytes.len() * get_cost_factor(reader) / divisor,
+                item: (id.is_signed, leaf),
             }))
         })?;
+        self.recent_leaves = found_leaves;
         let mut page = LeafPage {
             until_ms,
             ..LeafPage::default()
