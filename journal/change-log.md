@@ -47,7 +47,24 @@ The first four were rejected from reading the code, without a measurement.
 - A new gateway gets every revision that the logs hold. After years those have merged into long ranges, which it reads from the stations although it has imported them.
 - A slot compares the statuses of all uncertified rows of each sensor that has changed, so that cost grows with one sensor's pending rows.
 
-## A backlog of 72 hours is still open
+## Backlogs
 
-With the final follower, `tests/known_bugs/limits/backlog-of-72-hours.toml` verified all 784,807 readings, but no sweep had shown 244,754 of them at its end, 41 minutes after
-the reconnection. The follower of 0.5.0 left 30,083. The sweeps read 91 bytes a reading. The cause is not traced, and the run takes 16 CPU-minutes.
+After the outage of `tests/known_bugs/limits/backlog-of-72-hours.toml`, no sweep had shown 31% to 36% of the readings 41 minutes later. Outages of 4 and 12 hours passed. A trace of each round showed why:
+
+1. The follower closed 35,000 readings a minute for exactly ten minutes, and then 3,000. A sensor with over eight open ranges lost each at an age of ten minutes, also the one into which its backlog
+   was arriving. A range is now as old as its last new certificate.
+2. The pool keeps pushed testimony only for open ranges, and a change opened at most 200 periods of its gap. The rest of the drain became 2,262 small ranges. A needed change now opens up to a week of its gap.
+3. Each of those ranges spent the station's budget on the same sealed leaf. A scan now keeps the last leaves.
+
+The same trace explained the bytes. A slot lowers its time as the sixth and seventh testimony arrive, nearly always to what the follower has, and each such change cost about 11 kB of testimony.
+The change now states the time, and the follower remembers the times of delayed readings for five to ten minutes.
+
+| Sweeps' bytes per reading, one run each | Before | With the stated time |
+|---|---|---|
+| `backhaul-outage-45m` (0.5.0: 45) | 59.9 | 39.5 |
+| 12 hours of outage, 30 sensors | 50.7 | 37.4 |
+
+## Rows that one slot holds
+
+A listing that is cut early or is unusually long never counted if a quorum did without it, so that a captured slot could not fill the follower. An honest slot that alone holds a thief's readings looks the same.
+Each slot now has an allowance of new rows, within which such a listing counts.

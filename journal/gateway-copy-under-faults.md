@@ -37,7 +37,5 @@ The machine was heavily loaded, so nothing here is a timing.
 
 ## Still open
 
-- `feed-drops-omitted-row-after-restart`. The forged row was dated 300 ms before the genuine one of its index, in a hole that had just been filled, and all seven members had it in an
-  uncertified seal. After the restart, one of two gateways removed it. It returned 27 s later, with the withdrawal of the declarations.
 - `thousands-point`.
 - A file of exactly two rows, dated `12.2026` and `01.2027` or with the years `99` and `00` in a column of their own, counts as newest first.
