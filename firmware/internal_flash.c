@@ -5,7 +5,7 @@
 /* Defined by link.ld. */
 extern volatile uint32_t state_words[];
 
-const uint32_t flash_segment_count = 11;
+const uint32_t flash_segment_count = 10;
 
 void flash_read(uint32_t address, uint32_t *words, size_t length) {
     for (size_t word = 0; word < length / 4; word++) words[word] = state_words[address / 4 + word];

@@ -1,7 +1,7 @@
-/* nRF51822 with 256 KiB of flash and 16 KiB of RAM. The last 176 KiB of flash hold the state. */
+/* nRF51822 with 256 KiB of flash and 16 KiB of RAM. The last 160 KiB of flash hold the state. */
 MEMORY {
-    FLASH (rx) : ORIGIN = 0x00000000, LENGTH = 80K
-    STATE (r) : ORIGIN = 80K, LENGTH = 176K
+    FLASH (rx) : ORIGIN = 0x00000000, LENGTH = 96K
+    STATE (r) : ORIGIN = 96K, LENGTH = 160K
     RAM (rw) : ORIGIN = 0x20000000, LENGTH = 16K
 }
 

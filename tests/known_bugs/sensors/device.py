@@ -85,6 +85,8 @@ def load_library():
 class Device:
     """One sensor. The value of reading `index` is `index` in every channel."""
 
+    export_options = ()
+
     def __init__(self, cluster, name, channel_count=1, create_radio=radio.UdpRadio, **options):
         self.library, self.cluster, self.name, self.channel_count = (
             load_library(),
@@ -93,7 +95,8 @@ class Device:
             channel_count,
         )
         path = cluster.get_path(name + ".state")
-        addresses = cluster.run_command("sensor", "--id", name, "--export", path).stdout.split()
+        arguments = "sensor", "--id", name, "--export", path, *self.export_options
+        addresses = cluster.run_command(*arguments).stdout.split()
         self.radios = [
             create_radio((address.rsplit(":", 1)[0], int(address.rsplit(":", 1)[1])))
             for address in addresses

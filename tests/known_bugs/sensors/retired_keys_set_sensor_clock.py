@@ -22,6 +22,8 @@ REKEY_MESSAGE = 0x73
 
 
 class AttackedDevice(Device):
+    # The retired keys would decrypt its frames, so plain ones only shorten this script.
+    export_options = ("--plain-values",)
     # By slot, while the attacker answers instead of the cell.
     forging_keys = None
     forged_acks = ()

@@ -12,7 +12,7 @@ import sys
 import tempfile
 import time
 
-from harness import Cluster, check_condition, log_message, run_main
+from harness import BINARY, Cluster, check_condition, log_message, run_main
 
 SAMPLE_PERIOD = os.environ.get("SAMPLE_PERIOD", "1s")
 OUTAGE_S = int(os.environ.get("OUTAGE_S", "120"))
@@ -26,7 +26,11 @@ def start_cluster(audible_stations):
             table.write(f"sensor-{index},site-{index},discharge,m3/s,")
             table.write(f"{SAMPLE_PERIOD},{';'.join(audible_stations)}\n")
         table.flush()
-        cluster = Cluster("--stations", 10, "--sensors-file", table.name, "--window-length", 1)
+        options = "--stations", 10, "--sensors-file", table.name, "--window-length", 1
+        # An earlier release cannot read the registry of this one.
+        binary = os.environ["PASTNET_PREVIOUS_BINARY"] if "released" in sys.argv[1:] else BINARY
+        cluster = Cluster(*options, binary=binary)
+    cluster.binary = BINARY
     cluster.run_command("up", "--no-gateway")
     return cluster, cluster.get_status()["cells"][0]["stations"]
 

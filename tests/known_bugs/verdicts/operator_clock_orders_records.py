@@ -9,7 +9,7 @@ import os
 import sys
 import time
 
-from harness import check_condition, count_verdicts, log_message, run_main, wait_until
+from harness import BINARY, check_condition, count_verdicts, log_message, run_main, wait_until
 from mock_sensor import MockSensor
 from verdict_support import (
     IS_CONTROL,
@@ -93,6 +93,12 @@ def check_withdrawal(cluster):
     )
 
 
-run_main(
-    lambda: (check_withdrawal if "withdrawal" in sys.argv else check_revocation)(create_cluster())
-)
+def main():
+    if "withdrawal" in sys.argv:
+        return check_withdrawal(create_cluster())
+    # The earlier release cannot read the registry of this one.
+    previous_binary = os.environ["PASTNET_PREVIOUS_BINARY"]
+    return check_revocation(create_cluster(binary=previous_binary, station_binary=BINARY))
+
+
+run_main(main)

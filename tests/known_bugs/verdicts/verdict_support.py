@@ -14,7 +14,7 @@ from harness import STATIONS, Cluster
 IS_CONTROL = "control" in sys.argv
 
 
-def create_cluster(*init_arguments, **options):
+def create_cluster(*init_arguments, station_binary=None, **options):
     """Starts one cell with two sensors that sample every second and have a witness in every block."""
     cluster = Cluster(
         "--stations",
@@ -30,6 +30,7 @@ def create_cluster(*init_arguments, **options):
         *init_arguments,
         **options,
     )
+    cluster.binary = station_binary or cluster.binary
     cluster.run_command("up")
     return cluster
 
