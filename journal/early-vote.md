@@ -17,6 +17,24 @@ All that time the cell had one fault less to spare. A disk that had lost only it
 
 A floor needs no timestamp. The member vouches only from the horizon on, and every missing seal ends before it, so the order of timestamps and the limit on equal ones hold by themselves.
 
+## Measurements
+
+Single runs of a debug build on narrow links and a loaded machine, in the *long* aged deployment without live sensors. One member's disk is emptied.
+
+| Days of seals | 7 | 365 | 3,650 |
+|---|---|---|---|
+| Until `caught up`, s | 6.0 | 5.1 | 4.8 |
+| Bytes on its link | 54,221 | 49,038 | 46,821 |
+| Old seals afterwards, kB/s | 27 | 28 | 28 |
+
+In the simulator, a member of a cell of 952 sensors at 10 s catches up from an empty disk in 25 s and 2.0 MB.
+
+## What the simulator found
+
+- **A false claim outlived its peer's capture.** The peer withheld its proof once, and its later, honest lists omitted the sensor, so it never counted again. A peer is now asked until it settles each claim.
+- **A second loss during the copy stops old reads for good** in a cell with `f = 2`, although two members hold every seal: neither copy has `q` complete peers. Two stale disks always did that, but the
+  copy is now paced, so it takes longer. The model shows that counting incomplete peers hides readings. Steps that began at one seal interval took over 30 s on satellite links, so they begin at 16.
+
 ## What the model found
 
 `RefillModel` has `f = 3` and `k = 2`, since with `f = 2` a refill needs every peer and two quorums of peers cannot differ. Each of seven weakened rules has a counterexample. Two are easy to miss:

@@ -12,7 +12,8 @@ use crate::ledger::Horizon;
 use crate::store::checkpoint;
 use crate::store::rebuild::Rebuild;
 
-/// The longest step of the horizon, in seal intervals. Each step needs its own list from every peer.
+/// The shortest and longest step of the horizon, in seal intervals. Each step needs its own list from every peer.
+const MIN_STEP_INTERVALS: u64 = 16;
 const MAX_STEP_INTERVALS: u64 = 256;
 /// The pause before a peer that listed a segment without a copy is asked for its list again.
 const RELIST_PAUSE_MS: u64 = 5000;
@@ -49,7 +50,7 @@ impl Step {
         let (wall_ms, interval_ms) = (context.now.wall_ms, context.parameters().seal_interval_ms);
         let length_ms = (wall_ms.saturating_sub(horizon_ms))
             .min(interval_ms.saturating_mul(MAX_STEP_INTERVALS))
-            .max(interval_ms.max(1));
+            .max(interval_ms.max(1).saturating_mul(MIN_STEP_INTERVALS));
         let from_ms = limit_horizon_ms(context, horizon_ms.min(wall_ms).saturating_sub(length_ms));
         Self {
             from_ms,
