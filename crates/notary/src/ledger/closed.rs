@@ -3,9 +3,13 @@
 //! A range stands in for the rows that were pruned after sealing or expiry. Its end timestamps
 //! are all that the ordering rule needs of them.
 
-use pastnet_protocol::ReadingRef;
+use std::ops::Range;
+
+use pastnet_protocol::{ReadingRef, SensorId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use super::Ledger;
 
 /// Consecutive closed indices, with the timestamps of the first and the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +90,32 @@ impl ClosedRange {
         let reach = u32::from(window_length) - 1;
         (self.first_index > 0 && index - self.first_index < reach)
             || self.last_index - index < reach
+    }
+}
+
+/// Returns the timestamps from the first to the last reading of `ranges`, unless there are none.
+fn get_span_ms<'a>(ranges: impl IntoIterator<Item = &'a ClosedRange>) -> Option<Range<u64>> {
+    (ranges.into_iter())
+        .map(|range| range.first_ms..range.last_ms.saturating_add(1))
+        .reduce(|all, next| all.start.min(next.start)..all.end.max(next.end))
+}
+
+impl Ledger {
+    /// Returns the timestamps from the first to the last closed reading of all sensors.
+    pub fn get_closed_span_ms(&self) -> Range<u64> {
+        get_span_ms(self.series.iter().flat_map(|series| series.closed_ranges()))
+            .unwrap_or_default()
+    }
+
+    /// Returns the parts of `closed_ms`, from [`Self::get_closed_span_ms`], before the first sealed reading of
+    /// `sensor` and after its last. A read skips their seals, so a new or dead sensor costs little at any age.
+    /// It opens the seals outside `closed_ms`, which this ledger may not have applied.
+    pub fn list_silent_spans(&self, sensor: SensorId, closed_ms: &Range<u64>) -> [Range<u64>; 2] {
+        match (self.get_series(sensor)).map(|series| get_span_ms(series.closed_ranges())) {
+            Some(Some(own_ms)) => [closed_ms.start..own_ms.start, own_ms.end..closed_ms.end],
+            Some(None) => [closed_ms.clone(), 0..0],
+            None => Default::default(),
+        }
     }
 }
 

@@ -11,7 +11,6 @@ mod write_back;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 
 use pastnet_evidence::read::{
     Cursor, EvidenceBundle, Listing, Response, Selection, SensorRange, Summary, SummaryBody,
@@ -78,7 +77,7 @@ impl SlotIo<'_> {
     ) -> io::Result<Summary> {
         let mut listings = Vec::new();
         let complete = self.scan_selection(&selection, SUMMARY_BUDGET_BYTES, |scan, range| {
-            scan.set_sealed_span(0..0);
+            scan.set_skipped_spans([0..u64::MAX, 0..0]);
             let page = scan.find_leaves(range)?;
             let range = SensorRange::new(range.sensor, range.from_ms, page.until_ms);
             let mut listing = Listing {
@@ -254,17 +253,6 @@ impl SlotIo<'_> {
         Ok(complete)
     }
 
-    /// Returns a range with the timestamps of all sealed readings of `sensor`. A read skips the seals from before
-    /// its first reading and after its last, so a new or dead sensor costs as little in year ten as in week one.
-    fn get_sealed_span_ms(&self, sensor: SensorId) -> Range<u64> {
-        let Some(series) = self.store.ledger().get_series(sensor) else {
-            return 0..u64::MAX;
-        };
-        let closed = series.closed_ranges().iter();
-        let times_ms = closed.flat_map(|range| [range.first_ms, range.last_ms]);
-        SensorRange::from_timestamps(sensor, times_ms).map_or(0..0, |span| span.from_ms..span.to_ms)
-    }
-
     /// Calls `visit` for the ranges of `selection` until `budget_bytes` of evidence are covered.
     /// `visit` may cut a range short by returning a time before its end.
     fn scan_selection(
@@ -274,6 +262,7 @@ impl SlotIo<'_> {
         mut visit: impl FnMut(&mut SegmentScan<'_>, SensorRange) -> io::Result<u64>,
     ) -> io::Result<Cursor> {
         let mut scan = self.store.segments().begin_scan(budget_bytes)?;
+        let closed_ms = self.store.ledger().get_closed_span_ms();
         for (range, sensor_index) in selection.sensors.iter().zip(0..) {
             let create_cursor = |until_ms| Cursor {
                 sensor_index,
@@ -283,7 +272,11 @@ impl SlotIo<'_> {
                 return Ok(create_cursor(0));
             }
             let (to_ms, cost_bytes) = self.store.ledger().limit_range(*range, budget_bytes / 2);
-            scan.set_sealed_span(self.get_sealed_span_ms(range.sensor));
+            scan.set_skipped_spans(
+                self.store
+                    .ledger()
+                    .list_silent_spans(range.sensor, &closed_ms),
+            );
             let until_ms = visit(&mut scan, SensorRange { to_ms, ..*range })?;
             if until_ms < range.to_ms {
                 return Ok(create_cursor(until_ms));

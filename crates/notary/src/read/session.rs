@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 
 use pastnet_evidence::read::{
     Announcement, Change, ChangeKind, ChangeReport, Listing, ListingRef, MAX_SESSION_BYTES,
@@ -92,6 +93,8 @@ struct RangeLister<'a> {
     io: &'a SlotIo<'a>,
     /// Started on first use, because that lists a directory.
     scan: Option<SegmentScan<'a>>,
+    /// [`crate::ledger::Ledger::get_closed_span_ms`], once a scan has needed it.
+    closed_ms: Option<Range<u64>>,
     /// As in [`Session`].
     added_from_ms: u64,
     /// The sensors with a change since the previous update, ascending.
@@ -224,7 +227,9 @@ impl RangeLister<'_> {
         if is_full && stored.until_ms > range.from_ms || is_history && scan.is_exhausted() {
             return Ok(());
         }
-        scan.set_sealed_span(self.io.get_sealed_span_ms(range.sensor));
+        let ledger = self.io.store.ledger();
+        let closed_ms = (self.closed_ms).get_or_insert_with(|| ledger.get_closed_span_ms());
+        scan.set_skipped_spans(ledger.list_silent_spans(range.sensor, closed_ms));
         let page =
             scan.find_leaves(SensorRange::new(range.sensor, stored.until_ms, range.to_ms))?;
         for leaf in page.sealed {
@@ -279,6 +284,7 @@ impl Sessions {
             io,
             changed_sensors,
             scan: None,
+            closed_ms: None,
             added_from_ms: std::mem::replace(&mut session.added_from_ms, u64::MAX),
             growth_bytes: 0,
             session_bytes: [0; 2],

@@ -61,8 +61,8 @@ pub struct SegmentScan<'a> {
     store: &'a SegmentStore,
     pub(super) budget_bytes: usize,
     cache: ScanCache,
-    /// See [`Self::set_sealed_span`].
-    sealed_span_ms: Range<u64>,
+    /// See [`Self::set_skipped_spans`].
+    skipped_spans_ms: [Range<u64>; 2],
     /// The leaves of the latest [`Self::find_leaves`]. The seal of a backlog has one for many ranges of its sensor.
     recent_leaves: BTreeMap<SegmentId, Leaf>,
 }
@@ -93,7 +93,7 @@ impl<'a> SegmentScan<'a> {
             store,
             budget_bytes,
             cache,
-            sealed_span_ms: 0..u64::MAX,
+            skipped_spans_ms: Default::default(),
             recent_leaves: BTreeMap::new(),
         })
     }
@@ -106,10 +106,10 @@ impl<'a> SegmentScan<'a> {
         self.cache
     }
 
-    /// Makes the next lookups skip the intact signed segments that do not overlap `span_ms`, outside which
-    /// the caller expects or needs no sealed reading.
-    pub fn set_sealed_span(&mut self, span_ms: Range<u64>) {
-        self.sealed_span_ms = span_ms;
+    /// Makes the next lookups skip the intact signed segments that lie within one of `spans_ms`, where the
+    /// caller expects or needs no sealed reading.
+    pub fn set_skipped_spans(&mut self, spans_ms: [Range<u64>; 2]) {
+        self.skipped_spans_ms = spans_ms;
     }
 
     /// Returns whether the budget is spent, so that the response should end.
@@ -245,13 +245,15 @@ impl<'a> SegmentScan<'a> {
         from_ms: u64,
         to_ms: u64,
     ) -> io::Result<Vec<SegmentId>> {
-        let (mut ids, Range { start, end }) = (Vec::new(), self.sealed_span_ms.clone());
+        let mut ids = Vec::new();
         let is_needed = |id: &&SegmentId| {
+            let is_within =
+                |span_ms: &Range<u64>| span_ms.start <= id.first_ms && id.last_ms < span_ms.end;
             id.first_ms < to_ms
                 && id.last_ms >= from_ms
-                && (!id.is_signed
-                    || id.first_ms < end && id.last_ms >= start
-                    || self.store.is_damaged(id))
+                && !(id.is_signed
+                    && self.skipped_spans_ms.iter().any(is_within)
+                    && !self.store.is_damaged(id))
         };
         for &partition in partitions {
             let listing = match self.cache.listings.entry(partition) {
