@@ -11,7 +11,7 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Hash, Registry, encode_records};
 use pastnet_protocol::SensorId;
 use pastnet_verify::format::*;
-use pastnet_verify::{Findings, Header, write_derived_files, write_manifest};
+use pastnet_verify::{Findings, Header, write_derived_files};
 use tempfile::TempDir;
 
 use crate::records::select_records;
@@ -244,7 +244,6 @@ impl ExhibitWriter {
             fs::write(directory.join(name), text)?;
         }
         let findings = write_derived_files(directory, registry.fingerprint())?;
-        write_manifest(directory, &header)?;
 
         for entry in fs::read_dir(directory)? {
             File::open(entry?.path())?.sync_all()?;

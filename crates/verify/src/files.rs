@@ -182,8 +182,17 @@ impl ExhibitFiles {
             consume(input)
         });
         let output = result?;
-        (self.hashes.lock().unwrap_or_else(PoisonError::into_inner)).insert(name, hash);
+        self.set_hash(name, hash);
         Ok(output)
+    }
+
+    /// Records the hash of the file `name`, which the caller has read or written whole.
+    pub fn set_hash(&self, name: &'static str, hash: Hash) {
+        (self.hashes.lock().unwrap_or_else(PoisonError::into_inner)).insert(name, hash);
+    }
+
+    pub fn has_hash(&self, name: &str) -> bool {
+        (self.hashes.lock().unwrap_or_else(PoisonError::into_inner)).contains_key(name)
     }
 
     /// Reads the whole file `name`.
@@ -193,10 +202,9 @@ impl ExhibitFiles {
 
     /// Returns the SHA-256 hash of the file `name`, and reads it whole if it has not been read.
     pub fn get_hash(&self, name: &'static str) -> Result<Hash> {
-        let hashes = || self.hashes.lock().unwrap_or_else(PoisonError::into_inner);
-        if !hashes().contains_key(name) {
+        if !self.has_hash(name) {
             self.read_file(name)?;
         }
-        Ok(hashes()[name])
+        Ok(self.hashes.lock().unwrap_or_else(PoisonError::into_inner)[name])
     }
 }

@@ -13,6 +13,7 @@ mod findings;
 pub mod format;
 mod gaps;
 mod hashing_reader;
+mod hashing_writer;
 mod header;
 mod integrator;
 mod legacy;

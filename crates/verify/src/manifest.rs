@@ -32,10 +32,20 @@ fn format_line(files: &ExhibitFiles, name: &'static str) -> Result<String> {
 
 /// Writes the manifest of the exhibit in `directory`, replacing any earlier one.
 pub fn write_manifest(directory: &Path, header: &Header) -> Result<()> {
-    let files = ExhibitFiles::open(directory)?;
+    complete_manifest(directory, &ExhibitFiles::open(directory)?, header)
+}
+
+/// Like [`write_manifest`], with the hashes that `files` has already.
+pub(crate) fn complete_manifest(
+    directory: &Path,
+    files: &ExhibitFiles,
+    header: &Header,
+) -> Result<()> {
     let compute_line = |name| {
-        files.stream_file(name, |input| Ok(io::copy(input, &mut io::sink())?))?;
-        format_line(&files, name)
+        if !files.has_hash(name) {
+            files.stream_file(name, |input| Ok(io::copy(input, &mut io::sink())?))?;
+        }
+        format_line(files, name)
     };
     let text: String =
         (list_files(header).into_par_iter().map(compute_line)).collect::<Result<_>>()?;

@@ -22,10 +22,11 @@ use crate::evidence_file::check_pages;
 use crate::files::{ExhibitFiles, Unreadable};
 use crate::findings::{ChangeCause, Findings, FindingsBuilder, Incompleteness, SensorFindings};
 use crate::format::*;
+use crate::hashing_writer::HashingWriter;
 use crate::integrator::{Integrator, format_totals_file};
 use crate::legacy::verdicts::Rules;
 use crate::legacy::version1;
-use crate::manifest::check_manifest;
+use crate::manifest::{check_manifest, complete_manifest};
 use crate::other_rating::{self, OtherRatingIntegrator};
 use crate::page_check::{PageChecker, has_trusted_summaries};
 use crate::records_file::{RecordsFile, collect_listed_ids, find_as_of_ms, list_as_of_times};
@@ -442,8 +443,8 @@ impl Exhibit {
     }
 }
 
-/// Derives and writes the rows, totals and report of the exhibit in `directory`, which has its
-/// header, records and evidence.
+/// Derives and writes the rows, totals, report and manifest of the exhibit in `directory`, which has all
+/// its other files.
 pub fn write_derived_files(directory: &Path, fingerprint: RootFingerprint) -> Result<Findings> {
     write_derived_files_with(directory, fingerprint, report::TEMPLATE)
 }
@@ -455,9 +456,11 @@ pub fn write_derived_files_with(
     template: &str,
 ) -> Result<Findings> {
     let exhibit = Exhibit::open(directory, fingerprint)?;
-    let mut rows = BufWriter::with_capacity(1 << 20, File::create(directory.join(READINGS_FILE))?);
+    let file = HashingWriter::new(File::create(directory.join(READINGS_FILE))?);
+    let mut rows = BufWriter::with_capacity(1 << 20, file);
     let derived = exhibit.derive_rows(None, None, &[], &mut rows)?;
-    rows.flush()?;
+    let file = rows.into_inner().map_err(io::IntoInnerError::into_error)?;
+    exhibit.files.set_hash(READINGS_FILE, file.finish());
     let write_file =
         |name: &str, text: &str| -> io::Result<()> { fs::write(directory.join(name), text) };
     if exhibit.header.totals.is_some() {
@@ -468,6 +471,7 @@ pub fn write_derived_files_with(
     }
     write_file(TEMPLATE_FILE, template)?;
     write_file(REPORT_FILE, &exhibit.render_report(template, &derived)?)?;
+    complete_manifest(directory, &exhibit.files, &exhibit.header)?;
     Ok(derived.findings)
 }
 
