@@ -301,9 +301,7 @@ impl Archiver {
         self.save_new_records().await?;
         self.archive.save_checkpoint(cell, id, checkpoint).await?;
         self.count_object("checkpoint");
-        if id.first_ms < self.get_closed_months().end_ms {
-            self.request_history_update(id.first_ms);
-        }
+        self.report_archive_change(id.first_ms);
         Ok(())
     }
 

@@ -16,18 +16,47 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// shares a snapshot.
 const PAUSE_FACTOR: u32 = 3;
 const MAX_PAUSE: Duration = Duration::from_secs(30);
+/// This empty file in the gateway's directory exists while the table has every change to the closed months, so that
+/// a restart need not list those.
+const CURRENT_MARK_FILE: &str = "history-is-current";
 
 impl Archiver {
     /// Makes the next update look for new checkpoints of the time from `from_ms` on.
     pub(crate) fn request_history_update(&self, from_ms: u64) {
+        let is_closed = from_ms < self.get_closed_months().end_ms;
         self.history_from_ms.send_modify(|pending_ms| {
+            if is_closed {
+                // It is normally absent by now.
+                let _ = std::fs::remove_file(self.directory.join(CURRENT_MARK_FILE));
+            }
             *pending_ms = Some(pending_ms.map_or(from_ms, |it| it.min(from_ms)));
+        });
+    }
+
+    /// Like [`Self::request_history_update`] if `from_ms` is in a closed month. Each pass requests the later time.
+    pub(crate) fn report_archive_change(&self, from_ms: u64) {
+        if from_ms < self.get_closed_months().end_ms {
+            self.request_history_update(from_ms);
+        }
+    }
+
+    fn mark_history_current(&self) {
+        let closed_until_ms = self.get_closed_months().end_ms;
+        // The closure excludes a concurrent request.
+        self.history_from_ms.send_modify(|pending_ms| {
+            if closed_until_ms > 0 && pending_ms.is_none_or(|from_ms| from_ms >= closed_until_ms) {
+                // Without the file, a restart only takes longer.
+                let _ = std::fs::write(self.directory.join(CURRENT_MARK_FILE), "");
+            }
         });
     }
 
     pub(crate) async fn write_history_forever(&self) {
         let (mut writer, mut record_count, mut listed_at) = (None, 0, Instant::now());
-        self.request_history_update(0);
+        self.request_history_update(match self.directory.join(CURRENT_MARK_FILE).exists() {
+            true => self.get_closed_months().end_ms,
+            false => 0,
+        });
         loop {
             sleep(POLL_INTERVAL).await;
             // The first pass over a long history takes hours.
@@ -57,6 +86,8 @@ impl Archiver {
             let has_failed = !self.report_step("history", None, result.map(drop));
             if has_backlog || has_failed {
                 self.request_history_update(from_ms.filter(|_| has_failed).unwrap_or(u64::MAX));
+            } else if from_ms.is_some() {
+                self.mark_history_current();
             }
             if !has_backlog {
                 let min_pause = POLL_INTERVAL * 4 * u32::from(has_failed);

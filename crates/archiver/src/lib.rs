@@ -80,6 +80,8 @@ pub struct Archiver {
     records_audited_ms: AtomicU64,
     /// The earliest time of the checkpoints that the history table may lack.
     history_from_ms: watch::Sender<Option<u64>>,
+    /// When the deployment was created.
+    created_ms: u64,
     month_signals: SharedSignals,
     /// Held while a pack is in memory.
     pack_permit: tokio::sync::Mutex<()>,
@@ -105,6 +107,7 @@ impl Archiver {
     ) -> Self {
         let progress = Mutex::new(ArchiveProgress::load(&directory));
         Self {
+            created_ms: months::find_creation_ms(&client.get_registry()),
             client,
             replica,
             metrics,

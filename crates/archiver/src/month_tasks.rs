@@ -19,6 +19,8 @@ use crate::{Archiver, CONCURRENT_CELL_COUNT, FULL_PASS_INTERVAL_MS, MAX_PASS_INT
 
 /// The months of each cell that are audited in a day.
 const DAILY_AUDITED_MONTHS: usize = 3;
+/// After a step has failed for this many months in a row, the cell is the likely cause, and the others wait for the retry.
+const MAX_CONSECUTIVE_FAILURES: usize = 4;
 /// The first pause after a failure. It doubles up to [`MAX_PASS_INTERVAL`].
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 
@@ -107,7 +109,7 @@ impl Archiver {
     }
 
     pub(crate) fn get_closed_months(&self) -> ClosedMonths {
-        ClosedMonths::new(&self.client.get_registry(), get_wall_time_ms())
+        ClosedMonths::new(self.created_ms, get_wall_time_ms())
     }
 
     /// Returns whether some closed month may await its first checkpoint.
@@ -167,31 +169,44 @@ impl Archiver {
         let mut months_ms = work.months.list_ranges_ms();
         months_ms.retain(|month_ms| work.tasks.contains_key(&month_ms.start));
         // All seals are copied first, because only they cannot be replaced.
-        let mut copied_months_ms = Vec::new();
+        let (mut copied_months_ms, mut failure_count) = (Vec::new(), 0);
         for month_ms in months_ms {
-            if work.tasks[&month_ms.start] == Task::Update
-                || self.report_step(
-                    "segments",
-                    Some(cell),
-                    self.copy_month(cell, month_ms.clone()).await,
-                )
-            {
+            let task = work.tasks[&month_ms.start];
+            if task == Task::Update {
                 copied_months_ms.push(month_ms);
+            } else if failure_count < MAX_CONSECUTIVE_FAILURES {
+                let copying = self.copy_month(cell, month_ms.clone()).await;
+                if !self.report_step("segments", Some(cell), copying) {
+                    failure_count += 1;
+                    continue;
+                }
+                // A later failure must not repeat the stations' lists.
+                if task == Task::Copy {
+                    work.tasks.insert(month_ms.start, Task::Update);
+                }
+                copied_months_ms.push(month_ms);
+                failure_count = 0;
             }
         }
         self.update_signals(cell, |signals| signals.has_copied_months = true);
         // A month's checkpoint needs the seal that ends in the following time.
         if self.update_signals(cell, |signals| signals.has_copied_recent_time) {
+            let mut failure_count = 0;
             for month_ms in copied_months_ms {
                 let task = work.tasks[&month_ms.start];
                 let packing = self
                     .pack_month(cell, month_ms.clone(), task == Task::Audit)
                     .await;
                 let is_packed = self.report_step("packs", Some(cell), packing);
+                if failure_count >= MAX_CONSECUTIVE_FAILURES {
+                    continue;
+                }
                 let covering = self
                     .cover_month(cell, month_ms.clone(), task >= Task::CheckProofs)
                     .await;
-                if self.report_step("checkpoints", Some(cell), covering) && is_packed {
+                let is_covered = self.report_step("checkpoints", Some(cell), covering);
+                failure_count = if is_covered { 0 } else { failure_count + 1 };
+                if is_covered && is_packed {
                     work.tasks.remove(&month_ms.start);
                     work.uncovered_ms.remove(&month_ms.start);
                 }

@@ -18,14 +18,14 @@ pub(crate) struct ClosedMonths {
     pub end_ms: u64,
 }
 
-impl ClosedMonths {
-    pub fn new(registry: &Registry, now_ms: u64) -> Self {
-        let records = (registry.list_records()).filter(|it| registry.is_root_key(it.get_signer()));
-        let created_ms = records.map(|record| record.get_issued_at_ms()).min();
-        Self::from_times(created_ms.unwrap_or(now_ms), now_ms)
-    }
+/// Returns the time of the first record that the root key has signed.
+pub(crate) fn find_creation_ms(registry: &Registry) -> u64 {
+    let records = (registry.list_records()).filter(|it| registry.is_root_key(it.get_signer()));
+    (records.map(|record| record.get_issued_at_ms()).min()).unwrap_or(u64::MAX)
+}
 
-    fn from_times(created_ms: u64, now_ms: u64) -> Self {
+impl ClosedMonths {
+    pub fn new(created_ms: u64, now_ms: u64) -> Self {
         let first_end_ms = (created_ms / MONTH_MS + 1).saturating_mul(MONTH_MS);
         let end_ms = now_ms.saturating_sub(CLOSING_DELAY_MS) / MONTH_MS * MONTH_MS;
         match first_end_ms <= end_ms {
@@ -62,8 +62,7 @@ mod tests {
 
     #[test]
     fn month_closes_after_the_delay_and_the_first_starts_at_0() {
-        let list_months =
-            |now_ms| ClosedMonths::from_times(5 * MONTH_MS + 1, now_ms).list_ranges_ms();
+        let list_months = |now_ms| ClosedMonths::new(5 * MONTH_MS + 1, now_ms).list_ranges_ms();
         assert_eq!(list_months(6 * MONTH_MS + CLOSING_DELAY_MS - 1), []);
         assert_eq!(
             list_months(7 * MONTH_MS + CLOSING_DELAY_MS),

@@ -202,6 +202,7 @@ impl Archiver {
         );
         self.archive.save_segment(cell, &segment).await?;
         self.count_object("segment");
+        self.report_archive_change(id.first_ms);
         Ok(segment)
     }
 

@@ -107,7 +107,9 @@ impl Archiver {
         let file = self.archive.read_segment(cell, &seal.id).await?;
         let (mut segment, _) = tokio::task::spawn_blocking(move || Segment::parse(&file)).await??;
         segment.set_signatures(seal.signatures.clone());
-        self.archive.save_segment(cell, &segment).await
+        self.archive.save_segment(cell, &segment).await?;
+        self.report_archive_change(seal.id.first_ms);
+        Ok(())
     }
 
     /// Returns the unverified signatures that `station` gives for each of `queries`.
