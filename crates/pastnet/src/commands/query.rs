@@ -14,8 +14,10 @@ use indicatif::{ProgressBar, ProgressStyle};
 use pastnet_client::rows::{Format, RowWriter, SensorSeries, SeriesFilter, format_timestamp};
 use pastnet_client::{ClientError, Query};
 use pastnet_evidence::{Registry, Verdict};
+use pastnet_exhibit::HistoryChunks;
 use pastnet_protocol::SensorId;
 
+use crate::archive_location::open_archived_history;
 use crate::arguments::{DeploymentArgument, TimeRangeArguments};
 use crate::connection::{Connection, add_refresh_error, list_named_sensors};
 use crate::declaration::describe_names;
@@ -193,7 +195,9 @@ fn write_rows(
     }
     let (mut read_error, mut as_of_ms) = (None, None);
     let (progress, to_ms) = (create_progress_bar(&query), query.to_ms);
-    let mut chunks = connection.client.read_chunks(query);
+    let history = open_archived_history(&connection.deployment, query.from_ms..query.to_ms);
+    let history = history.filter(|_| !arguments.all_rows);
+    let mut chunks = HistoryChunks::new(connection.client.clone(), history, query);
     while let Some(result) = connection.runtime.block_on(chunks.next()) {
         match result {
             Ok(chunk) => {
