@@ -35,7 +35,10 @@ fn convert_to_version_1(cluster: &Cluster) {
     let registry = deployment.load_registry().unwrap();
     let convert_record = |record: &Record| {
         let body = match record.get_body() {
-            RecordBody::DeliveryLimit(_) | RecordBody::Activation(_) | RecordBody::Migration(_) => {
+            RecordBody::DeliveryLimit(_)
+            | RecordBody::Activation(_)
+            | RecordBody::Migration(_)
+            | RecordBody::ValueSecrets(_) => {
                 return None;
             }
             RecordBody::Stations(stations) => {
