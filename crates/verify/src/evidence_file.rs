@@ -1,49 +1,30 @@
 //! Streams the pages of the evidence through their checks, in parallel and in bounded memory.
 
-use std::io::{self, BufRead, Read, Write};
-use std::sync::{Mutex, PoisonError, mpsc};
+use std::io::{BufRead, Read, Write};
+use std::sync::mpsc;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Registry, SignatureVerifier, Verdict};
+use pastnet_evidence::{SignatureVerifier, Verdict};
 use pastnet_protocol::SensorId;
-use pastnet_rows::{Format, RowWriter, SensorSeries};
+use pastnet_rows::SensorSeries;
 
 use crate::Header;
 use crate::files::{ExhibitFiles, Unreadable};
 use crate::format::{EVIDENCE_FILE, EvidenceDecoder, EvidencePage, VERSION, get_evidence_file};
 use crate::page_check::{CheckedPage, PageChecker};
+use crate::row_stream::{RowStream, encode_rows};
 
 const MAX_LINE_BYTES: u64 = 256 << 20;
 /// One task checks consecutive pages that need about this much memory.
 const BATCH_BYTES: usize = 4 << 20;
 /// No further batch starts while those that await the consumer need this much memory.
-const MAX_PENDING_BYTES: usize = 192 << 20;
-/// The memory of the readings and rows that one byte of a leaf gives.
-const LEAF_EXPANSION_FACTOR: usize = 32;
-const MAX_SPARE_BUFFER_COUNT: usize = 2;
+const MAX_PENDING_BYTES: usize = 112 << 20;
+/// The memory that one byte of a leaf takes as readings, and while they are evaluated.
+const LEAF_EXPANSION_FACTOR: usize = 14;
 
-/// The header of the rows followed by some rows, and their number.
-type EncodedRows = (Vec<u8>, u64);
-type CheckedBatch = Result<Vec<(EncodedRows, CheckedPage)>>;
-
-/// The row buffers of the last consumed pages. New ones would cost a page fault for every 4 KiB.
-#[derive(Default)]
-struct SpareBuffers(Mutex<Vec<Vec<u8>>>);
-
-impl SpareBuffers {
-    fn add_buffers(&self, added: impl Iterator<Item = Vec<u8>>) {
-        let mut buffers = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        buffers.extend(added);
-        buffers.truncate(MAX_SPARE_BUFFER_COUNT);
-    }
-
-    fn take_buffer(&self) -> Vec<u8> {
-        let mut buffers = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        buffers.pop().unwrap_or_default()
-    }
-}
+type CheckedBatch = Result<Vec<CheckedPage>>;
 
 /// A page as it was read. Parsing JSON is slow, so the task that checks a line also parses it.
 enum UncheckedPage {
@@ -52,7 +33,7 @@ enum UncheckedPage {
 }
 
 impl UncheckedPage {
-    /// Returns the approximate memory of the page, its readings and its rows.
+    /// Returns the approximate memory of the page and its readings.
     fn estimate_memory_bytes(&self) -> usize {
         size_of::<CheckedPage>()
             + match self {
@@ -67,47 +48,23 @@ impl UncheckedPage {
     }
 }
 
-/// Overwrites `buffer`.
-fn encode_rows(
-    registry: &Registry,
-    exhibit_version: u32,
-    page: Option<&CheckedPage>,
-    mut buffer: Vec<u8>,
-) -> io::Result<EncodedRows> {
-    buffer.clear();
-    let mut rows = match exhibit_version {
-        1 => RowWriter::new_version_1_csv(buffer),
-        2 | 3 => RowWriter::new_version_2_csv(buffer),
-        4 => RowWriter::new(Format::Csv, buffer)?.with_version_4_rules(),
-        _ => RowWriter::new(Format::Csv, buffer)?,
-    };
-    if let Some(page) = page {
-        rows.write_readings(registry, page.range.sensor, &page.readings)?;
-    }
-    let row_count = rows.row_count();
-    let mut buffer = rows.finish()?;
-    // Otherwise every reused buffer could keep the capacity of the largest page.
-    buffer.shrink_to(2 * buffer.len());
-    Ok((buffer, row_count))
-}
-
 /// Checks every page, and that the pages tile the ranges. Writes their rows to `output` and passes
 /// them to `consume_page`, in order. Returns the number of rows.
 pub(crate) fn check_pages(
     files: &ExhibitFiles,
     checker: PageChecker<'_>,
     header: &Header,
-    mut output: impl Write,
+    output: impl Write,
     mut consume_page: impl FnMut(&CheckedPage) -> Result<()> + Send,
 ) -> Result<u64> {
     let mut tiling = Tiling {
         remaining: &header.ranges,
         covered_until_ms: None,
     };
-    let (mut last_verified, mut row_count) = (None, 0);
-    let (column_names, _) = encode_rows(checker.registry, header.version, None, Vec::new())?;
-    let spare_buffers = &SpareBuffers::default();
-    output.write_all(&column_names)?;
+    let (mut last_verified, mut rows) = (
+        None,
+        RowStream::new(checker.registry, header.version, output)?,
+    );
     let (name, verifier) = (
         get_evidence_file(header.version),
         &SignatureVerifier::with_shared_cache(),
@@ -115,7 +72,7 @@ pub(crate) fn check_pages(
     let check_batch = |pages: Vec<(usize, UncheckedPage)>| -> CheckedBatch {
         let mut verifier = verifier.clone();
         let check_numbered = |(number, page)| {
-            check_page(checker, &mut verifier, page, spare_buffers)
+            check_page(checker, &mut verifier, page)
                 .with_context(|| format!("page {number} of {name}"))
         };
         pages.into_iter().map(check_numbered).collect()
@@ -143,21 +100,18 @@ pub(crate) fn check_pages(
             let mut consumer_result = Ok(());
             let output_result = rayon::in_place_scope(|scope| {
                 scope.spawn(|_| {
-                    consumer_result = batch.iter().try_for_each(|(_, page)| {
+                    consumer_result = batch.iter().try_for_each(|page| {
                         tiling.advance(page.range)?;
                         check_index_order(page, &mut last_verified)?;
                         consume_page(page)
                     });
                 });
-                batch.iter().try_for_each(|((rows, page_row_count), _)| {
-                    row_count += page_row_count;
-                    output.write_all(&rows[column_names.len()..])
-                })
+                rows.write_pages(&batch)
             });
             // A missing page also causes a row mismatch, so its error takes precedence.
             consumer_result?;
             output_result?;
-            spare_buffers.add_buffers(batch.into_iter().map(|((rows, _), _)| rows));
+            drop(batch);
             // This fails only after the reader has ended.
             let _ = release_sender.send(memory_bytes);
         }
@@ -167,7 +121,7 @@ pub(crate) fn check_pages(
             .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })?;
     tiling.finish()?;
-    Ok(row_count)
+    Ok(rows.finish()?)
 }
 
 /// Runs `check_batch` in parallel on batches of the numbered `pages`, and sends the memory and the future
@@ -209,23 +163,17 @@ fn check_page(
     checker: PageChecker<'_>,
     verifier: &mut SignatureVerifier,
     page: UncheckedPage,
-    spare_buffers: &SpareBuffers,
-) -> Result<(EncodedRows, CheckedPage)> {
+) -> Result<CheckedPage> {
     let page = match page {
         UncheckedPage::Line(line) => EvidencePage::from_line(&line)?,
         UncheckedPage::Decoded(page) => page,
     };
     let (mut page, registry) = (checker.check_page(verifier, page)?, checker.registry);
-    let rows = encode_rows(
-        registry,
-        checker.version,
-        Some(&page),
-        spare_buffers.take_buffer(),
-    )?;
+    let encode = |version| encode_rows(registry, version, page.range.sensor, &page.readings);
     page.has_corrected_rows = checker.version == 4
         && SensorSeries::new(registry, page.range.sensor).has_bounded_rating_or_shift()
-        && rows != encode_rows(registry, VERSION, Some(&page), Vec::new())?;
-    Ok((rows, page))
+        && encode(4)? != encode(VERSION)?;
+    Ok(page)
 }
 
 /// Checks that the verified readings of `page` follow `last_verified`, a sensor and an index, and

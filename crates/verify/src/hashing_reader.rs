@@ -12,7 +12,7 @@ use crate::files::Unreadable;
 
 const BUFFER_BYTES: usize = 1 << 20;
 /// The most buffers that wait to be hashed. They keep the thread busy while the consumer is not reading.
-const MAX_QUEUED_BUFFER_COUNT: usize = 32;
+const MAX_QUEUED_BUFFER_COUNT: usize = 16;
 
 struct HashingReader<R> {
     input: R,

@@ -27,6 +27,7 @@ mod records_file;
 mod renewal;
 mod report;
 mod requirements;
+mod row_stream;
 mod series_records;
 mod site_homes;
 mod stretches;
