@@ -18,7 +18,7 @@ seal as one object, so a reader of one sensor fetched all 952: about 1.85 GB for
 The encoding is lossless, also for forged key proofs, so the verdict rules, the mutation tests and the JSON form of pages in `exhibit.json` are unchanged.
 
 The verifier had checked batches of 8 MiB of JSON behind a barrier. A month's page at 10 s expands to about 60 MB of readings and rows, so that would have needed over 1 GB. It now starts a task for
-each page while the pending ones are estimated below 192 MiB.
+each page while the pending ones are estimated below 112 MiB.
 
 ## One proof for a month
 
@@ -57,3 +57,34 @@ A sensor that skips an index more often than every six hours is read from the st
 
 It took 11 times the seals' bytes: each seal once, again from up to six members for their signatures, again as the excerpts of its checkpoint, and five summaries. Signatures now have a request of their own,
 and closed time gets only month checkpoints. The time after the last closed month, up to 37 days, still gets hourly ones, whose reads fetch the excerpts again.
+With `benchmarks/year_ten`, 365 days of two cells of 18 sites then took 1.36 times the seals' bytes, and the busiest member sent 1.02 times the mean. An archive of only a few days has only hourly checkpoints, and costs more.
+
+Each hourly checkpoint still has the ids of all the cell's records from each member, so its size grows with the registry.
+
+## Measurements
+
+Single runs of `benchmarks/evidence.sh`, pinned to 8 cores, with warm caches. The machine had a load of 160 to 300 on 32 cores, so only CPU times and bytes are given: wall times were up to twice the CPU times.
+"Before" is the same program with the encoding and the reader of 0.5.0, since that release cannot read the aged registry.
+
+| 3,609 days, in a cell of 18 sites | Before | Now | Roofline |
+|---|---|---|---|
+| Evidence of a 15-minute meter, with the same 345,080 rows | 4,311 MB | 74 MB | About 68 MB: 96 bytes for each signature, the paths and the leaves |
+| To make it from the archive | 179 CPU-s | 46 CPU-s | 33 CPU-s: 520,000 signatures at the 63 µs that one took under this load |
+| To verify it | 114 CPU-s | 37 CPU-s; from its ZIP file 41 to 46, in 372 MB | 33 CPU-s, or 4.1 s on 8 cores |
+| Its daily totals from `total` | 41 CPU-s, and all evidence over the links | 35 CPU-s, and only the gaps and the ends over the links | 27 CPU-s, for five signatures of each seal |
+| The same for a sensor at 10 s | | 45 CPU-s, of which about 6 are one task | 27 CPU-s, or 3.4 s on 8 cores |
+
+Most of the 4,311 MB were the record ids in each hourly summary.
+
+| In a full cell | Now | Roofline |
+|---|---|---|
+| Read from the archive for 360 days of a sensor at 10 s, by `strace` | 10.5 MB of packs, 1.0 of month checkpoints, 0.3 of others, and 6.1 of records | 9.2 MB at 0.46 bytes a reading |
+| Evidence of a 15-minute meter for 360 days | 8.8 MB | 8.4 MB |
+| 92 days of 20 sites at 10 s, a third of them with ratings: to make | 22.5 CPU-s | About 3 s, the one thread that hashes 2.7 GB of rows |
+| To verify | 17 CPU-s and 345 MB | The same |
+| A month of packs, beside 30 MB of seals, most of them of slow sensors | 77 MB | |
+| A member's CPU time for a month checkpoint | At most 6 s | |
+
+At first each page's task also encoded its rows. With ratings a reading has 350 bytes of rows, and verification took 611 MB. Rows are now encoded in windows of 65,536 readings.
+
+Ed25519 is over half of all CPU time. Its batch equation would halve that, and is not used because it accepts other signatures.
