@@ -196,7 +196,8 @@ impl Arguments {
         }
         eprintln!(
             "The archive proves the declarations and amendments as of {proven}. A later one may be missing, and would change these totals. \
-             Delayed readings that were not sealed by then are missing, and count as gaps."
+             Delayed readings that were not sealed by then are missing, and count as gaps. So do earlier ones that an incomplete copy of the archive lacks: \
+             it proves the readings of each time only as of that time's own checkpoint."
         );
         Ok((totals, offsets))
     }
