@@ -282,7 +282,7 @@ impl Fixture {
             CellMessage::Save(pastnet_notary::message::SaveBatch {
                 number: 0,
                 stated_time_ms: self.cell.now_ms,
-                frames: &frames,
+                frames: &pastnet_notary::message::encode_frame_columns(&frames),
             }),
         );
     }

@@ -12,7 +12,8 @@ pub const BACKLOG_AGE_MS: u64 = 60_000;
 pub const BACKLOG_FRAME_BYTES: usize = 256;
 /// A saved block is usually certified within this time. Only then is another copy sent.
 pub const CERTIFICATE_WAIT_S: u32 = 30;
-const MAX_LIST_BYTES: usize = 512 << 10;
+/// The most bytes that a backlog's list of frames expands to.
+pub const MAX_LIST_BYTES: usize = 512 << 10;
 
 /// What a notary holds of the blocks of a spooled frame. A frame has the least state of its blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -9,16 +9,21 @@ use pastnet_protocol::{CellId, Key, LinkTag, ReadingRef, SensorId, StationId, Tr
 use serde::{Deserialize, Serialize};
 
 pub use crate::alarm::{AlarmMessage, Suspicion};
+use crate::backlog::MAX_LIST_BYTES;
 pub use crate::backlog::{compress_backlog, expand_backlog};
 pub use crate::endorsement::Endorsement;
-use crate::frame_list::{Receiver, expand_frames};
 pub use crate::ledger::{IndexRange, encode_compact_leaves};
+use crate::packed::decompress;
+use crate::save::frame_columns::decode_frame_columns;
+pub use crate::save::frame_columns::encode_frame_columns;
 pub use crate::seal::SealMessage;
 pub use crate::stretch::StretchList;
 pub use crate::sync::{FetchedEvidence, SetKind, SyncBody, SyncMessage, encode_blocks};
 pub use crate::testimony::CompactTestimony;
 
-/// The version of the backhaul messages.
+/// The version of the messages between the slots of a cell, which are upgraded together.
+pub const CELL_MESSAGE_VERSION: u8 = 5;
+/// The version of the other messages, which cross cells of different releases.
 pub const MESSAGE_VERSION: u8 = 4;
 /// The first byte of a message has the traffic class from this bit upwards, and the version below.
 const CLASS_SHIFT: u32 = 5;
@@ -180,7 +185,7 @@ pub struct SaveBatch<'a> {
     /// Odd for a backlog.
     pub number: u16,
     pub stated_time_ms: u64,
-    /// A [`crate::frame_list`], which is compressed for a backlog. A spooled frame that names another
+    /// The result of [`encode_frame_columns`], compressed for a backlog. A spooled frame that names another
     /// origin than the sender is unauthenticated.
     #[serde(with = "serde_bytes")]
     pub frames: &'a [u8],
@@ -194,8 +199,8 @@ impl SaveBatch<'_> {
     /// Returns the packed frames, or `None` if they are malformed.
     pub fn expand_frames(&self) -> Option<Vec<u8>> {
         match self.is_backlog() {
-            true => expand_backlog(self.frames, Receiver::Slot),
-            false => expand_frames(self.frames, Receiver::Slot),
+            true => decode_frame_columns(&decompress(self.frames, MAX_LIST_BYTES)?),
+            false => decode_frame_columns(self.frames),
         }
     }
 }
@@ -294,12 +299,24 @@ pub enum RegistryMessage {
 impl<'a> PeerMessage<'a> {
     /// Returns the bytes of the message.
     pub fn encode(&self) -> Vec<u8> {
-        encode_versioned(get_first_byte(self.get_class()), self)
+        encode_versioned(
+            (self.get_class() as u8) << CLASS_SHIFT | self.get_version(),
+            self,
+        )
     }
 
     /// Parses `bytes`. Returns `None` if they are malformed or have another version.
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
-        decode_versioned(get_first_byte(get_traffic_class(bytes)), bytes)
+        let first_byte = *bytes.first()?;
+        let message: Self = decode_versioned(first_byte, bytes)?;
+        (first_byte % (1 << CLASS_SHIFT) == message.get_version()).then_some(message)
+    }
+
+    fn get_version(&self) -> u8 {
+        match self {
+            Self::Cell { .. } => CELL_MESSAGE_VERSION,
+            _ => MESSAGE_VERSION,
+        }
     }
 
     /// Returns the priority of the message. Messages of different classes may overtake each other.
@@ -340,9 +357,9 @@ pub fn get_traffic_class(message: &[u8]) -> TrafficClass {
     TrafficClass::ALL[usize::from(message.first().map_or(0, |byte| byte >> CLASS_SHIFT))]
 }
 
-/// Returns the first byte of an encoded [`PeerMessage`] of `class`.
+/// Returns the first byte of an encoded [`PeerMessage::Cell`] of `class`.
 pub(crate) fn get_first_byte(class: TrafficClass) -> u8 {
-    (class as u8) << CLASS_SHIFT | MESSAGE_VERSION
+    (class as u8) << CLASS_SHIFT | CELL_MESSAGE_VERSION
 }
 
 impl EvidenceId {

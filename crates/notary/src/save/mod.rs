@@ -2,6 +2,7 @@
 
 mod backlog_gate;
 mod congestion;
+pub mod frame_columns;
 mod gaps;
 mod intake;
 mod origin;

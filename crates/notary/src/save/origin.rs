@@ -12,13 +12,14 @@ use super::gaps::{GapReporter, find_gap};
 use super::intake::{Intake, may_transmit_downlink};
 use super::spooled::{convert_orphaned_frame, remove_request};
 use super::{MIN_CHALLENGE, SPOOL_REFUSAL, Saver, is_hedged};
-use crate::backlog::{BACKLOG_FRAME_BYTES, compress_backlog};
+use crate::backlog::BACKLOG_FRAME_BYTES;
 use crate::clock::MAX_CLOCK_OFFSET_MS;
 use crate::context::{Actions, Context};
-use crate::frame_list::{MAX_LIST_FRAMES, Receiver, compress_frames, expand_frames};
+use crate::frame_list::{MAX_LIST_FRAMES, Receiver, expand_frames};
 use crate::ledger::Ledger;
 use crate::message::{CellMessage, PeerMessage, SaveBatch};
-use crate::packed::{iterate_items, push_item};
+use crate::packed::{compress, iterate_items, push_item};
+use crate::save::frame_columns::encode_frame_columns;
 
 const MAX_BATCH_BYTES: usize = 256 << 10;
 /// Frame bytes that may await a quorum. Further frames are dropped, and their sensors retry.
@@ -101,6 +102,38 @@ struct Batch {
 }
 
 impl Batch {
+    /// Orders the frames and their requests by sensor. Those of one sensor keep their order.
+    fn sort_frames(&mut self) {
+        let mut requests = std::mem::take(&mut self.requests).into_iter();
+        let frames = iterate_items(&self.frames).flat_map(Frame::parse);
+        let mut entries = Vec::from_iter(frames.map(|frame| {
+            let request = frame.requests_ack().then(|| requests.next()).flatten();
+            (frame.sensor(), frame.as_bytes(), request)
+        }));
+        entries.sort_by_key(|(sensor, ..)| *sensor);
+        let mut frames = Vec::with_capacity(self.frames.len());
+        for (_, bytes, request) in entries {
+            push_item(&mut frames, bytes);
+            self.requests.extend(request);
+        }
+        self.frames = frames;
+    }
+
+    /// Returns this batch's [`CellMessage::Save`] with the packed `frames`.
+    fn encode_message(&self, actions: &Actions, frames: &[u8]) -> Vec<u8> {
+        let columns = encode_frame_columns(frames);
+        let is_backlog = self.number % 2 == 1;
+        actions.encode_message(CellMessage::Save(SaveBatch {
+            number: self.number,
+            stated_time_ms: self.stated_time_ms,
+            frames: &if is_backlog {
+                compress(&columns)
+            } else {
+                columns
+            },
+        }))
+    }
+
     /// Answers the requests for a time proof that have more than `k` shares.
     fn send_time_proofs(
         &mut self,
@@ -516,18 +549,14 @@ impl Origin {
         (batch.sent_ms, self.last_flush_ms) = (now.monotonic_ms, now.monotonic_ms);
         self.review_ms = self.review_ms.min(now.monotonic_ms + STRAGGLER_MARGIN_MS);
         self.pending_bytes += batch.frames.len();
-        let message = CellMessage::Save(SaveBatch {
-            number: batch.number,
-            stated_time_ms: batch.stated_time_ms,
-            frames: &match is_backlog {
-                true => compress_backlog(&batch.frames, Receiver::Slot),
-                false => compress_frames(&batch.frames, Receiver::Slot),
-            },
-        });
-        actions.broadcast(message.clone());
+        batch.sort_frames();
+        let message = batch.encode_message(actions, &batch.frames);
+        for slot in context.membership.list_peer_slots() {
+            actions.send_encoded(slot, message.clone());
+        }
         match is_backlog {
-            true => batch.own_message = Some(actions.encode_message(message)),
-            false => actions.send(context.membership.slot, message),
+            true => batch.own_message = Some(message),
+            false => actions.send_encoded(context.membership.slot, message),
         }
         let is_small = !is_backlog && batch.frames.len() < context.tuning.early_batch_bytes;
         batch.share_deadline_ms = now.monotonic_ms + MAX_SHARE_WAIT_AGE_MS * u64::from(is_small);

@@ -11,7 +11,6 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::context::{Actions, SlotIo};
-use crate::frame_list::{Receiver, compress_frames};
 use crate::message::{CellMessage, PeerMessage, SaveBatch};
 use crate::packed::push_item;
 use crate::store::Store;
@@ -119,7 +118,7 @@ impl TestSlot {
         let batch = SaveBatch {
             number: 0,
             stated_time_ms: START_MS + stated_ms,
-            frames: &compress_frames(&frames, Receiver::Slot),
+            frames: &super::frame_columns::encode_frame_columns(&frames),
         };
         let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
         self.saver.handle_save(io, batch).unwrap();

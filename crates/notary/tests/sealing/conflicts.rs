@@ -69,7 +69,7 @@ pub fn save_forged_blocks(cell: &mut TestCell, receiver: usize, indices: Range<u
     let message = CellMessage::Save(pastnet_notary::message::SaveBatch {
         number: 0,
         stated_time_ms: cell.now_ms,
-        frames: &frames,
+        frames: &pastnet_notary::message::encode_frame_columns(&frames),
     });
     cell.inject_cell_message(cell.find_holder(CAPTURED_SLOT.into()), receiver, message);
 }
