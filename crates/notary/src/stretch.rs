@@ -60,6 +60,8 @@ pub fn contains_index(ranges: &[Range<u32>], index: u32) -> bool {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CoverageQuery {
     pub sensor_number: u32,
+    /// That of their value key, if the relay holds the readings encrypted.
+    pub key_epoch: Option<u16>,
     /// The readings that the relay holds. Empty while it lacks the sensor's window length.
     pub held: IndexRuns,
     /// Their least timestamp, and its distance to the greatest.
@@ -74,13 +76,35 @@ pub struct Coverage {
     pub window_length: u8,
     /// The certified or sealed indices, from the first that a held witness can cover to the last held one.
     pub settled: IndexRuns,
-    /// The result of [`hash_readings`] for those that the relay holds, because a thief can fork them.
+    /// The result of [`hash_readings`] for those that the relay holds, in its form, because a thief can fork them.
     pub digest: [u8; 8],
 }
 
 pub fn hash_readings<'a>(readings: impl IntoIterator<Item = ReadingRef<'a>>) -> [u8; 8] {
     let hash = pastnet_evidence::hash_leaf(&encode_value(&Vec::from_iter(readings)));
     std::array::from_fn(|offset| hash[offset])
+}
+
+/// Returns `readings` with their payloads changed in place by `transform`. `buffer` holds those.
+pub fn transform_payloads<'a>(
+    readings: &[ReadingRef<'_>],
+    buffer: &'a mut Vec<u8>,
+    transform: impl Fn(u32, u64, &mut [u8]),
+) -> Vec<ReadingRef<'a>> {
+    buffer.clear();
+    readings
+        .iter()
+        .for_each(|reading| buffer.extend(reading.payload));
+    let mut remaining = buffer.as_mut_slice();
+    Vec::from_iter(readings.iter().filter_map(|reading| {
+        let payload = remaining.split_off_mut(..reading.payload.len())?;
+        transform(reading.index, reading.timestamp_ms, payload);
+        Some(ReadingRef {
+            index: reading.index,
+            timestamp_ms: reading.timestamp_ms,
+            payload,
+        })
+    }))
 }
 
 /// Returns a compressed list of queries or coverages.
@@ -97,6 +121,8 @@ pub fn decode_list<T: DeserializeOwned>(bytes: &[u8]) -> Option<Vec<T>> {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Stretch<'a> {
     pub sensor_number: u32,
+    /// That of the value key, if the payloads are encrypted.
+    pub key_epoch: Option<u16>,
     pub readings: Vec<ReadingRef<'a>>,
     /// The readings for which `q` slots have a witness. The others only complete windows.
     pub certifiable: Range<usize>,
@@ -109,7 +135,7 @@ pub struct Stretch<'a> {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StretchList {
     /// Varints. For each stretch: the differences of its sensor number and first index from the previous
-    /// stretch's number and end, its length, and its uncertifiable readings at each end.
+    /// stretch's number and end, its length, 1 plus its key epoch or 0, and its uncertifiable readings at each end.
     #[serde(with = "serde_bytes")]
     headers: Vec<u8>,
     /// For each reading, the change of the interval between timestamps, and the payload's length.
@@ -144,6 +170,7 @@ impl StretchList {
                 encode_step(stretch.sensor_number, previous.sensor_number),
                 encode_step(readings[0].index, previous.end_index),
                 readings.len() as u64,
+                stretch.key_epoch.map_or(0, |epoch| u64::from(epoch) + 1),
                 certifiable.start as u64,
                 (readings.len() - certifiable.end) as u64,
             ] {
@@ -207,6 +234,8 @@ impl StretchList {
             let first_index = (previous.end_index).wrapping_add(read_step(&mut headers)? as u32);
             let count: usize = headers.read_varint().ok().filter(|count| *count > 0)?;
             free_count = free_count.checked_sub(count)?;
+            let key_epoch = headers.read_varint::<u32>().ok()?.checked_sub(1);
+            let key_epoch = key_epoch.map(u16::try_from).transpose().ok()?;
             previous.sensor_number = sensor_number;
             previous.end_index = first_index.checked_add(count as u32)?;
             let mut readings = Vec::with_capacity(count);
@@ -234,6 +263,7 @@ impl StretchList {
             let bytes = witnesses.read_bytes(witness_length.into()).ok()?.iter();
             stretches.push(Stretch {
                 sensor_number,
+                key_epoch,
                 readings,
                 certifiable,
                 witnessed,
@@ -259,6 +289,7 @@ mod tests {
         }));
         Stretch {
             sensor_number,
+            key_epoch: (sensor_number as u16).checked_sub(9),
             certifiable: 2..readings.len() - 1,
             witnessed: 1..readings.len(),
             witness: 0x0807_0605_0403_0201,

@@ -95,6 +95,12 @@ impl ValueKey {
         self.permute_bytes(tweak, payload, Direction::Decrypt);
     }
 
+    /// Reverses [`Self::decrypt_payload`].
+    pub fn encrypt_payload(&self, index: u32, timestamp_ms: u64, payload: &mut [u8]) {
+        let tweak = (Field::Payload, index, timestamp_ms);
+        self.permute_bytes(tweak, payload, Direction::Encrypt);
+    }
+
     fn transform_frame(
         &self,
         bytes: &mut [u8],

@@ -14,6 +14,8 @@ mod search;
 mod series;
 mod value_keys;
 
+use std::collections::HashSet;
+
 use pastnet_evidence::{Registry, SlotId, SlotSet};
 use pastnet_protocol::{
     CellId, Quorum, SensorId, SlotSecret, ValueSecret, WindowLayout, get_clock_error_ms,
@@ -134,6 +136,8 @@ pub(crate) struct Ledger {
     state: CellState,
     /// Indexed by key epoch.
     value_secrets: Vec<ValueSecret>,
+    /// The sensors with a saved frame of version 3, which may have been encrypted on the air.
+    version_3_sensors: HashSet<SensorId>,
 }
 
 impl Ledger {
@@ -165,6 +169,7 @@ impl Ledger {
             series,
             state,
             value_secrets: Vec::new(),
+            version_3_sensors: HashSet::new(),
         };
         ledger.update_sensors(registry);
         ledger

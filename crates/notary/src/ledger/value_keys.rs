@@ -12,6 +12,16 @@ impl Ledger {
         Some((self.value_secrets.get(usize::from(key_epoch))?).derive_key(sensor))
     }
 
+    /// Notes the version of a saved `frame`, whose sensor is known.
+    pub fn record_frame_version(&mut self, frame: &Frame<'_>) {
+        (self.version_3_sensors).extend(frame.is_version_3().then(|| frame.sensor()));
+    }
+
+    /// Returns true if the values of `sensor` may be secret from its relays.
+    pub fn may_encrypt(&self, sensor: SensorId) -> bool {
+        self.version_3_sensors.contains(&sensor)
+    }
+
     /// Returns false if `frame` must wait for a record.
     pub fn can_decrypt(&self, frame: &Frame<'_>) -> bool {
         !frame.is_encrypted() || usize::from(frame.key_epoch()) < self.value_secrets.len()

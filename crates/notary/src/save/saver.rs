@@ -261,6 +261,7 @@ impl Saver {
         if is_valid {
             self.drop_sealed_blocks(store, series, None);
             self.attach_run(store.ledger(), series, frame);
+            store.ledger_mut().record_frame_version(frame);
             (store.ledger_mut()).admit_blocks(sensor, &mut self.blocks, None, now_ms);
         }
         is_valid
@@ -316,6 +317,9 @@ impl Saver {
         });
         if let Some(series) = store.ledger().get_series(sensor).filter(|_| is_valid) {
             self.attach_run(store.ledger(), series, frame);
+        }
+        if is_valid {
+            store.ledger_mut().record_frame_version(frame);
         }
         let limit = Some(MAX_PER_ORIGIN_AND_INDEX);
         match is_valid {

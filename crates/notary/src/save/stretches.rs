@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, HashMap};
 
 use pastnet_evidence::is_certified;
 use pastnet_evidence::read::SensorRange;
-use pastnet_protocol::{ReadingRef, StationId};
+use pastnet_protocol::{ReadingRef, StationId, ValueKey};
 
 use crate::context::{Actions, SlotIo};
 use crate::ledger::{Series, StretchOutcome};
 use crate::message::PeerMessage;
 use crate::store::Store;
 use crate::stretch::{
-    Coverage, CoverageQuery, MAX_STRETCH_READINGS, MIN_STRETCH_WITNESS_BYTES, StretchList,
-    contains_index, decode_list, encode_list, hash_readings,
+    Coverage, CoverageQuery, MAX_STRETCH_READINGS, MIN_STRETCH_WITNESS_BYTES, Stretch, StretchList,
+    contains_index, decode_list, encode_list, hash_readings, transform_payloads,
 };
 
 /// The work per second and relay that leads to no vouch. A unit is a chain step, or about the same time.
@@ -21,6 +21,8 @@ const MAX_WORK_PER_SECOND: u64 = 1 << 20;
 const MESSAGE_WORK: u64 = 4096;
 const QUERY_WORK: u64 = 256;
 const READING_WORK: u64 = 2;
+/// That of encrypting or decrypting one payload.
+const CIPHER_WORK: u64 = 4;
 /// The decoded segment bytes of one query, and those that count as one unit of work.
 const LOOKUP_BUDGET_BYTES: usize = 4 << 20;
 const LOOKUP_BYTES_PER_WORK: usize = 16;
@@ -66,8 +68,26 @@ impl StretchReceiver {
                 .as_ref()
                 .map_or(MAX_STRETCH_READINGS as u64, |_| 0);
         let time = (context.get_arrival(), context.now.wall_ms);
-        for stretch in stretches.iter().flatten() {
-            match (io.store.ledger_mut()).vouch_stretch(stretch, &mut cursor, time) {
+        let mut plain_payloads = Vec::new();
+        for stretch in stretches.into_iter().flatten() {
+            let mut stretch: Stretch<'_> = stretch;
+            if let Some(key_epoch) = stretch.key_epoch {
+                *work += CIPHER_WORK * stretch.readings.len() as u64;
+                let series = (io.store.ledger().list_series()).get(stretch.sensor_number as usize);
+                let Some(key) =
+                    series.and_then(|it| io.store.ledger().find_value_key(it.sensor(), key_epoch))
+                else {
+                    continue;
+                };
+                stretch.readings = transform_payloads(
+                    &stretch.readings,
+                    &mut plain_payloads,
+                    |index, timestamp_ms, payload| {
+                        key.decrypt_payload(index, timestamp_ms, payload)
+                    },
+                );
+            }
+            match (io.store.ledger_mut()).vouch_stretch(&stretch, &mut cursor, time) {
                 StretchOutcome::Vouched => has_vouched = true,
                 StretchOutcome::Skipped => *work += READING_WORK * stretch.readings.len() as u64,
                 StretchOutcome::Failed(step_count) => *work += step_count,
@@ -100,7 +120,18 @@ impl StretchReceiver {
             let series = (io.store.ledger().list_series()).get(query.sensor_number as usize);
             let series = series.filter(|series| series.is_defined());
             coverages.push(series.map_or_else(Coverage::default, |series| {
-                compute_coverage(io.store, series, &query, work)
+                let sensor = series.sensor();
+                let key = (query.key_epoch)
+                    .and_then(|epoch| io.store.ledger().find_value_key(sensor, epoch));
+                // With a digest of plain readings, a relay could confirm guesses of encrypted values.
+                let is_private = io.store.ledger().may_encrypt(sensor)
+                    && io.context.membership.find_slot(relay).is_none();
+                match key.is_none() && (is_private || query.key_epoch.is_some()) {
+                    true => {
+                        compute_coverage(io.store, series, &CoverageQuery::default(), None, work)
+                    }
+                    false => compute_coverage(io.store, series, &query, key, work),
+                }
             }));
         }
         let message = PeerMessage::Coverage {
@@ -122,6 +153,7 @@ fn compute_coverage(
     store: &Store,
     series: &Series,
     query: &CoverageQuery,
+    key: Option<ValueKey>,
     work: &mut u64,
 ) -> Coverage {
     let (layout, quorum) = (series.layout(), store.ledger().rules().quorum);
@@ -165,6 +197,13 @@ fn compute_coverage(
         .filter(|reading| contains_index(&held, reading.index))
         .map(|reading| (reading.index, reading))
         .collect();
-    coverage.digest = hash_readings(readings.into_values());
+    let (mut readings, mut buffer) = (Vec::from_iter(readings.into_values()), Vec::new());
+    if let Some(key) = key {
+        *work += CIPHER_WORK * readings.len() as u64;
+        readings = transform_payloads(&readings, &mut buffer, |index, timestamp_ms, payload| {
+            key.encrypt_payload(index, timestamp_ms, payload)
+        });
+    }
+    coverage.digest = hash_readings(readings);
     coverage
 }

@@ -28,7 +28,7 @@ const MIN_JOB_BYTES: usize = 192;
 /// A batch takes no further sensor once it has this many frame bytes. So does a sensor's job.
 const BATCH_BYTES: usize = 64 << 10;
 /// The batches of one cell, and those of them whose stretches the slots have not taken yet.
-const MAX_BATCHES: usize = 12;
+const MAX_BATCHES: usize = 96;
 const MAX_UNSENT_BATCHES: usize = 2;
 /// How long `q` answers may take, and how long the others are then awaited.
 const ANSWER_TIMEOUT_MS: u64 = 15_000;

@@ -11,6 +11,8 @@ use crate::stretch::{Coverage, CoverageQuery, IndexRuns, Stretch, contains_index
 pub struct Blocks<'a> {
     sensor_number: u32,
     layout: WindowLayout,
+    /// That of the last frame's value key, if it is encrypted. Frames with another key have no blocks.
+    key_epoch: Option<u16>,
     /// Ascending. An index at which two frames differ has no block.
     blocks: Vec<BlockRef<'a>>,
     /// The indices of each frame, or `None` if it has no blocks that a stretch can carry.
@@ -39,13 +41,17 @@ impl<'a> Blocks<'a> {
     pub fn decode(
         sensor_number: u32,
         layout: WindowLayout,
-        frames: impl Iterator<Item = &'a [u8]>,
+        frames: impl DoubleEndedIterator<Item = &'a [u8]> + Clone,
     ) -> Self {
         let mut blocks = Vec::<BlockRef<'a>>::new();
+        let get_key_epoch = |frame: &Frame<'_>| frame.is_encrypted().then(|| frame.key_epoch());
+        let last = frames.clone().flat_map(Frame::parse).next_back();
+        let key_epoch = last.as_ref().and_then(get_key_epoch);
         let frame_indices = Vec::from_iter(frames.map(|bytes| {
             let (frame, start) = (Frame::parse(bytes).ok()?, blocks.len());
+            (get_key_epoch(&frame) == key_epoch).then_some(())?;
             if frame
-                .decode_blocks(&layout, |block| blocks.push(block))
+                .split_blocks(&layout, |block| blocks.push(block))
                 .is_err()
             {
                 blocks.truncate(start);
@@ -61,6 +67,7 @@ impl<'a> Blocks<'a> {
         Self {
             sensor_number,
             layout,
+            key_epoch,
             blocks,
             frame_indices,
         }
@@ -76,6 +83,7 @@ impl<'a> Blocks<'a> {
         let indices = self.blocks.iter().map(|block| block.reading.index);
         CoverageQuery {
             sensor_number: self.sensor_number,
+            key_epoch: self.key_epoch,
             held: IndexRuns::from_ranges(indices.map(|index| index..index + 1)),
             first_ms,
             span_ms: timestamps.max().unwrap_or(0) - first_ms,
@@ -162,6 +170,7 @@ impl<'a> Blocks<'a> {
         PlannedStretch {
             stretch: Stretch {
                 sensor_number: self.sensor_number,
+                key_epoch: self.key_epoch,
                 readings: Vec::from_iter(blocks[start..end].iter().map(|block| block.reading)),
                 certifiable: shift(&certifiable),
                 witnessed: 0..0,
