@@ -184,6 +184,7 @@ pub enum CellMessage<'a> {
 pub struct SaveBatch<'a> {
     /// Odd for a backlog.
     pub number: u16,
+    /// [`Self::UNANSWERED`] for a small batch without requests.
     pub stated_time_ms: u64,
     /// The result of [`encode_frame_columns`], compressed for a backlog. A spooled frame that names another
     /// origin than the sender is unauthenticated.
@@ -192,6 +193,9 @@ pub struct SaveBatch<'a> {
 }
 
 impl SaveBatch<'_> {
+    /// The stated time of a batch that needs no [`CellMessage::Shares`].
+    pub const UNANSWERED: u64 = 0;
+
     pub fn is_backlog(&self) -> bool {
         self.number % 2 == 1
     }

@@ -22,6 +22,8 @@ use crate::packed::{compress, iterate_items, push_item};
 use crate::save::frame_columns::encode_frame_columns;
 
 const MAX_BATCH_BYTES: usize = 256 << 10;
+/// A window's batch of up to this size needs no answers unless it has a request. Six would cost more than it.
+const MAX_UNANSWERED_BATCH_BYTES: usize = 2048;
 /// Frame bytes that may await a quorum. Further frames are dropped, and their sensors retry.
 const MAX_PENDING_BYTES: usize = 8 << 20;
 /// How long further answers are awaited after the first `q`: one more round trip plus this, and at most.
@@ -547,8 +549,13 @@ impl Origin {
         let arrival_ms = now.wall_ms + context.delays.arrival_lag_ms.saturating_sub(slack_ms);
         batch.stated_time_ms = arrival_ms - arrival_ms % STATED_TIME_UNIT_MS;
         (batch.sent_ms, self.last_flush_ms) = (now.monotonic_ms, now.monotonic_ms);
-        self.review_ms = self.review_ms.min(now.monotonic_ms + STRAGGLER_MARGIN_MS);
-        self.pending_bytes += batch.frames.len();
+        let is_unanswered = self.expects_small_batch
+            && !is_backlog
+            && batch.requests.is_empty()
+            && batch.frames.len() <= MAX_UNANSWERED_BATCH_BYTES;
+        if is_unanswered {
+            batch.stated_time_ms = SaveBatch::UNANSWERED;
+        }
         batch.sort_frames();
         let message = batch.encode_message(actions, &batch.frames);
         for slot in context.membership.list_peer_slots() {
@@ -558,6 +565,11 @@ impl Origin {
             true => batch.own_message = Some(message),
             false => actions.send_encoded(context.membership.slot, message),
         }
+        if is_unanswered {
+            return;
+        }
+        self.review_ms = self.review_ms.min(now.monotonic_ms + STRAGGLER_MARGIN_MS);
+        self.pending_bytes += batch.frames.len();
         let is_small = !is_backlog && batch.frames.len() < context.tuning.early_batch_bytes;
         batch.share_deadline_ms = now.monotonic_ms + MAX_SHARE_WAIT_AGE_MS * u64::from(is_small);
         self.batches.push(batch);

@@ -184,7 +184,9 @@ impl Saver {
         }
         if confirmed.is_empty() && !batch.is_backlog() {
             // `message` has no share, so it needs no commit. It only paces the origin.
-            actions.send_encoded(origin, message);
+            if stated_time_ms != SaveBatch::UNANSWERED {
+                actions.send_encoded(origin, message);
+            }
             actions.schedule_commit(context.parameters().testimony_interval_ms);
         } else {
             self.held_shares.push(HeldShares {
