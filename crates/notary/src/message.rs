@@ -16,6 +16,7 @@ pub use crate::ledger::{IndexRange, encode_compact_leaves};
 use crate::packed::decompress;
 use crate::save::frame_columns::decode_frame_columns;
 pub use crate::save::frame_columns::encode_frame_columns;
+pub use crate::save::split::decode_saved_blocks;
 pub use crate::seal::SealMessage;
 pub use crate::stretch::StretchList;
 pub use crate::sync::{FetchedEvidence, SetKind, SyncBody, SyncMessage, encode_blocks};

@@ -3,7 +3,8 @@
 use crate::bytes::{ByteReader, ByteWriter};
 use crate::hash::{Purpose, copy_prefix, hash_fields, hash_message};
 use crate::{
-    BlockRef, Error, FrameDigest, LinkKey, MAX_PAYLOAD_BYTES, MAX_SLOTS, MAX_WITNESS_LENGTH, Result,
+    BlockRef, Error, FrameDigest, LinkKey, MAX_PAYLOAD_BYTES, MAX_SLOTS, MAX_WITNESS_LENGTH,
+    ReadingRef, Result,
 };
 
 /// The most streamed blocks that one ack covers.
@@ -27,6 +28,14 @@ impl BlockDigest {
         writer.write_bytes(block.witnesses);
         let length = (32 + writer.offset()).max(64);
         Self(copy_prefix(&hash_message(&message[..length])))
+    }
+
+    /// The digest of a block without its witnesses, which frames of version 3 use.
+    pub fn compute_for_reading(reading: ReadingRef<'_>) -> Self {
+        Self::compute(BlockRef {
+            reading,
+            witnesses: &[],
+        })
     }
 }
 
@@ -106,6 +115,16 @@ impl GapCheck {
         });
         let [mac, ..] = hash_fields(&link_key.0, Purpose::GapCheck, &[&xor.to_le_bytes()]);
         Self(block_count << 5 | mac & 0x1f)
+    }
+
+    /// The check of a frame of version 3, whose lowest bit is [`Self::allows_split`].
+    pub fn with_split(self, allows_split: bool) -> Self {
+        Self(self.0 & !1 | u8::from(allows_split))
+    }
+
+    /// In version 3, whether the origin may give each slot only its own witness of the frame's block.
+    pub fn allows_split(self) -> bool {
+        self.0 & 1 == 1
     }
 
     pub fn block_count(self) -> u8 {

@@ -30,6 +30,7 @@ mod route;
 mod runs;
 mod sampling;
 mod sensor;
+mod split;
 mod state;
 mod stream;
 mod tamper;

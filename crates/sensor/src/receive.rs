@@ -104,7 +104,7 @@ impl Sensor {
                 self.stream.record_loss();
             }
         }
-        self.stream.truncate(index);
+        self.stream.truncate(self.get_request_start(index));
         // Otherwise the blocks would count as delivered again before their retransmission.
         self.link.resume();
         Some(ReplyOutcome::GapReport)

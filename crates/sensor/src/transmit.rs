@@ -102,7 +102,17 @@ impl Sensor {
                 .is_some_and(|time| time <= now && self.select_blocks(time).is_some());
         match selection {
             Some(selection) if self.can_stream(&selection) => Some(self.stream_blocks(now, output)),
-            Some(selection) => Some(self.request_ack(now, &selection, output)),
+            Some(mut selection) => {
+                let index = selection.first_index;
+                if index == self.unsent_index
+                    && index == self.stream.end_index
+                    && selection.max_block_count > 0
+                {
+                    selection.first_index = self.get_request_start(index);
+                    self.stream.truncate(selection.first_index);
+                }
+                Some(self.request_ack(now, &selection, output))
+            }
             None if is_repeat_due => self.repeat_frame(now, output),
             None => None,
         }
@@ -129,7 +139,8 @@ impl Sensor {
             // The notaries may have restarted, and custody needs the blocks themselves.
             self.stream.truncate(0);
         } else if self.get_stream_timeout() <= now {
-            self.stream.truncate(self.next_index() - 1);
+            self.stream
+                .truncate(self.get_request_start(self.next_index() - 1));
         }
     }
 
@@ -221,7 +232,7 @@ impl Sensor {
 
     /// The first range after a restart is shorter, by an amount that depends on the sensor. Sensors
     /// that start together would otherwise ask for all their acks together.
-    fn get_blocks_per_ack(&self) -> u32 {
+    pub(crate) fn get_blocks_per_ack(&self) -> u32 {
         let block_count = u32::from(self.config.blocks_per_ack);
         let is_first = !self.stream.has_flag(HAS_ACKED_BLOCK);
         let block_count =
@@ -247,6 +258,7 @@ impl Sensor {
             && (new_count == 1 || self.can_stream_bursts())
             && selection.first_index == self.unsent_index
             && selection.max_block_count > 0
+            && !self.is_burst_after_split()
             && self.config.min_blocks_per_frame == 1
             && usize::from(self.buffer.used_bytes) < self.get_stream_capacity()
             && !(self.is_ack_urgent
@@ -335,7 +347,12 @@ impl Sensor {
         let link_key = self.get_link_key(origin);
         let checked_indices =
             indices.start.saturating_sub(GapCheck::MAX_BLOCKS.into())..indices.start;
-        let check = GapCheck::compute(&link_key, self.iter_block_digests(checked_indices));
+        let digests =
+            self.iter_block_digests(checked_indices, u32::MAX * u32::from(self.has_value_key));
+        let mut check = GapCheck::compute(&link_key, digests);
+        if self.has_value_key {
+            check = check.with_split(indices.end <= self.get_split_end_index());
+        }
         let header = FrameHeader {
             sensor: self.config.sensor,
             origin,
@@ -461,8 +478,11 @@ impl Sensor {
         output: &mut [u8; MAX_FRAME_BYTES],
     ) -> (EncodedFrame, Attempt) {
         let (first_index, indices) = (attempt.first_index, attempt.indices());
-        let range_digest = (attempt.range_count > 0)
-            .then(|| RangeDigest::from_iter(self.iter_block_digests(indices.start..first_index)));
+        let range_digest = (attempt.range_count > 0).then(|| {
+            RangeDigest::from_iter(
+                self.iter_block_digests(indices.start..first_index, self.get_split_end_index()),
+            )
+        });
         let header = FrameHeader {
             sensor: self.config.sensor,
             origin: attempt.origin,
@@ -543,12 +563,23 @@ impl Sensor {
         LinkKey(self.memory.split(&self.config.layout()).link_keys[usize::from(slot)])
     }
 
-    /// The digests of the buffered blocks in `indices`.
-    fn iter_block_digests(&self, indices: Range<u32>) -> impl Iterator<Item = BlockDigest> {
+    /// The digests of the buffered blocks in `indices`. Those before `split_end_index` omit the witnesses.
+    fn iter_block_digests(
+        &self,
+        indices: Range<u32>,
+        split_end_index: u32,
+    ) -> impl Iterator<Item = BlockDigest> {
         (self
             .iter_buffer()
             .filter(move |entry| indices.contains(&entry.index)))
-        .map(|entry| BlockDigest::compute(entry.to_block(&mut [0; MAX_PAYLOAD_BYTES])))
+        .map(move |entry| {
+            let payload = &mut [0; MAX_PAYLOAD_BYTES];
+            let block = entry.to_block(payload);
+            match entry.index < split_end_index {
+                true => BlockDigest::compute_for_reading(block.reading),
+                false => BlockDigest::compute(block),
+            }
+        })
     }
 
     fn is_pending(&self, entry: &BufferEntry<'_>) -> bool {

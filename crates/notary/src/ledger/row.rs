@@ -5,7 +5,7 @@
 use std::cmp::Ordering;
 
 use pastnet_evidence::{ReceiveTime, SlotId, SlotSet, SlotTimes, compute_quorum_time_s};
-use pastnet_protocol::{MAX_SLOTS, Quorum, ReadingRef};
+use pastnet_protocol::{MAX_SLOTS, Quorum, ReadingRef, WindowLayout};
 use serde::{Deserialize, Serialize};
 
 use super::ClosedRange;
@@ -37,6 +37,8 @@ pub mod flag {
     pub const VARIANT: u8 = 1 << 1;
     /// The row counts against its source's quota.
     pub const USES_QUOTA: u8 = 1 << 2;
+    /// The row's witnesses are only this slot's, if one is due, and a zero byte that marks them as partial.
+    pub const PARTIAL: u8 = 1 << 3;
     /// This station vouched for the reading.
     pub const VOUCHED: u8 = 1 << 4;
     /// An earlier holder of this slot vouched for the reading, or `k + 1` slots did before it expired.
@@ -115,7 +117,18 @@ impl Row {
     pub(super) fn adopt_block(&mut self, block: &Row) {
         self.bytes = block.bytes.clone();
         self.stored_s = block.stored_s;
-        self.flags |= block.flags & flag::HAS_WITNESSES;
+        self.flags =
+            self.flags & !flag::PARTIAL | block.flags & (flag::HAS_WITNESSES | flag::PARTIAL);
+    }
+
+    /// Sets [`flag::PARTIAL`] if the witnesses have a length that no whole block of `layout` has.
+    #[inline]
+    pub fn with_partial_flag(mut self, layout: &WindowLayout) -> Self {
+        let length = self.bytes.split().1.len();
+        if length == 1 || length == usize::from(layout.witness_length) + 1 {
+            self.flags |= flag::PARTIAL;
+        }
+        self
     }
 
     /// Returns the indices and timestamps that `rows` span. They ascend, and are at least one.

@@ -4,7 +4,7 @@
 //! columns, in exponential Golomb codes. Each
 //! value is relative to the previous frame's, so a list that is sorted by sensor is the shortest.
 //!
-//! Only the origin checks a link tag and a gap check, so they are decoded as zeros.
+//! Only the origin checks a link tag and a gap check, so they are decoded as zeros, except for the flag of a split.
 
 use pastnet_evidence::push_varint;
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
@@ -140,8 +140,11 @@ impl Encoder {
         let options = &bytes[options_start..options_end];
         self.push_value(OPTION_COUNT, options.len() as u64);
         match frame.mode() {
-            FrameMode::Streamed(_) if form == COMPACT => {
-                self.push_value(FIRST_OPTION, 0);
+            FrameMode::Streamed(check) if form == COMPACT => {
+                self.push_value(
+                    FIRST_OPTION,
+                    (frame.is_version_3() && check.allows_split()).into(),
+                );
             }
             _ => self.push_bytes(&[FIRST_OPTION], options),
         }

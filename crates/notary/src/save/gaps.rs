@@ -16,6 +16,9 @@ const MAX_REPEATING_PERIOD_MS: u64 = 10_000;
 /// How many indices before a frame are searched for contradictions.
 const CONFLICT_INDICES: u32 = 8;
 
+/// How much longer than two intervals and round trips a certificate may take.
+const TESTIMONY_MARGIN_MS: u64 = 3000;
+
 #[derive(Default)]
 pub struct GapReporter {
     /// The share of frames that revealed a gap, among sensors that do not repeat their frames.
@@ -35,6 +38,9 @@ impl GapReporter {
         let (ledger, streamed_blocks) = (io.ledger, &io.saver.streamed_blocks);
         let first_index = frame.first_index()?;
         let gap_index = find_gap(ledger, frame, check.block_count());
+        if let Some(index) = find_overdue_index(io, frame, check).filter(|_| gap_index.is_none()) {
+            return Some(index);
+        }
         if check.block_count() == 0
             || ledger.get_series(frame.sensor())?.sample_period_ms > MAX_REPEATING_PERIOD_MS
             || streamed_blocks.is_repeated(frame.sensor(), first_index)
@@ -45,6 +51,24 @@ impl GapReporter {
         let is_lossy = self.loss_rate > MAX_UNREPEATED_LOSS_RATE;
         gap_index.or(first_index.checked_sub(1).filter(|_| is_lossy))
     }
+}
+
+/// Returns the first checked index of `frame` whose split block should have led to a certificate by now.
+/// No gap check covers the witnesses that its origin gave to the other slots.
+fn find_overdue_index(io: &OriginIo<'_>, frame: &Frame<'_>, check: GapCheck) -> Option<u32> {
+    let (context, end_index) = (io.context, frame.first_index()?);
+    if !frame.is_version_3() || context.live_slots.len() < context.quorum().size() {
+        return None;
+    }
+    let wait_ms =
+        2 * (context.parameters().testimony_interval_ms + context.delays.max_round_trip_ms);
+    let cutoff_s = (context
+        .now
+        .wall_ms
+        .saturating_sub(wait_ms + TESTIMONY_MARGIN_MS)
+        / 1000) as u32;
+    let indices = end_index.checked_sub(check.block_count().into())?..end_index;
+    (io.ledger).find_unproven_index(frame.sensor(), indices, cutoff_s)
 }
 
 /// Returns the first of the `block_count` indices before `frame` that has no credible block, or else
@@ -58,7 +82,10 @@ pub fn find_gap(ledger: &Ledger, frame: &Frame<'_>, block_count: u8) -> Option<u
         if let Some(blocks) = ledger.list_block_candidates(sensor, index) {
             let blocks = blocks.filter(|(slot, _)| !junk_slots.contains(*slot));
             let digests: Candidates = blocks
-                .map(|(slot, block)| (slot, BlockDigest::compute(block)))
+                .map(|(slot, block)| match frame.is_version_3() {
+                    true => (slot, BlockDigest::compute_for_reading(block.reading)),
+                    false => (slot, BlockDigest::compute(block)),
+                })
                 .collect();
             if digests.is_empty() {
                 return Some(index);
@@ -67,10 +94,16 @@ pub fn find_gap(ledger: &Ledger, frame: &Frame<'_>, block_count: u8) -> Option<u
         }
     }
     let link_key = ledger.get_series(sensor)?.link_key();
-    let is_intact = frame.requests_ack()
-        || candidates.len() < block_count.into()
+    let FrameMode::Streamed(check) = frame.mode() else {
+        return None;
+    };
+    let is_intact = candidates.len() < block_count.into()
         || list_selections(&candidates).any(|digests| {
-            frame.mode() == FrameMode::Streamed(GapCheck::compute(link_key, digests))
+            let expected = GapCheck::compute(link_key, digests);
+            match frame.is_version_3() {
+                true => check == expected.with_split(check.allows_split()),
+                false => check == expected,
+            }
         });
     (!is_intact).then_some(first_index)
 }

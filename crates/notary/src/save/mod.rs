@@ -9,6 +9,7 @@ mod origin;
 mod pacing;
 mod rekey;
 mod saver;
+pub mod split;
 mod spooled;
 mod streamed;
 mod stretches;

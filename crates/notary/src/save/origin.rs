@@ -1,15 +1,18 @@
 //! The origin's side of a save: batches the frames addressed to this slot, and turns shares into acks.
 
+use std::collections::HashMap;
+
 use pastnet_evidence::SlotId;
 use pastnet_protocol::{
-    Frame, FrameMode, LinkTag, MAX_REPLY_BYTES, MAX_SLOTS, SHARE_BYTES, STATED_TIME_UNIT_MS, Share,
-    StationId, encode_ack, encode_gap_report, encode_negative_ack,
+    Frame, FrameMode, LinkTag, MAX_REPLY_BYTES, MAX_SLOTS, SHARE_BYTES, STATED_TIME_UNIT_MS,
+    SensorId, Share, StationId, WindowLayout, encode_ack, encode_gap_report, encode_negative_ack,
 };
 use smallvec::SmallVec;
 
 use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTES};
 use super::gaps::{GapReporter, find_gap};
 use super::intake::{Intake, may_transmit_downlink};
+use super::split::{is_split, write_split_frame};
 use super::spooled::{convert_orphaned_frame, remove_request};
 use super::{MIN_CHALLENGE, SPOOL_REFUSAL, Saver, is_hedged};
 use crate::backlog::BACKLOG_FRAME_BYTES;
@@ -91,6 +94,8 @@ struct Batch {
     stated_time_ms: u64,
     frames: Vec<u8>,
     frame_count: usize,
+    /// Those of the sensors with split frames.
+    layouts: HashMap<SensorId, WindowLayout>,
     /// One per frame that asks for an ack. `None` once it is answered.
     requests: Vec<Option<Request>>,
     /// Each responding slot's share per request.
@@ -119,6 +124,23 @@ impl Batch {
             self.requests.extend(request);
         }
         self.frames = frames;
+    }
+
+    /// Returns the packed frames for the peer `slot`, without the witnesses that it may do without.
+    fn split_frames(&self, slot: SlotId) -> Vec<u8> {
+        let (mut frames, mut buffer) = (Vec::with_capacity(self.frames.len()), Vec::new());
+        for frame in iterate_items(&self.frames).flat_map(Frame::parse) {
+            let layout = self
+                .layouts
+                .get(&frame.sensor())
+                .filter(|_| is_split(&frame));
+            match layout.map(|layout| write_split_frame(&frame, (layout, slot), &mut buffer)) {
+                None => push_item(&mut frames, frame.as_bytes()),
+                Some(Some(())) => push_item(&mut frames, &buffer),
+                Some(None) => {}
+            }
+        }
+        frames
     }
 
     /// Returns this batch's [`CellMessage::Save`] with the packed `frames`.
@@ -298,8 +320,17 @@ impl Origin {
             (self.intake).record_frame(io, has_routes.then_some(route), frame);
         }
         let gap_index = frame.ack_request().range.and_then(|range| {
-            find_gap(io.ledger, frame, range.block_count)
-                .or(frame.first_index()?.checked_sub(range.block_count.into()))
+            let indices =
+                frame.first_index()?.checked_sub(range.block_count.into())?..frame.first_index()?;
+            let find_unproven = || {
+                io.ledger
+                    .find_unproven_index(frame.sensor(), indices.clone(), u32::MAX)
+            };
+            (find_gap(io.ledger, frame, range.block_count)
+                .into_iter()
+                .chain(find_unproven())
+                .min())
+            .or(Some(indices.start))
         });
         self.next.requests.push(Some(Request { route, gap_index }));
         self.add_frame(io, frame);
@@ -431,6 +462,10 @@ impl Origin {
         let plain_bytes = io.ledger.decrypt_frame(frame);
         push_item(&mut self.next.frames, &plain_bytes);
         self.next.frame_count += 1;
+        if Frame::parse(&plain_bytes).is_ok_and(|frame| is_split(&frame)) {
+            let series = io.ledger.get_series(frame.sensor());
+            (self.next.layouts).extend(series.map(|series| (frame.sensor(), series.layout())));
+        }
         if self.next.frames.len() >= MAX_BATCH_BYTES || self.next.frame_count >= MAX_LIST_FRAMES {
             self.flush_batch(context, io.actions);
         } else if self.next.frames.len() >= tuning.early_batch_bytes
@@ -559,7 +594,11 @@ impl Origin {
         batch.sort_frames();
         let message = batch.encode_message(actions, &batch.frames);
         for slot in context.membership.list_peer_slots() {
-            actions.send_encoded(slot, message.clone());
+            let message = match batch.layouts.is_empty() {
+                true => message.clone(),
+                false => batch.encode_message(actions, &batch.split_frames(slot)),
+            };
+            actions.send_encoded(slot, message);
         }
         match is_backlog {
             true => batch.own_message = Some(message),

@@ -3,14 +3,15 @@
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{SlotId, is_certified};
 use pastnet_protocol::{
-    BlockRef, Frame, FrameDigest, MAX_SLOTS, RangeDigest, Run, Share, WindowLayout,
-    compute_digests, compute_shares,
+    Frame, FrameDigest, MAX_SLOTS, RangeDigest, Run, Share, WindowLayout, compute_digests,
+    compute_shares,
 };
 use pastnet_storage::Leaf;
 
 use super::backlog_gate::{BacklogGate, HOLD_QUARTERS, REFUSAL_QUARTERS, has_spooled_capacity};
 use super::pacing::Pacing;
 use super::rekey::Rekeys;
+use super::split::decode_saved_blocks;
 use super::streamed::StreamedBlocks;
 use super::{MIN_CHALLENGE, SPOOL_REFUSAL};
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S};
@@ -146,18 +147,20 @@ impl Saver {
             if is_spooled {
                 continue;
             }
-            self.streamed_blocks.record_frame(&frame, &series.layout());
+            (self.streamed_blocks)
+                .record_frame(&frame, (&series.layout(), context.membership.slot));
             if !frame.requests_ack() {
                 continue;
             }
             let range = (frame.ack_request().range)
-                .map(|range| self.streamed_blocks.find_range(&frame, range));
+                .map(|range| self.streamed_blocks.find_range(&frame, range))
+                .map(|found| found.filter(|found| found.is_provable(store.ledger(), series)));
             if gives_share(&frame)
                 && self.rekeys.has_own_keys(&frame)
                 && range != Some(None)
                 && store.ledger_mut().check_frame_run(&frame, wall_ms)
             {
-                ranges.extend(range.flatten().map(|digest| (confirmed.len(), digest)));
+                ranges.extend(range.flatten().map(|found| (confirmed.len(), found.digest)));
                 confirmed.push(frame);
             } else {
                 refused.extend(request_index);
@@ -259,7 +262,7 @@ impl Saver {
         };
         let mut layout = series.layout();
         layout.window_length = window_length;
-        let is_valid = self.decode_frame(frame, layout, arrival.stored_s);
+        let is_valid = self.decode_frame(store, frame, layout, arrival.stored_s);
         if is_valid {
             self.drop_sealed_blocks(store, series, None);
             self.attach_run(store.ledger(), series, frame);
@@ -287,7 +290,8 @@ impl Saver {
         let plain_bytes = ledger.decrypt_frame(frame);
         let frame = &Frame::parse(&plain_bytes).unwrap_or(*frame);
         let series = ledger.get_series(sensor);
-        let Some(series) = series.filter(|series| self.decode_frame(frame, series.layout(), 0))
+        let Some(series) =
+            series.filter(|series| self.decode_frame(store, frame, series.layout(), 0))
         else {
             return Some(BlockState::Missing);
         };
@@ -314,14 +318,24 @@ impl Saver {
         let (sensor, now_ms) = (frame.sensor(), arrival.monotonic_ms);
         let is_valid = store.ledger().get_series(sensor).is_some_and(|series| {
             series.is_defined()
-                && self.decode_frame(frame, series.layout(), arrival.stored_s)
+                && self.decode_frame(store, frame, series.layout(), arrival.stored_s)
                 && self.drop_sealed_blocks(store, series, Some(SlotId(frame.origin())))
         });
         if let Some(series) = store.ledger().get_series(sensor).filter(|_| is_valid) {
             self.attach_run(store.ledger(), series, frame);
         }
-        if is_valid {
+        if is_valid && frame.is_version_3() {
             store.ledger_mut().record_frame_version(frame);
+            let mut record = Vec::new();
+            for row in store
+                .ledger_mut()
+                .complete_partial_rows(sensor, &self.blocks)
+            {
+                push_stored_block(&mut record, sensor, &row);
+            }
+            if !record.is_empty() {
+                store.append_record(&LogRecord::Blocks(&record));
+            }
         }
         let limit = Some(MAX_PER_ORIGIN_AND_INDEX);
         match is_valid {
@@ -344,7 +358,7 @@ impl Saver {
         let is_valid = ledger.get_series(sensor).is_some_and(|series| {
             series.is_defined()
                 && ledger.has_spare_repair_capacity(sender, sensor)
-                && self.decode_frame(frame, series.layout(), arrival.stored_s)
+                && self.decode_frame(store, frame, series.layout(), arrival.stored_s)
                 && self.drop_sealed_blocks(store, series, Some(sender))
         });
         if !is_valid {
@@ -364,7 +378,13 @@ impl Saver {
     }
 
     /// Fills `self.blocks`. Returns false if `frame` is malformed.
-    fn decode_frame(&mut self, frame: &Frame<'_>, layout: WindowLayout, stored_s: u32) -> bool {
+    fn decode_frame(
+        &mut self,
+        store: &Store,
+        frame: &Frame<'_>,
+        layout: WindowLayout,
+        stored_s: u32,
+    ) -> bool {
         let source = Source::Origin(SlotId(frame.origin()));
         self.blocks.clear();
         if let Some(bytes) = frame.run_bytes() {
@@ -375,10 +395,10 @@ impl Saver {
             );
             return run.is_some() && frame.origin() < layout.slot_count;
         }
-        let push_block = |BlockRef { reading, witnesses }| {
-            (self.blocks).push(Row::new(reading, Some(witnesses), source, stored_s))
-        };
-        frame.decode_blocks(&layout, push_block).is_ok()
+        decode_saved_blocks(frame, (&layout, store.ledger().rules().slot), |block| {
+            let row = Row::new(block.reading, Some(block.witnesses), source, stored_s);
+            self.blocks.push(row.with_partial_flag(&layout))
+        })
     }
 
     /// Makes one of `self.blocks` the carrier of the run in `frame`, if that has one.

@@ -2,6 +2,7 @@
 //! See `journal/cumulative-acks.md`.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use pastnet_evidence::{SlotId, SlotSet};
 use pastnet_protocol::{
@@ -11,6 +12,8 @@ use pastnet_protocol::{
 use smallvec::SmallVec;
 
 use super::MIN_CHALLENGE;
+use super::split::{decode_saved_blocks, is_split};
+use crate::ledger::{Ledger, Series};
 
 /// The sources whose candidates a search tries to do without, in every combination.
 const MAX_SUSPECTED_SOURCES: usize = 4;
@@ -23,10 +26,36 @@ pub type Candidates = SmallVec<[(SlotId, BlockDigest); 2]>;
 struct SuppliedDigest {
     index: u32,
     origin: SlotId,
+    /// False if `digest` is that of the reading alone.
+    has_witnesses: bool,
     digest: BlockDigest,
 }
 
-/// The digests of each sensor's latest streamed blocks, at most [`MAX_RANGE_BLOCKS`] per origin. The
+/// The blocks that a request names.
+#[derive(Clone, Copy, PartialEq)]
+pub struct FoundRange {
+    pub digest: RangeDigest,
+    first_index: u32,
+    /// How many of the first blocks `digest` covers without their witnesses.
+    split_count: u32,
+}
+
+impl FoundRange {
+    /// Returns true if this slot holds each block's witnesses, or the certificates of all that those cover.
+    pub fn is_provable(&self, ledger: &Ledger, series: &Series) -> bool {
+        let reach = u32::from(series.layout().window_length) - 1;
+        let indices: Range<u32> =
+            self.first_index.saturating_sub(reach)..self.first_index + self.split_count;
+        self.split_count == 0 || {
+            let settled =
+                series.list_settled_indices(indices.clone(), ledger.rules().quorum.size());
+            settled.to_ranges() == [indices]
+        }
+    }
+}
+
+/// The digests of each sensor's latest streamed blocks, at most [`MAX_RANGE_BLOCKS`] of each kind per origin.
+/// The
 /// ledger cannot serve for this, because packing and sealing drop the witnesses.
 #[derive(Default)]
 pub struct StreamedBlocks {
@@ -38,7 +67,7 @@ pub struct StreamedBlocks {
 impl StreamedBlocks {
     /// Records the blocks of a frame that the ledger has admitted. They displace only blocks of
     /// the same origin.
-    pub fn record_frame(&mut self, frame: &Frame<'_>, layout: &WindowLayout) {
+    pub fn record_frame(&mut self, frame: &Frame<'_>, receiver: (&WindowLayout, SlotId)) {
         let request = frame.ack_request();
         if (1..MIN_CHALLENGE).contains(&frame.header().attempt) && !request.is_retry {
             (self.repaired_indices)
@@ -49,32 +78,30 @@ impl StreamedBlocks {
             return;
         }
         let entries = self.entries.entry(frame.sensor()).or_default();
-        let origin = frame.origin();
+        let origin = SlotId(frame.origin());
         // The ledger has decoded the frame already.
-        let _ = frame.decode_blocks(layout, |block| {
+        decode_saved_blocks(frame, receiver, |block| {
             let index = block.reading.index;
             let needed_indices = index.saturating_sub(MAX_RANGE_BLOCKS.into())..;
             entries.retain(|entry| {
-                entry.origin != SlotId(origin)
+                entry.origin != origin
                     || (entry.index != index && needed_indices.contains(&entry.index))
             });
-            let mut own_entries =
-                (entries.iter().enumerate()).filter(|(_, entry)| entry.origin == SlotId(origin));
-            if let Some((oldest, _)) = own_entries.next()
-                && own_entries.count() + 1 >= MAX_RANGE_BLOCKS.into()
-            {
-                entries.remove(oldest);
+            let digests = [
+                (frame.is_version_3()).then(|| BlockDigest::compute_for_reading(block.reading)),
+                (!is_split(frame)).then(|| BlockDigest::compute(block)),
+            ];
+            for (digest, has_witnesses) in digests.into_iter().zip([false, true]) {
+                let entry = digest.map(|digest| SuppliedDigest {
+                    index,
+                    origin,
+                    has_witnesses,
+                    digest,
+                });
+                entry
+                    .into_iter()
+                    .for_each(|entry| push_entry(entries, entry));
             }
-            if entries.len() == entries.capacity() {
-                entries
-                    .reserve_exact(8 + usize::from(MAX_RANGE_BLOCKS).saturating_sub(entries.len()));
-            }
-            let digest = BlockDigest::compute(block);
-            entries.push(SuppliedDigest {
-                index,
-                origin: SlotId(origin),
-                digest,
-            });
         });
     }
 
@@ -84,20 +111,51 @@ impl StreamedBlocks {
             .is_some_and(|repaired_index| index.abs_diff(*repaired_index) <= REPEATED_BLOCKS)
     }
 
-    /// Returns the digest of the stored blocks that `frame` names by `range`.
-    pub fn find_range(&self, frame: &Frame<'_>, range: BlockRange) -> Option<RangeDigest> {
+    /// Returns the stored blocks that `frame` names by `range`. In version 3 any number of the first ones
+    /// may count without their witnesses.
+    pub fn find_range(&self, frame: &Frame<'_>, range: BlockRange) -> Option<FoundRange> {
         let first_index = frame.first_index()?.checked_sub(range.block_count.into())?;
-        let mut candidates = vec![Candidates::new(); range.block_count.into()];
+        let mut readings = vec![Candidates::new(); range.block_count.into()];
+        let mut candidates = readings.clone();
         for entry in self.entries.get(&frame.sensor())? {
             let offset = entry.index.wrapping_sub(first_index) as usize;
-            if let Some(candidates) = candidates.get_mut(offset) {
+            let lists = if entry.has_witnesses {
+                &mut candidates
+            } else {
+                &mut readings
+            };
+            if let Some(candidates) = lists.get_mut(offset) {
                 candidates.push((entry.origin, entry.digest));
             }
         }
-        list_selections(&candidates)
-            .map(RangeDigest::from_iter)
-            .find(|digest| digest.to_range() == range)
+        let max_count = readings.len() * usize::from(frame.is_version_3());
+        (0..=max_count).find_map(|split_count| {
+            if let Some(offset) = split_count.checked_sub(1) {
+                candidates[offset] = std::mem::take(&mut readings[offset]);
+            }
+            let mut digests = list_selections(&candidates).map(RangeDigest::from_iter);
+            Some(FoundRange {
+                digest: digests.find(|digest| digest.to_range() == range)?,
+                first_index,
+                split_count: split_count as u32,
+            })
+        })
     }
+}
+
+/// Appends `entry`, instead of the oldest of its origin and kind if they are too many.
+fn push_entry(entries: &mut Vec<SuppliedDigest>, entry: SuppliedDigest) {
+    let mut similar = (entries.iter().enumerate())
+        .filter(|(_, it)| (it.origin, it.has_witnesses) == (entry.origin, entry.has_witnesses));
+    if let Some((oldest, _)) = similar.next()
+        && similar.count() + 1 >= MAX_RANGE_BLOCKS.into()
+    {
+        entries.remove(oldest);
+    }
+    if entries.len() == entries.capacity() {
+        entries.reserve_exact(8 + usize::from(MAX_RANGE_BLOCKS).saturating_sub(entries.len()));
+    }
+    entries.push(entry);
 }
 
 /// Iterates over plausible choices of one candidate per index. Junk comes from few sources, and those
@@ -168,7 +226,7 @@ mod tests {
 
     fn record_block(cache: &mut StreamedBlocks, origin: SlotId, index: u32, witnesses: &[u8; 8]) {
         let frame = encode_frame(origin, create_block(index, witnesses));
-        cache.record_frame(&Frame::parse(&frame).unwrap(), &LAYOUT);
+        cache.record_frame(&Frame::parse(&frame).unwrap(), (&LAYOUT, SlotId(0)));
     }
 
     fn has_genuine_range(cache: &StreamedBlocks) -> bool {
@@ -176,7 +234,8 @@ mod tests {
             .map(|index| BlockDigest::compute(create_block(index, GENUINE)))
             .collect();
         let request = encode_frame(SlotId(0), create_block(126, GENUINE));
-        cache.find_range(&Frame::parse(&request).unwrap(), expected.to_range()) == Some(expected)
+        let found = cache.find_range(&Frame::parse(&request).unwrap(), expected.to_range());
+        found.is_some_and(|found| found.digest == expected)
     }
 
     #[test]

@@ -5,7 +5,7 @@ use pastnet_evidence::read::ChangeCursor;
 use pastnet_protocol::{SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{ChangeLog, ClosedRange, Horizon, Observation, Row, Rules, Source};
+use crate::ledger::{ChangeLog, ClosedRange, Horizon, Observation, Row, Rules, Source, flag};
 use crate::message::{Block, Evidence, EvidenceId};
 use crate::packed::push_item;
 
@@ -81,11 +81,14 @@ impl<'a> Block<'a> {
     }
 
     /// Returns the block to give to a peer. The peer cannot know that a block arrived before its
-    /// timestamp, so it gets such a block without the witnesses that would let it vouch.
+    /// timestamp, so it gets such a block without the witnesses that would let it vouch. Partial
+    /// witnesses are of no use to it.
     pub(crate) fn offer_row(sensor: SensorId, row: &'a Row, rules: &Rules) -> Self {
         let is_premature = row.stored_s != 0 && !rules.is_dated_by(row, row.stored_s);
         Self {
-            witnesses: row.witnesses().filter(|_| !is_premature),
+            witnesses: row
+                .witnesses()
+                .filter(|_| !is_premature && !row.has(flag::PARTIAL)),
             ..Self::from_row(sensor, row)
         }
     }

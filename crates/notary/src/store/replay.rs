@@ -122,6 +122,8 @@ fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location)
                 let sensor = stored.block.sensor;
                 let row = stored.block.to_row(stored.source, stored.stored_s);
                 is_complete &= ledger.get_series(sensor).is_some();
+                let layout = ledger.get_series(sensor).map(|series| series.layout());
+                let row = row.with_partial_flag(&layout.unwrap_or_default());
                 ledger.admit_blocks(sensor, &mut vec![row], None, monotonic_ms);
             }
         }

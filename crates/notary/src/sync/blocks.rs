@@ -12,7 +12,9 @@ use self::BlockClass::{Recent, Volatile, Witnessed};
 use super::reconciler::*;
 use crate::Result;
 use crate::context::SlotIo;
-use crate::ledger::{Admission, IndexRange, RepairBudget, Row, Series, Source, list_run_rows};
+use crate::ledger::{
+    Admission, IndexRange, RepairBudget, Row, Series, Source, flag, list_run_rows,
+};
 use crate::message::{Block, decode_value, encode_value};
 use crate::packed::{MAX_EXPANDED_BYTES, compress, decompress, iterate_items, push_item};
 use crate::store::{LogRecord, push_stored_block};
@@ -529,8 +531,12 @@ impl ItemSet for WindowSet {
         let (salt, range) = (token as u8, fetch.id);
         let series = io.store.ledger().get_series(range.sensor).into_iter();
         let rows = series.flat_map(|series| series.get_rows(range.first_index, range.last_index));
+        let get_block = |row| match Row::has(row, flag::PARTIAL) {
+            true => Block::offer_row(range.sensor, row, io.store.ledger().rules()),
+            false => Block::from_row(range.sensor, row),
+        };
         let fingerprints = (rows.take(MAX_FINGERPRINTS))
-            .flat_map(|row| compute_digest::<2>(&(salt, Block::from_row(range.sensor, row))));
+            .flat_map(|row| compute_digest::<2>(&(salt, get_block(row))));
         [salt].into_iter().chain(fingerprints).collect()
     }
 

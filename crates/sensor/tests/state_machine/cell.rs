@@ -146,28 +146,40 @@ impl MockCell {
         {
             return (!self.is_spooling).then(|| encode_gap_report(frame.sensor(), index).to_vec());
         }
-        let prior_digests = self.blocks.range(prior_indices).map(|(&index, block)| {
-            let reading = ReadingRef {
-                index,
-                timestamp_ms: block.timestamp_ms,
-                payload: &block.payload,
-            };
-            BlockDigest::compute(BlockRef {
-                reading,
-                witnesses: &block.witnesses,
-            })
-        });
+        let list_digests = |split_end_index: u32| {
+            self.blocks
+                .range(prior_indices.clone())
+                .map(move |(&index, block)| {
+                    let reading = ReadingRef {
+                        index,
+                        timestamp_ms: block.timestamp_ms,
+                        payload: &block.payload,
+                    };
+                    let witnesses = if index < split_end_index {
+                        &[]
+                    } else {
+                        &block.witnesses[..]
+                    };
+                    BlockDigest::compute(BlockRef { reading, witnesses })
+                })
+        };
         if let FrameMode::Streamed(check) = frame.mode() {
-            assert_eq!(
-                check,
-                GapCheck::compute(&get_link_key(frame.origin()), prior_digests)
-            );
+            let link_key = get_link_key(frame.origin());
+            let expected = match frame.is_version_3() {
+                true => GapCheck::compute(&link_key, list_digests(u32::MAX))
+                    .with_split(check.allows_split()),
+                false => GapCheck::compute(&link_key, list_digests(0)),
+            };
+            assert_eq!(check, expected);
             return None;
         }
-        let digest = match range {
-            Some(_) => RangeDigest::from_iter(prior_digests).bind_frame(&frame.digest()),
-            None => frame.digest(),
-        };
+        let digest = range.map_or(frame.digest(), |range| {
+            let max_end_index = prior_indices.end * u32::from(frame.is_version_3());
+            let mut digests = (prior_indices.start.min(max_end_index)..=max_end_index)
+                .map(|end_index| RangeDigest::from_iter(list_digests(end_index)));
+            let digest = digests.find(|digest| digest.to_range() == range);
+            digest.unwrap_or_default().bind_frame(&frame.digest())
+        });
         let mut reply = [0; MAX_REPLY_BYTES];
         let is_backlog = !frame.is_empty() && self.readings[&first_index].0 + 60_000 < wall_ms;
         let is_origin_spooling = self.spooling_slots >> frame.origin() & 1 != 0;

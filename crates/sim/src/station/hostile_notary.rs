@@ -4,10 +4,10 @@ use pastnet_evidence::{Hash, RecordBody, Registry, decode_records};
 use pastnet_notary::frame_list::Receiver;
 use pastnet_notary::message::{
     CellMessage, PeerMessage, RegistryMessage, SaveBatch, SealMessage, SetKind, SyncBody,
-    SyncMessage, expand_backlog,
+    SyncMessage, decode_saved_blocks, expand_backlog,
 };
 use pastnet_notary::packed::{iterate_items, push_item};
-use pastnet_protocol::{Frame, FrameMode, GapCheck, Run, StationId, WindowLayout};
+use pastnet_protocol::{Frame, FrameMode, GapCheck, LinkTag, Run, StationId, WindowLayout};
 use rand::Rng;
 
 use super::adversary::{Adversary, Effect, INJECTION_SOURCE};
@@ -42,7 +42,10 @@ impl Adversary {
                 ..
             } => {
                 let frames = batch.expand_frames().unwrap_or_default();
-                iterate_items(&frames).for_each(|frame| self.observe_frame(registry, frame));
+                for frame in iterate_items(&frames) {
+                    let padded = self.pad_witnesses(registry, frame);
+                    self.observe_frame(registry, padded.as_deref().unwrap_or(frame));
+                }
             }
             PeerMessage::Spooled { frames, .. } | PeerMessage::Orphaned { frames, .. } => {
                 let frames = expand_backlog(frames, Receiver::Origin).unwrap_or_default();
@@ -50,6 +53,24 @@ impl Adversary {
             }
             _ => {}
         }
+    }
+
+    /// Returns the saved frame in `bytes` with zeros for all its witnesses, if it is split.
+    fn pad_witnesses(&self, registry: &Registry, bytes: &[u8]) -> Option<Vec<u8>> {
+        let frame = Frame::parse(bytes).ok()?;
+        let layout = create_sensor_config(registry, frame.sensor())
+            .ok()?
+            .layout();
+        let slot = registry.get_slot(frame.sensor().cell(), self.station)?;
+        let (body_end, mut padded) = (bytes.len() - size_of::<LinkTag>(), None);
+        decode_saved_blocks(&frame, (&layout, slot), |block| {
+            let witness_bytes = layout.get_witness_bytes(block.reading.index);
+            let header = &bytes[..body_end - frame.block_bytes().len()];
+            let zeros = vec![0; witness_bytes + size_of::<LinkTag>()];
+            padded = (block.witnesses.len() != witness_bytes)
+                .then(|| [header, block.reading.payload, &zeros].concat());
+        });
+        padded
     }
 
     /// Notes the readings of a frame for false testimony, and injects conflicting ones.

@@ -11,6 +11,7 @@ mod key_proof;
 pub mod observations;
 pub mod orphans;
 mod packing;
+mod partial;
 pub mod prefetch;
 pub mod pruning;
 mod refused;

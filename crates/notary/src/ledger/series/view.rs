@@ -176,6 +176,26 @@ impl Ledger {
         Some([before, after])
     }
 
+    /// Returns the first of `indices` that has a partial row and no certificate, although the last
+    /// block with a witness for it was stored by `cutoff_s`. With `u32::MAX` that block may be missing.
+    pub fn find_unproven_index(
+        &self,
+        sensor: SensorId,
+        mut indices: Range<u32>,
+        cutoff_s: u32,
+    ) -> Option<u32> {
+        let (series, quorum) = (self.get_series(sensor)?, self.rules().quorum);
+        indices.find(|&index| {
+            let rows = series.get_index_rows(index);
+            let last_index = index.saturating_add(u32::from(series.layout.window_length) - 1);
+            let mut last_rows = series.get_index_rows(last_index).iter();
+            rows.iter().any(|row| row.has(flag::PARTIAL))
+                && !(series.is_closed(index) || rows.iter().any(|row| row.is_settled(quorum)))
+                && (cutoff_s == u32::MAX
+                    || last_rows.any(|row| (1..=cutoff_s).contains(&row.stored_s)))
+        })
+    }
+
     /// Iterates over the candidate blocks at `index`, with the slots that supplied them. Returns
     /// `None` if `sensor` is unknown, or the index is decided and its witnesses are gone.
     pub fn list_block_candidates(

@@ -237,9 +237,12 @@ impl Series {
         self.read_witness(&self.rows[row_offset], slot)
     }
 
-    /// Returns the witness of `slot` in the block of `row`. A deferred one is 0.
+    /// Returns the witness of the own `slot` in the block of `row`. A deferred one is 0.
     pub(super) fn read_witness(&self, row: &Row, slot: SlotId) -> Option<u128> {
-        let witness = (self.layout).get_witness(slot.0, row.index, row.witnesses()?)?;
+        let witness = match row.has(flag::PARTIAL) {
+            true => row.witnesses()?.get(..self.layout.witness_length.into())?,
+            false => (self.layout).get_witness(slot.0, row.index, row.witnesses()?)?,
+        };
         Some(self.layout.read_witness(witness))
     }
 }
