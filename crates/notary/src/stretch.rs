@@ -26,10 +26,12 @@ pub const MIN_STRETCH_WITNESS_BYTES: u8 = 8;
 pub struct IndexRuns(Vec<(u32, u32)>);
 
 impl IndexRuns {
-    /// Takes `ranges` in ascending order of their starts. They may overlap.
+    /// Takes `ranges` in any order. They may overlap.
     pub fn from_ranges(ranges: impl IntoIterator<Item = Range<u32>>) -> Self {
         let (mut runs, mut end) = (Vec::<(u32, u32)>::new(), 0);
-        for range in ranges.into_iter().filter(|range| !range.is_empty()) {
+        let mut ranges = Vec::from_iter(ranges.into_iter().filter(|range| !range.is_empty()));
+        ranges.sort_unstable_by_key(|range| range.start);
+        for range in ranges {
             match runs.last_mut() {
                 Some((_, length)) if range.start <= end => *length += range.end.saturating_sub(end),
                 _ => runs.push((range.start - end, range.end - range.start)),

@@ -48,6 +48,8 @@ pub fn restore_state(
     }
     io.store.evidence.mark_committed();
     io.store.ledger.reset_counters();
+    // A checkpoint keeps whole testimony of which most entries are sealed, and those are no repetitions.
+    io.store.ledger.reset_repetitions();
     if !is_complete {
         io.store.mark_stale()?;
     }

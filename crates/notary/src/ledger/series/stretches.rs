@@ -94,10 +94,7 @@ impl Series {
         let certified = (rows.filter(|row| row.attested.len() >= quorum_size))
             .map(|row| row.index..row.index.saturating_add(1));
         let clip = |range: Range<u32>| range.start.max(indices.start)..range.end.min(indices.end);
-        let mut ranges = Vec::from_iter(spans.chain(certified).map(clip));
-        ranges.retain(|range| !range.is_empty());
-        ranges.sort_unstable_by_key(|range| range.start);
-        IndexRuns::from_ranges(ranges)
+        IndexRuns::from_ranges(spans.chain(certified).map(clip))
     }
 
     fn is_decided(&self, index: u32) -> bool {

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use pastnet_evidence::{SlotId, SlotSet};
 use pastnet_protocol::{CellId, MAX_SLOTS, StationId, WindowLayout};
 
-use self::plan::{Blocks, PlannedStretch, Reports};
+use self::plan::{Blocks, PlannedStretch};
 use super::RelayIo;
 use super::spool::{Spool, TakenFrame};
 use crate::Result;
@@ -41,13 +41,15 @@ const RETRY_DELAY_MS: u64 = 2000;
 const LIVE_PERIOD_MS: u64 = 30_000;
 /// The testimony intervals after which stretches without certificates are sent again, and how often they are.
 const CERTIFICATE_WAIT_INTERVALS: u64 = 8;
-const MAX_SEND_COUNT: u8 = 2;
+const MAX_SEND_COUNT: u8 = 3;
 
 /// One sensor's frames.
 struct Job {
     frames: Vec<TakenFrame>,
     /// What `k + 1` slots have reported.
     layout: Option<WindowLayout>,
+    /// Whether stretches have left for which only some live slots have a witness.
+    has_sent_edges: bool,
 }
 
 impl Job {
@@ -259,7 +261,11 @@ impl CellDrain {
                 batch_bytes += job_bytes.max(MIN_JOB_BYTES);
                 match job_bytes < MIN_JOB_BYTES {
                     true => io.spool.return_frames(frames, now_ms),
-                    false => batch.jobs.push(Job { frames, layout }),
+                    false => batch.jobs.push(Job {
+                        frames,
+                        layout,
+                        has_sent_edges: false,
+                    }),
                 }
             }
             if batch.jobs.is_empty() {
@@ -370,36 +376,60 @@ impl Batch {
     }
 
     /// Ends the jobs that have nothing more to certify, and sends the stretches of the others if that is due.
+    ///
+    /// Readings for which only some live slots have a witness come last, and in a long spool at its end. One
+    /// slot that does not vouch would leave them without certificates, and another relay may have more.
     fn evaluate_answers(&mut self, io: &mut DrainIo<'_, '_>, live_slots: SlotSet) -> Result<()> {
         let (now_ms, parameters) = (io.relay.now.monotonic_ms, io.relay.registry.parameters());
         let quorum_size = parameters.quorum.size();
         let is_overdue = now_ms >= self.resend_ms;
         let is_exhausted = is_overdue && self.send_count >= MAX_SEND_COUNT;
-        let may_send = is_overdue && !is_exhausted && self.idle_slots.len() >= quorum_size;
-        let jobs = std::mem::take(&mut self.jobs);
+        let may_move = self.send_count > 0 && io.spool.has_unloaded_frames(io.cell);
+        let mut jobs = std::mem::take(&mut self.jobs);
         let (mut planned, mut outcomes, mut block_count) = (Vec::new(), Vec::new(), 0);
+        let (mut sent_edges, mut is_awaiting) = (Vec::new(), false);
         for (job_index, job) in jobs.iter().enumerate() {
             let blocks = job.decode_blocks().expect("every job has a layout");
             let reports = blocks.check_coverages(self.answers.values().map(|it| &it[job_index]));
-            let plan = |reports: &Reports, holder_count| {
-                blocks.plan_stretches(reports, (live_slots, quorum_size), holder_count)
+            let plan = |witness_count, holder_count| {
+                blocks.plan_stretches(&reports, (live_slots, witness_count), holder_count)
             };
+            let remaining = plan(quorum_size, quorum_size);
+            let has_only_edges = plan(live_slots.len(), quorum_size).is_empty();
             block_count += blocks.count_blocks();
-            let is_finished = is_exhausted
-                || block_count > MAX_STRETCH_READINGS / 2
-                || plan(&reports, quorum_size).is_empty();
-            if may_send && !is_finished {
-                // The certificate of one honest slot reaches the others without a stretch.
-                planned.extend(plan(&reports, usize::from(parameters.quorum.k) + 1));
+            let are_redundant = blocks.list_redundant_frames(&reports, quorum_size, &remaining);
+            let may_move = may_move && !job.has_sent_edges && are_redundant.contains(&true);
+            let is_finished = remaining.is_empty()
+                || is_exhausted
+                || (has_only_edges && may_move)
+                || block_count > MAX_STRETCH_READINGS / 2;
+            if is_finished {
+                outcomes.push(Some(are_redundant));
+                continue;
             }
-            outcomes.push(is_finished.then(|| blocks.list_redundant_frames(&reports, quorum_size)));
+            is_awaiting |= !has_only_edges || job.has_sent_edges;
+            // The certificate of one honest slot reaches the others without a stretch.
+            let witness_count = if has_only_edges {
+                quorum_size
+            } else {
+                live_slots.len()
+            };
+            planned.extend(plan(witness_count, usize::from(parameters.quorum.k) + 1));
+            sent_edges.extend(has_only_edges.then_some(job_index));
+            outcomes.push(None);
         }
+        let is_overdue = is_overdue || !is_awaiting;
+        let may_send =
+            is_overdue && outcomes.contains(&None) && self.idle_slots.len() >= quorum_size;
         match may_send {
             true => self.send_stretches(io, &planned, live_slots),
             false if is_overdue => self.wait_until(now_ms + RETRY_DELAY_MS),
             false => self.wait_until(now_ms + parameters.testimony_interval_ms),
         }
         drop(planned);
+        for job_index in sent_edges.into_iter().filter(|_| may_send) {
+            jobs[job_index].has_sent_edges = true;
+        }
         for (job, outcome) in jobs.into_iter().zip(outcomes) {
             match outcome {
                 Some(are_redundant) => {

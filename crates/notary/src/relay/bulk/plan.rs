@@ -101,14 +101,25 @@ impl<'a> Blocks<'a> {
         Reports(reports.collect())
     }
 
-    /// Returns for each frame whether `quorum_size` slots hold a certificate of all that its witnesses cover.
-    pub fn list_redundant_frames(&self, reports: &Reports, quorum_size: usize) -> Vec<bool> {
+    /// Returns for each frame whether `quorum_size` slots hold a certificate of all that its witnesses cover,
+    /// and none of the `remaining` stretches needs it.
+    pub fn list_redundant_frames(
+        &self,
+        reports: &Reports,
+        quorum_size: usize,
+        remaining: &[PlannedStretch<'_>],
+    ) -> Vec<bool> {
+        let needed = remaining.iter().map(|planned| &planned.stretch.readings);
+        let needed =
+            IndexRuns::from_ranges(needed.map(|it| it[0].index..it[it.len() - 1].index + 1))
+                .to_ranges();
         let length = u32::from(self.layout.window_length);
         let is_redundant = |index: u32| {
             let is_double =
                 (index.checked_sub(length)).is_some_and(|end| self.may_be_deferred(end));
             let first_index = index.saturating_sub((length << u32::from(is_double)) - 1);
             self.find_block(index).is_some()
+                && !contains_index(&needed, index)
                 && (first_index..=index).all(|index| reports.count_slots(index) >= quorum_size)
         };
         let indices = self.frame_indices.iter().cloned();

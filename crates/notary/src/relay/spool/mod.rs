@@ -266,6 +266,11 @@ impl Spool {
         (self.queues.get(&cell)).map_or(0, CellQueue::count_untried_frames)
     }
 
+    /// Returns true if the spool of `cell` is longer than its index.
+    pub fn has_unloaded_frames(&self, cell: CellId) -> bool {
+        (self.queues.get(&cell)).is_some_and(CellQueue::has_unloaded_frames)
+    }
+
     /// Returns true if the frames of `cell` that wait for their origins keep others out of the index.
     pub fn is_index_blocked(&self, cell: CellId) -> bool {
         self.queues.get(&cell).is_some_and(|queue| {
