@@ -25,6 +25,7 @@ mod rekey;
 mod replacement;
 mod sealed_summaries;
 mod sessions;
+mod split_blocks;
 mod stale_disks;
 mod stretches;
 mod verdicts;

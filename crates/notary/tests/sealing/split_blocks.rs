@@ -30,8 +30,13 @@ fn start_cell() -> TestCell {
 fn sample_for(cell: &mut TestCell, duration_ms: u64, mut inspect: impl FnMut(&mut TestCell)) {
     for _ in 0..duration_ms / 100 {
         let (now_ms, sensor) = (cell.now_ms, &mut cell.sensors[0]);
-        if sensor.get_next_sample_time().is_some_and(|time_ms| time_ms <= now_ms) {
-            sensor.take_sample(now_ms, &[Some(Decimal::new(7, 1))]).unwrap();
+        if sensor
+            .get_next_sample_time()
+            .is_some_and(|time_ms| time_ms <= now_ms)
+        {
+            sensor
+                .take_sample(now_ms, &[Some(Decimal::new(7, 1))])
+                .unwrap();
         }
         cell.run_for(100);
         inspect(cell);
@@ -61,7 +66,8 @@ fn record_whole_blocks(cell: &mut TestCell, passes_testimony: bool) -> WholeBloc
             }
         }
         passes_testimony
-            || !(matches!(message, CellMessage::Testimony(_)) || has_items(message, SetKind::Testimony))
+            || !(matches!(message, CellMessage::Testimony(_))
+                || has_items(message, SetKind::Testimony))
     });
     whole_blocks
 }
@@ -83,7 +89,9 @@ fn without_certificates_no_block_is_acked_until_the_slots_have_all_its_witnesses
     let whole_blocks = record_whole_blocks(&mut cell, false);
     sample_for(&mut cell, 600_000, |cell| {
         let whole_blocks = whole_blocks.borrow();
-        let whole = whole_blocks.values().filter(|receivers| receivers.len() >= 4);
+        let whole = whole_blocks
+            .values()
+            .filter(|receivers| receivers.len() >= 4);
         assert!(cell.acked_count <= whole.count());
     });
     assert!(cell.acked_count > 40, "{}", cell.acked_count);
@@ -122,13 +130,20 @@ fn origin_that_alters_the_witnesses_of_split_blocks_delays_no_certificate_beyond
     // The captured station withholds its testimony, so five of the other six must vouch.
     cell.filter = Box::new(move |sender, receiver, message| match message {
         CellMessage::Save(batch) if sender == CAPTURED && batch.number < u16::MAX - 1 => {
-            let entry = (receiver, batch.stated_time_ms, batch.expand_frames().unwrap());
+            let entry = (
+                receiver,
+                batch.stated_time_ms,
+                batch.expand_frames().unwrap(),
+            );
             let has_split = iterate_items(&entry.2).any(|it| is_split(&Frame::parse(it).unwrap()));
             intercepted.borrow_mut().extend(has_split.then_some(entry));
             !has_split
         }
         CellMessage::Testimony(_) => sender != CAPTURED,
-        _ => sender != CAPTURED || !has_items(message, SetKind::Windows) && !has_items(message, SetKind::Testimony),
+        _ => {
+            sender != CAPTURED
+                || !has_items(message, SetKind::Windows) && !has_items(message, SetKind::Testimony)
+        }
     });
     let (mut altered_count, start_ms) = (0, cell.now_ms);
     sample_for(&mut cell, 900_000, |cell| {
@@ -151,7 +166,11 @@ fn origin_that_alters_the_witnesses_of_split_blocks_delays_no_certificate_beyond
         }
         if cell.now_ms.is_multiple_of(5000) {
             let oldest_ms = cell.get_status(0).oldest_uncertified_ms.unwrap_or(u64::MAX);
-            assert!(oldest_ms.saturating_add(60_000) > cell.now_ms, "at {} ms", cell.now_ms - start_ms);
+            assert!(
+                oldest_ms.saturating_add(60_000) > cell.now_ms,
+                "at {} ms",
+                cell.now_ms - start_ms
+            );
         }
     });
     assert!(altered_count >= 4, "{altered_count}");
