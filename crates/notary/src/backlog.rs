@@ -3,7 +3,7 @@
 
 use pastnet_protocol::Frame;
 
-use crate::frame_list::{Receiver, compress_frames, expand_frames};
+use crate::frame_list::{compress_frames, expand_frames};
 use crate::packed::{compress, decompress};
 
 /// A reading of this age can no longer be verified in time.
@@ -37,11 +37,11 @@ pub fn is_backlog(frame: &Frame<'_>, wall_ms: u64) -> bool {
 }
 
 /// Returns the packed `frames` in bulk form: a compressed [`crate::frame_list`].
-pub fn compress_backlog(frames: &[u8], receiver: Receiver) -> Vec<u8> {
-    compress(&compress_frames(frames, receiver))
+pub fn compress_backlog(frames: &[u8]) -> Vec<u8> {
+    compress(&compress_frames(frames))
 }
 
 /// Reverses [`compress_backlog`].
-pub fn expand_backlog(bytes: &[u8], receiver: Receiver) -> Option<Vec<u8>> {
-    expand_frames(&decompress(bytes, MAX_LIST_BYTES)?, receiver)
+pub fn expand_backlog(bytes: &[u8]) -> Option<Vec<u8>> {
+    expand_frames(&decompress(bytes, MAX_LIST_BYTES)?)
 }

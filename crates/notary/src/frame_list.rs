@@ -1,4 +1,4 @@
-//! A packed list of frames in which a compact header is a difference from the previous one.
+//! A relay's packed list of frames for an origin, in which a compact header is a difference from the previous one.
 //!
 //! An item is a frame, or a short form whose first two bits are 0, which no frame's are: 14 bits
 //! big-endian of `has_tick_step << 13 | sensor number`, the tick step if there is one and the index
@@ -6,31 +6,21 @@
 //! the previous compact frame.
 
 use pastnet_evidence::push_varint;
+use pastnet_protocol::CompactHeader;
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
-use pastnet_protocol::{CompactHeader, LinkTag};
 
 use crate::packed::{iterate_items, push_item};
 
 /// The most frames in one list.
 pub const MAX_LIST_FRAMES: usize = 4096;
 const TICK_STEP_FLAG: u16 = 1 << 13;
-const TAG_BYTES: usize = size_of::<LinkTag>();
-
-/// Who reads a list.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Receiver {
-    /// The origin, which needs every byte.
-    Origin,
-    /// Any slot. The gap check and the link tag of a streamed frame may be decoded as zeros.
-    Slot,
-}
 
 /// Shortens the packed list `frames`, whose items are valid frames.
-pub fn compress_frames(frames: &[u8], receiver: Receiver) -> Vec<u8> {
+pub fn compress_frames(frames: &[u8]) -> Vec<u8> {
     let (mut list, mut item) = (Vec::with_capacity(frames.len()), Vec::new());
     let mut reference: Option<CompactHeader> = None;
     for frame in iterate_items(frames) {
-        let Some((header, mut rest)) = CompactHeader::split(frame) else {
+        let Some((header, rest)) = CompactHeader::split(frame) else {
             push_item(&mut list, frame);
             continue;
         };
@@ -51,9 +41,6 @@ pub fn compress_frames(frames: &[u8], receiver: Receiver) -> Vec<u8> {
             push_varint(&mut item, encode_step(header.tick, previous.tick));
         }
         push_varint(&mut item, encode_step(header.index, previous.index));
-        if receiver == Receiver::Slot && header.is_streamed() {
-            rest = &rest[1..rest.len() - TAG_BYTES];
-        }
         item.extend_from_slice(rest);
         push_item(&mut list, &item);
     }
@@ -61,7 +48,7 @@ pub fn compress_frames(frames: &[u8], receiver: Receiver) -> Vec<u8> {
 }
 
 /// Returns the packed list of whole frames, or `None` if `list` is malformed or too long.
-pub fn expand_frames(list: &[u8], receiver: Receiver) -> Option<Vec<u8>> {
+pub fn expand_frames(list: &[u8]) -> Option<Vec<u8>> {
     let (mut frames, mut frame) = (Vec::with_capacity(2 * list.len()), Vec::new());
     let mut reference = None;
     let mut items = iterate_items(list);
@@ -84,12 +71,9 @@ pub fn expand_frames(list: &[u8], receiver: Receiver) -> Option<Vec<u8>> {
         }
         header.index = apply_step(header.index)?;
         header.sensor_number = (prefix & !TICK_STEP_FLAG).into();
-        let padding = usize::from(receiver == Receiver::Slot && header.is_streamed());
         frame.clear();
         frame.extend(header.encode()?);
-        frame.resize(frame.len() + padding, 0);
         frame.extend_from_slice(reader.remaining());
-        frame.resize(frame.len() + padding * TAG_BYTES, 0);
         push_item(&mut frames, &frame);
     }
     items.next().is_none().then_some(frames)
@@ -102,9 +86,9 @@ mod tests {
     const STREAMED: u8 = 0x83;
     const UNICAST: u8 = 0x43;
 
-    fn encode_list(headers: &[(u8, u32, u32, u32)], tag_byte: u8) -> Vec<u8> {
+    fn encode_list(headers: &[(u8, u32, u32, u32)]) -> Vec<u8> {
         let mut list = Vec::new();
-        for (item_index, &(first_byte, sensor_number, index, tick)) in headers.iter().enumerate() {
+        for &(first_byte, sensor_number, index, tick) in headers {
             let header = CompactHeader {
                 first_byte,
                 cell: 5,
@@ -113,24 +97,14 @@ mod tests {
                 index,
                 tick,
             };
-            let tag_byte = if item_index > 0 && header.is_streamed() {
-                tag_byte
-            } else {
-                9
-            };
-            let parts: [&[u8]; 4] = [
-                &header.encode().unwrap(),
-                &[tag_byte],
-                &[7; 14],
-                &[tag_byte; 4],
-            ];
+            let parts: [&[u8]; 4] = [&header.encode().unwrap(), &[9], &[7; 14], &[9; 4]];
             push_item(&mut list, &parts.concat());
         }
         list
     }
 
     #[test]
-    fn only_the_tags_of_streamed_frames_are_lost_and_only_for_slots() {
+    fn every_byte_is_restored() {
         let headers = [
             (STREAMED, 1, 500, 1000),
             (STREAMED, 8191, 501, 1000),
@@ -139,23 +113,19 @@ mod tests {
             (UNICAST, 3, 7, 5),
         ];
         let general_frame = [4, 0x63, 1, 2, 3];
-        let [frames, zeroed] =
-            [9, 0].map(|byte| [&general_frame, &encode_list(&headers, byte)[..]].concat());
-        for (receiver, expected) in [(Receiver::Origin, &frames), (Receiver::Slot, &zeroed)] {
-            let list = compress_frames(&frames, receiver);
-            assert_eq!(expand_frames(&list, receiver).as_ref(), Some(expected));
-        }
+        let frames = [&general_frame, &encode_list(&headers)[..]].concat();
+        assert_eq!(expand_frames(&compress_frames(&frames)), Some(frames));
     }
 
     #[test]
-    fn further_streamed_frame_costs_four_bytes_besides_its_block() {
-        let frames = encode_list(&[(STREAMED, 1, 500, 1000), (STREAMED, 700, 490, 1000)], 9);
-        assert_eq!(compress_frames(&frames, Receiver::Slot).len(), 31 + 4 + 14);
+    fn further_streamed_frame_costs_four_bytes_besides_its_block_and_tags() {
+        let frames = encode_list(&[(STREAMED, 1, 500, 1000), (STREAMED, 700, 490, 1000)]);
+        assert_eq!(compress_frames(&frames).len(), 31 + 4 + 19);
     }
 
     #[test]
     fn short_form_needs_a_reference_and_fields_in_range() {
-        let first = encode_list(&[(STREAMED, 1, 0, 0)], 9);
+        let first = encode_list(&[(STREAMED, 1, 0, 0)]);
         for (prefix, item) in [
             (&[][..], &[0, 1, 0][..]),
             (&first, &[0, 1, 1]),
@@ -164,11 +134,8 @@ mod tests {
         ] {
             let mut list = prefix.to_vec();
             push_item(&mut list, item);
-            assert_eq!(expand_frames(&list, Receiver::Slot), None);
+            assert_eq!(expand_frames(&list), None);
         }
-        assert_eq!(
-            expand_frames(&first.repeat(MAX_LIST_FRAMES + 1), Receiver::Slot),
-            None
-        );
+        assert_eq!(expand_frames(&first.repeat(MAX_LIST_FRAMES + 1)), None);
     }
 }

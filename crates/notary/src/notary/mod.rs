@@ -15,7 +15,6 @@ use crate::clock::{ClockAgreement, MAX_CLOCK_OFFSET_MS};
 use crate::context::{Actions, Context, Membership, SlotIo};
 use crate::diagnosis::Diagnosis;
 use crate::disk_space::DiskState;
-use crate::frame_list::Receiver;
 use crate::message::{CellMessage, Heartbeat, PeerMessage, SealMessage};
 use crate::packed::iterate_items;
 use crate::registry_store::RegistryStore;
@@ -247,7 +246,7 @@ impl Notary {
             }
             PeerMessage::Spooled { token, frames, .. }
             | PeerMessage::Orphaned { token, frames, .. } => {
-                let frames = expand_backlog(frames, Receiver::Origin).unwrap_or_default();
+                let frames = expand_backlog(frames).unwrap_or_default();
                 let mut frames = Vec::from_iter(iterate_items(&frames).flat_map(Frame::parse));
                 let certified = Some(BlockState::Certified);
                 frames.retain(|frame| self.find_block_state(frame, context.now) != certified);

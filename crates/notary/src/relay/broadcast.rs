@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::{RelayIo, Sender};
 use crate::FORWARDER_IP;
-use crate::frame_list::{Receiver, compress_frames};
+use crate::frame_list::compress_frames;
 use crate::message::{PeerMessage, RelayHint};
 use crate::packed::{iterate_items, push_item};
 use crate::recent::RecentMap;
@@ -161,7 +161,7 @@ impl Broadcasts {
         for ((origin, cell), batch) in due_batches {
             let message = PeerMessage::Heard {
                 cell,
-                frames: &compress_frames(&batch.frames, Receiver::Origin),
+                frames: &compress_frames(&batch.frames),
                 link_tags: batch.link_tags.as_flattened(),
             };
             io.outbox.send(origin, &message);

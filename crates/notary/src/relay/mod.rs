@@ -33,7 +33,6 @@ use self::receipts::Receipts;
 use self::spool::{Destination, Spool, SpooledFrame, get_destination};
 use self::substitutes::Substitutes;
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S, compress_backlog, is_backlog};
-use crate::frame_list::Receiver;
 use crate::keys::KeyStore;
 use crate::message::PeerMessage;
 use crate::station::{Outbox, Station};
@@ -554,7 +553,7 @@ impl Relay {
                 let (token, charge) = (self.get_next_token(), Some(Charge::Spooled(frames.len())));
                 let source = FrameSource::Spool(entries);
                 self.push_pending(now_ms, receiver, destination, charge, source);
-                let frames = &compress_backlog(&frames, Receiver::Origin);
+                let frames = &compress_backlog(&frames);
                 let message = match find_origin(io, destination) == Some(receiver) {
                     true => PeerMessage::Spooled {
                         cell,

@@ -18,7 +18,7 @@ use super::{MIN_CHALLENGE, SPOOL_REFUSAL, Saver, is_hedged};
 use crate::backlog::BACKLOG_FRAME_BYTES;
 use crate::clock::MAX_CLOCK_OFFSET_MS;
 use crate::context::{Actions, Context};
-use crate::frame_list::{MAX_LIST_FRAMES, Receiver, expand_frames};
+use crate::frame_list::{MAX_LIST_FRAMES, expand_frames};
 use crate::ledger::Ledger;
 use crate::message::{CellMessage, PeerMessage, SaveBatch};
 use crate::packed::{compress, iterate_items, push_item};
@@ -398,7 +398,7 @@ impl Origin {
             return;
         }
         self.intake.handle_announcements(io, link_tags);
-        let frames = expand_frames(frames, Receiver::Origin).unwrap_or_default();
+        let frames = expand_frames(frames).unwrap_or_default();
         for frame in iterate_items(&frames).filter_map(|bytes| Frame::parse(bytes).ok()) {
             let FrameMode::Streamed(check) = frame.mode() else {
                 continue;

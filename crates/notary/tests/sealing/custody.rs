@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use pastnet_deployment::{DeploymentSpec, Provisioned, SensorClass, provision};
-use pastnet_notary::frame_list::Receiver;
 use pastnet_notary::message::{CellMessage, PeerMessage, compress_backlog};
 use pastnet_notary::packed::push_item;
 use pastnet_notary::{Input, Node, NodeConfig, Now, Output, StationLogic, Tuning};
@@ -94,7 +93,7 @@ fn count_stored_orphans(cell: &mut TestCell, frame: &[u8]) -> u64 {
     let message = PeerMessage::Orphaned {
         cell: CELL,
         token: 0,
-        frames: &compress_backlog(&frames, Receiver::Origin),
+        frames: &compress_backlog(&frames),
     };
     let (station, message) = (StationId(RELAY as u16), &message.encode());
     cell.handle_input(1, Input::Peer { station, message });

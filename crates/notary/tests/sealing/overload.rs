@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use pastnet_evidence::SlotId;
-use pastnet_notary::frame_list::Receiver;
 use pastnet_notary::message::{CellMessage, PeerMessage, compress_backlog};
 use pastnet_notary::packed::push_item;
 use pastnet_notary::{Input, StationLogic};
@@ -117,7 +116,7 @@ fn spooled_frame_is_saved_unless_its_reading_is_certified() {
         let message = PeerMessage::Spooled {
             cell: CELL,
             token: 0,
-            frames: &compress_backlog(&frames, Receiver::Origin),
+            frames: &compress_backlog(&frames),
         };
         let input = Input::Peer {
             station: StationId(u16::from(origin == 0)),

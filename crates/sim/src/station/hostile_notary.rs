@@ -1,7 +1,6 @@
 //! What a captured station does on the backhaul.
 
 use pastnet_evidence::{Hash, RecordBody, Registry, decode_records};
-use pastnet_notary::frame_list::Receiver;
 use pastnet_notary::message::{
     CellMessage, PeerMessage, RegistryMessage, SaveBatch, SealMessage, SetKind, SyncBody,
     SyncMessage, decode_saved_blocks, expand_backlog,
@@ -48,7 +47,7 @@ impl Adversary {
                 }
             }
             PeerMessage::Spooled { frames, .. } | PeerMessage::Orphaned { frames, .. } => {
-                let frames = expand_backlog(frames, Receiver::Origin).unwrap_or_default();
+                let frames = expand_backlog(frames).unwrap_or_default();
                 iterate_items(&frames).for_each(|frame| self.observe_frame(registry, frame));
             }
             _ => {}
