@@ -16,6 +16,8 @@ favours the headers and the testimony. Unrelated indices would cost an estimated
 
 The rest is 36 from the relays, 20 of testimony, 8 of heartbeats and 5 for acks. **The goal of 150 is missed.**
 
+On real processes, `tests/field/measure.py --profile cellular --mtu 1500 --duration-s 370 --warm-up-s 100` gave 195.4 bytes, 100% seen in time and a p99 of 30.1 s, in one run.
+
 | Sample period | Before | After |
 |---|---|---|
 | 1 s | 541 | 457 |

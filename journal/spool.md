@@ -70,4 +70,4 @@ Seven narrow links carry 13.4 MB a minute, and fresh readings take 2.7 MB of tha
 | 152: seven hops of a block's 21.7 bytes, with free testimony, reads and headers | 5.8 h | 8% |
 | 100 | 3.8 h | 5% |
 
-Witnesses do not compress, so 8% is out of reach while every slot gets every witness. The messages of the drain were not changed.
+8% is out of reach while every slot gets every witness. [Stretches](stretches.md) changed that, and replaced most of the waiting at holes.

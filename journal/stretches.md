@@ -28,7 +28,23 @@ with a digest of the readings. Without the digest, a thief's certified fork woul
 | One reading in 284,720 stayed `pending` | A vouch anywhere in a double window had meant that it needed no check. A stretch can end inside one | It is checked while a reading lacks its vouch |
 | A returning relay could not fill the holes | On a fast link the origin's quota filled before the gate, which counts rows after 15 s, had closed | Slots keep a quarter of the quota for holes and fresh frames |
 | It then filled one hole in 30 s | A deferral covers a whole message, and shrinks the window to one frame | A member's relay holds such frames back itself. Another relay still has that rate |
+| On real processes one restart slowed the drain to a fifth, and that member vouched for almost nothing | Probably its replay, which charged the sealed entries of kept testimony as repetitions. Each batch then waited 80 s for readings that needed that member | A replay renews those quotas, and readings with only some slots' witnesses come last. Neither has a test of its own |
 | Ten sealed rows beside each hole would have reached the limit of rows | | They are packed, and do not count |
 
 Frames that no stretch certifies move to the spool's end, once for each pass that removes some. By then the other relays have certified most of them.
 `drains_in_stretches = false` in `tuning.toml` keeps the earlier drain, which a short spool uses anyway.
+
+## The roofline, and what was measured
+
+A stretch needs six copies of a 3-byte payload, and with 5% holes about 6 bytes of witnesses and 6 of queries: 30 bytes, against 263. With 55 for a follower, seven narrow
+links could drain three days in 3.3 hours, or 4.5% of the outage. The sensors repeat their own buffers as whole frames, which takes about 7 minutes after any long outage.
+
+The drain of 24.6 million readings ran on a machine with ten times more runnable threads than cores, and **did not finish**.
+
+| Part of the run | Certified | Bytes a reading, on loopback | Peak of a station |
+|---|---|---|---|
+| The first 5 minutes, with five members and then two late ones | 1.41 million | 146 | 302 MB |
+| 11 minutes after all had restarted, and had to skip their delivered frames again | 0.80 million | 178 | 343 MB |
+
+So **100 bytes and 8% are not shown**. In the second part a station ran for 65 s and waited 476 s for a core. That is still 80 microseconds a reading. Its profile is flat,
+and led by packing and unpacking the sealed rows beside holes at each seal, and by the segment lookups for the queries' digests.
