@@ -283,6 +283,18 @@ fn idle_holes_are_not_polled_and_a_filled_one_is_read_at_once() {
 }
 
 #[test]
+fn a_dead_sensor_is_released_once_it_has_been_read_and_a_silent_one_is_not() {
+    for (silent_days, is_released) in [(7, false), (9, true)] {
+        let mut cell = MockCell::new(1);
+        let mut replica = Replica::new(&mut cell);
+        cell.now_ms += silent_days * 86_400_000;
+        replica.close_history(&mut cell);
+        assert_eq!(replica.open_ms.is_empty(), is_released, "{silent_days}");
+        assert_eq!(replica.readings.len() as u32, READINGS_PER_SEAL + 10);
+    }
+}
+
+#[test]
 fn a_follower_continues_at_its_positions_and_lists_the_gaps_for_new_logs() {
     for has_same_logs in [true, false] {
         let (mut cell, mut replica, missing) = follow_holes();

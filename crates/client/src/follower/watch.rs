@@ -13,6 +13,8 @@ use super::{CellFollower, Proof};
 
 /// A sensor's last range stays open for at least this many sample periods.
 const TAIL_IDLE_PERIODS: u64 = 4;
+/// After this much silence it is released as soon as it has been read. That exceeds a backlog's age.
+const DEAD_SENSOR_MS: u64 = BACKLOG_MS + 86_400_000;
 /// Above this many open ranges of a sensor, those other than the last are released sooner: when they are idle,
 /// and at an age that a captured slot cannot extend by changing its listing.
 const MAX_KEPT_RANGES: usize = 8;
@@ -271,13 +273,23 @@ impl CellFollower {
     pub(super) fn release_idle_ranges(&mut self, proof: &Proof) -> Vec<SensorRange> {
         let (registry, now_ms, max_idle_ms) =
             (&*self.view.0, self.now_ms, self.options.max_idle_ms);
+        let silent_before_ms = proof.as_of_ms.saturating_sub(DEAD_SENSOR_MS);
         let is_idle = |open: &OpenRange, range_count: usize| {
             let idle_ms = now_ms.saturating_sub(open.reported_at_ms);
             let get_period_ms = || {
                 let definition = registry.get_sensor(open.range.sensor);
                 definition.map_or(0, |definition| definition.sample_period_ms)
             };
+            // A restart would otherwise list the whole silence of a dead or never-heard sensor again.
+            let is_dead = || {
+                let installed_at_ms = (registry.get_sensor(open.range.sensor))
+                    .map_or(0, |definition| definition.installed_at_ms);
+                let times_ms = open.readings.iter().map(|reading| reading.timestamp_ms);
+                let last_ms = times_ms.fold(open.range.from_ms.max(installed_at_ms), u64::max);
+                last_ms < silent_before_ms
+            };
             let is_due = match open.range.to_ms {
+                u64::MAX if open.range.from_ms < silent_before_ms && is_dead() => true,
                 u64::MAX => {
                     idle_ms >= max_idle_ms && idle_ms / TAIL_IDLE_PERIODS >= get_period_ms()
                 }
