@@ -8,12 +8,12 @@ from math import inf
 from urllib.error import HTTPError
 
 from answers import DAY_MS, TOTAL_OPTIONS, WrongAnswerError, format_time, parse_time_ms
-from laboratory import GATEWAY, Laboratory, wait_until
+from laboratory import GATEWAY, Laboratory, require_condition, wait_until
 from limits_table import Figure
 from live_readings import LiveReadings
 
-# It samples at the shortest period, and is in service until the last maintenance round.
-DECLARED_SENSOR = "sensor-0"
+# Those of a site with the shortest sample period. The first is replaced only in the last round.
+DECLARED_DEVICES = "sensor-0", "successor-0"
 # The parameter with which a feed client opts in to changed ranges, and the member that lists them.
 RANGES_PARAMETER, RANGES_MEMBER = "changed_ranges", "updated"
 
@@ -21,8 +21,7 @@ RANGES_PARAMETER, RANGES_MEMBER = "changed_ranges", "updated"
 def check_gateway_history(laboratory: Laboratory) -> None:
     """Compares three days of rows, and all daily totals of three sites, with the answers."""
     answers = laboratory.answers
-    # The declared sensor's answers no longer hold after `measure_declaration`.
-    sensors = [name for name in answers.sensors if name != DECLARED_SENSOR][:24]
+    sensors = list(answers.sensors)[:24]
     for from_ms, to_ms in map(laboratory.get_day_range_ms, [0, 50, 100]):
         times = {"from": format_time(from_ms), "to": format_time(to_ms)}
         rows = laboratory.fetch_rows("/api/v1/readings", sensor=sensors, format="csv", **times)
@@ -84,12 +83,12 @@ def measure_third_member(laboratory: Laboratory, live: LiveReadings) -> Iterator
 
 
 class FeedClient:
-    """Follows the declared sensor from `from_ms`, and opts in to changed ranges."""
+    """Follows `sensor` from `from_ms`, and opts in to changed ranges."""
 
-    def __init__(self, laboratory: Laboratory, from_ms: int) -> None:
+    def __init__(self, laboratory: Laboratory, sensor: str, from_ms: int) -> None:
         self.laboratory, self.from_ms = laboratory, from_ms
         self.parameters = {
-            "sensor": DECLARED_SENSOR,
+            "sensor": sensor,
             "from": format_time(from_ms),
             RANGES_PARAMETER: "true",
         }
@@ -125,7 +124,8 @@ def measure_declaration(laboratory: Laboratory, live: LiveReadings) -> Iterator[
     end.
     """
     from_ms, answers = laboratory.get_day_range_ms(50)[0], laboratory.answers
-    days = answers.days[DECLARED_SENSOR]
+    sensor = next(name for name in DECLARED_DEVICES if from_ms in answers.days[name])
+    days = answers.days[sensor]
     counts = {day_ms: int(days[day_ms]["reading_count"]) for day_ms in days if day_ms >= from_ms}
     day = {"from": format_time(from_ms), "to": format_time(from_ms + DAY_MS)}
     # Three hours have a reading whatever the outage, and cross the narrow links in seconds.
@@ -135,7 +135,7 @@ def measure_declaration(laboratory: Laboratory, live: LiveReadings) -> Iterator[
         return {row["verdict"] for row in rows} == {"tainted"}
 
     def check_summaries() -> bool:
-        parameters = {"sensor": DECLARED_SENSOR, "from": day["from"], "interval": "day"}
+        parameters = {"sensor": sensor, "from": day["from"], "interval": "day"}
         rows = laboratory.fetch_rows("/api/v1/summaries", format="csv", **parameters)
         return sum(int(row["tainted_count"]) for row in rows) == sum(counts.values())
 
@@ -144,9 +144,7 @@ def measure_declaration(laboratory: Laboratory, live: LiveReadings) -> Iterator[
         return laboratory.fetch_rows("/api/v1/totals", **parameters)[0]["covered_ms"] == "0"
 
     def check_readings() -> bool:
-        rows = laboratory.fetch_rows(
-            "/api/v1/readings", sensor=DECLARED_SENSOR, format="csv", **day
-        )
+        rows = laboratory.fetch_rows("/api/v1/readings", sensor=sensor, format="csv", **day)
         return len(rows) == counts[from_ms] and has_only_tainted(rows)
 
     def time_output(check_output: Callable[[], bool]) -> float:
@@ -160,10 +158,10 @@ def measure_declaration(laboratory: Laboratory, live: LiveReadings) -> Iterator[
 
         return wait_until(is_shown, laboratory.timeout_s)
 
-    feed_client = FeedClient(laboratory, from_ms)
+    feed_client = FeedClient(laboratory, sensor, from_ms)
     if check_readings() or check_total() or feed_client.is_tainted:
-        raise WrongAnswerError(f"{DECLARED_SENSOR} is tainted before its declaration")
-    arguments = ["--sensor", DECLARED_SENSOR, "--at", day["from"], "--reason", "stolen", "--yes"]
+        raise WrongAnswerError(f"{sensor} is tainted before its declaration")
+    arguments = ["--sensor", sensor, "--at", day["from"], "--reason", "stolen", "--yes"]
     start_s = time.time()
     declaration_id = laboratory.run_command("declare", *arguments).split()[-1]
     yield Figure("`declare` runs, from half the history back", "s", time.time() - start_s)
@@ -171,9 +169,7 @@ def measure_declaration(laboratory: Laboratory, live: LiveReadings) -> Iterator[
         check_readings,
         check_summaries,
         check_total,
-        lambda: has_only_tainted(
-            laboratory.read_rows("query", "--sensor", DECLARED_SENSOR, *hours)
-        ),
+        lambda: has_only_tainted(laboratory.read_rows("query", "--sensor", sensor, *hours)),
         feed_client.shows_declaration,
     ]
     with ThreadPoolExecutor(len(checks)) as pool:
@@ -182,3 +178,4 @@ def measure_declaration(laboratory: Laboratory, live: LiveReadings) -> Iterator[
     yield Figure("Then a feed client's copy shows it", "s", feed_s, 10)
     with laboratory.lift_link_limits():
         laboratory.run_command("withdraw", declaration_id, "--reason", "found", "--yes")
+    require_condition("the withdrawal shows", lambda: not check_readings(), laboratory.timeout_s)
