@@ -152,6 +152,8 @@ impl Deployment {
                  extend it with `pastnet add`, or choose another directory",
                 directory.display()
             );
+            // Indexes the registry, in case the first run was interrupted before that.
+            deployment.load_registry()?;
             return Ok((deployment, None));
         }
         let layout = [
@@ -204,7 +206,10 @@ impl Deployment {
         staging.replace_file(CONFIG_FILE, &encode_config(&config)?)?;
         transaction.commit()?;
         let report = PlanReport::new(&provisioned.registry, &provisioned.coverage);
-        Ok((Self::open(&directory)?, Some(report)))
+        let deployment = Self::open(&directory)?;
+        // Indexes the registry, so that the first command need not.
+        deployment.load_registry()?;
+        Ok((deployment, Some(report)))
     }
 
     /// Returns the absolute path of the deployment directory.
