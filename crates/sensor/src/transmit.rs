@@ -316,11 +316,12 @@ impl Sensor {
                 is_retry,
                 is_retransmission,
             } => {
-                let mut attempts = self
-                    .link
-                    .attempts
-                    .iter()
-                    .filter(|attempt| attempt.is_active());
+                // A range whose blocks a later ack has released would be empty, which is malformed.
+                let mut attempts = self.link.attempts.iter().filter(|attempt| {
+                    attempt.is_active()
+                        && (attempt.range_count == 0
+                            || attempt.first_index > self.buffer.front.next_index)
+                });
                 // The link tag differs for an earlier request, or if a reply has changed the header.
                 let frame = attempts.find_map(|attempt| {
                     let (frame, _) =
