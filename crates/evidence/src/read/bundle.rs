@@ -28,8 +28,17 @@ pub struct EvidenceBundle {
     keys: KeyTable,
     parts: Vec<Part>,
     /// The leaves of all parts, in order.
-    #[serde(with = "super::wire::leaves")]
+    #[serde(
+        serialize_with = "super::wire::leaves::serialize",
+        deserialize_with = "deserialize_page"
+    )]
     leaves: Vec<Vec<u8>>,
+}
+
+fn deserialize_page<'a, D: serde::Deserializer<'a>>(
+    input: D,
+) -> std::result::Result<Vec<Vec<u8>>, D::Error> {
+    (super::LeafColumns::deserialize(input)?.decode_page()).map_err(serde::de::Error::custom)
 }
 
 impl From<Vec<Excerpt>> for EvidenceBundle {
@@ -84,9 +93,16 @@ impl EvidenceBundle {
         postcard::to_extend(self, Vec::new()).expect("a bundle has no type that postcard rejects")
     }
 
-    /// Parses the result of [`Self::encode`].
+    /// Parses the result of [`Self::encode`], which may expand further than a message.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(bytes).map_err(|error| Error::malformed("evidence bundle", error))
+        let (keys, parts, columns): (_, _, super::LeafColumns) = postcard::from_bytes(bytes)
+            .map_err(|error| Error::malformed("evidence bundle", error))?;
+        let leaves = columns.decode()?;
+        Ok(Self {
+            keys,
+            parts,
+            leaves,
+        })
     }
 
     /// Returns the number of excerpts.

@@ -15,6 +15,8 @@ use crate::{Error, LeafRef, LeafWriter, Result};
 
 /// The memory that a decoded leaf or reading takes besides its bytes.
 const ITEM_OVERHEAD_BYTES: usize = 32;
+/// The memory for the columns and leaves of one message: as much as the lists of the largest may take.
+const MAX_PAGE_BYTES: usize = 40 << 20;
 
 /// For each sensor, the difference from the previous id and the number of its readings.
 const SENSORS: usize = 0;
@@ -266,6 +268,17 @@ impl LeafColumns {
         Self {
             columns: encoder.finish(),
         }
+    }
+
+    /// Returns the leaves of a message, unvalidated. Fails if they and their columns together exceed 40 MiB.
+    pub fn decode_page(&self) -> Result<Vec<Vec<u8>>> {
+        let cause = "a column is truncated or out of range, or the data exceed 40 MiB";
+        let read_leaves = |columns: [Vec<u8>; COLUMN_COUNT]| {
+            let free_bytes = MAX_PAGE_BYTES.checked_sub(columns.iter().map(Vec::len).sum())?;
+            Decoder::new(&columns, free_bytes).read_leaves()
+        };
+        (decompress_columns(&self.columns, MAX_PAGE_BYTES).and_then(read_leaves))
+            .ok_or_else(|| Error::malformed("leaf columns", cause))
     }
 
     /// Returns the leaves, unvalidated. Fails if they or their columns exceed 64 MiB.

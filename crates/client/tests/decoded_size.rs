@@ -1,5 +1,4 @@
-//! Expected failures for the README's known issues. Each asserts the correct behaviour, and follows a
-//! test that makes the same assertion without the trigger.
+//! The memory that the compressed readings of one request may take on a station.
 
 use pastnet_evidence::read::Request;
 use pastnet_evidence::test_support::{CELL, TestCell, TestReading};
@@ -36,9 +35,7 @@ fn write_back_of_100_000_readings_stays_within_the_limit_of_decoded_lists() {
     assert_decoded_leaves_fit_in_40_mib(100_000);
 }
 
-/// J24.
 #[test]
-#[should_panic(expected = "the message expands to")]
 fn write_back_of_300_000_readings_stays_within_the_limit_of_decoded_lists() {
     assert_decoded_leaves_fit_in_40_mib(300_000);
 }
