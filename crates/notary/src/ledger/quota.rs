@@ -22,6 +22,8 @@ const MAX_PER_SIGNER: u32 = 8 * MAX_PER_ORIGIN;
 /// remains. A thief can show valid witnesses to one notary alone; without this limit, that
 /// notary's honest testimony would exhaust its [`MAX_PER_SIGNER`] at every peer.
 const MAX_OPEN_VOUCHES: u32 = 6 * MAX_PER_ORIGIN;
+/// The part of that limit which a few sensors cannot use up.
+const SHARED_OPEN_VOUCHES: u32 = MAX_OPEN_VOUCHES / 8;
 /// The further open vouches for windows of which `k + 1` slots have attested a part.
 const SUPPORTED_OPEN_VOUCHES: u32 = MAX_PER_ORIGIN;
 
@@ -106,10 +108,11 @@ impl Quotas {
     }
 
     /// Returns true if this notary may vouch for one more window of the sensor. No sensor takes more
-    /// than remains free, so each stolen one leaves half of that to the others.
+    /// than it leaves free, and of the last [`SHARED_OPEN_VOUCHES`] none more than [`MAX_PER_SENSOR`].
     pub fn has_vouch_capacity(&self, usage: &SensorUsage) -> bool {
         let free_count = MAX_OPEN_VOUCHES.saturating_sub(self.open_vouches);
-        usage.open_vouches < RESERVED_PER_SENSOR.max(free_count)
+        let shared_count = free_count.clamp(RESERVED_PER_SENSOR, MAX_PER_SENSOR);
+        usage.open_vouches < shared_count.max(free_count.saturating_sub(SHARED_OPEN_VOUCHES))
     }
 
     /// Returns true if the open vouches leave room for the stretches that are under way. The holes of a
@@ -218,10 +221,9 @@ mod tests {
         assert_capacity_remains_for_1000_vouches(6);
     }
 
-    /// An expected failure for J41: each stolen sensor takes half of the free capacity.
     #[test]
-    #[should_panic(expected = "the capacity is only")]
-    fn twelve_stolen_sensors_leave_capacity_for_1000_vouches() {
+    fn up_to_28_stolen_sensors_leave_capacity_for_1000_vouches() {
         assert_capacity_remains_for_1000_vouches(12);
+        assert_capacity_remains_for_1000_vouches(28);
     }
 }
