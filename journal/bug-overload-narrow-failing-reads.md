@@ -18,3 +18,5 @@ A real `query` that has read 128 KiB from a saturated station should therefore f
 **What is left to try.** A frame that only shows progress, which costs a few bytes instead of a turn. The simulator would have to model the client's idle timeout by bytes, not by whole responses.
 
 **Test.** The scenario, expected to fail `liveness`.
+
+**Second attempt.** With relays that shed sensors, seed 0 still has 2 such failures. A weight of 16 for every one-off read gave 6 and 4 on seeds 0 and 1, so the weight is not the only cause. It was not kept.

@@ -93,3 +93,26 @@ vouches. A cure has to slow the origins before any slot refuses, or to repair wh
 A seal of 40,000 leaves still stalls a station for about half a second. An origin and a full socket buffer drop frames without regard to
 their sensor. One unanswered frame still holds a relay's ring for 4 s, which can stop the busy sensors' acks for that long. Expiring it
 early would reuse its token sooner, and a late reply could then settle the wrong spooled frame.
+
+## Narrow links: shedding whole sensors
+
+**Problem.** 7,000 sensors on narrow links certified about 130 readings/s, against 470 with 4,700 sensors. Counting the simulator's bytes by kind every 20 s showed why.
+Requests time out, so sensors stop streaming and retry through all three relays. Those retries yield to nothing, took 90 of the cell's 224 kB/s, and raised round trips to 60 s.
+
+All figures are certified readings per second in single simulated runs, before saves were sent in columns.
+
+| Option | Load | Result |
+|---|---|---|
+| Testimony waits longer for late batches | 7,000 at 10 s | No change |
+| Late batches yield to other classes | The same | About 160: the retries starved them |
+| A relay counts the requests for a late origin as a backlog | The same | 300 to 400. With 9,400 sensors about 150 |
+| Also, origins drop the streamed frames of a share of the sensors | 9,400 at 10 s; 4,700 at 5 s | 460; 160 to 210. The first is no real doubling, because sensors without a clock take no samples |
+| **Relays spool the requests of a share of the sensors, and drop their streamed frames** | 4,700 at 5 s | 465 to 485, with round trips near 0.5 s. Afterwards the backlog drained at up to 900 |
+| The same, while the spools drain | The same | 255 in the first 40 s, against 270 to 290, and four times the log. Not kept |
+
+A sensor streams again only once all its blocks are acked. A limit that slows all sensors alike therefore keeps all of them in the costly mode, whatever its size.
+
+**The trigger.** Four late requests at three origins also shed sensors at 4,700 sensors of 10 s, which the links carry, and the p99 rose from 52 to 215 s. Shedding now starts at 24 and continues at 4.
+
+**What remains.** The shed sensors are always the same ones, and wait for the end of the overload, with their tamper readings. Requests for the time are never shed, so a large cell that starts at once is still slow.
+A cell whose limit is the CPU was not measured.

@@ -8,6 +8,7 @@ mod bulk;
 mod custody_keys;
 mod pacing;
 mod receipts;
+mod shedding;
 mod spool;
 mod substitutes;
 mod usage;
@@ -30,6 +31,7 @@ use self::bulk::BulkDrain;
 use self::custody_keys::CustodyKeys;
 use self::pacing::{BacklogWindow, Charge};
 use self::receipts::Receipts;
+use self::shedding::Shedding;
 use self::spool::{Destination, Spool, SpooledFrame, get_destination};
 use self::substitutes::Substitutes;
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S, compress_backlog, is_backlog};
@@ -119,6 +121,7 @@ pub(crate) struct Relay {
     bulk: BulkDrain,
     custody_keys: CustodyKeys,
     substitutes: Substitutes,
+    shedding: Shedding,
     /// By destination and receiver.
     windows: BTreeMap<(Destination, StationId), BacklogWindow>,
     /// When to send spooled frames. It follows a run of replies, so that many share a message.
@@ -152,6 +155,7 @@ impl Relay {
             bulk: BulkDrain::new(first_token),
             custody_keys: CustodyKeys::open(station.data.clone()),
             substitutes: Substitutes::default(),
+            shedding: Shedding::default(),
             windows: BTreeMap::new(),
             drain_ms: u64::MAX,
             held_forwards: Vec::new(),
@@ -202,7 +206,12 @@ impl Relay {
             is_reassembled: matches!(datagram, Cow::Owned(_)),
             origin,
         };
-        if frame.mode() != FrameMode::Unicast
+        if self.shedding.is_shed(sender.sensor) && !frame.is_empty() {
+            // The sensor keeps streamed blocks, and sends them again once its requests have failed.
+            if frame.requests_ack() {
+                self.spool_frame(io, sender, &frame, 0);
+            }
+        } else if frame.mode() != FrameMode::Unicast
             && !(frame.requests_ack() && is_backlog(&frame, io.now.wall_ms))
             && self.broadcasts.take_frame(io, sender, &frame)
         {
@@ -231,6 +240,9 @@ impl Relay {
         let is_unreachable = now_ms - since_ms >= UNREACHABLE_AFTER_MS;
         let is_congested = self.pending_bytes > CONGESTED_BYTES && !(is_backlog || is_unreachable);
         if is_congested && is_retry && is_standby {
+            if may_be_evicted(frame) {
+                self.spool_frame(io, sender, frame, 0);
+            }
             return;
         }
         let (token, frame_count) = (self.get_next_token(), self.pending.len());
@@ -330,12 +342,19 @@ impl Relay {
             message,
             PeerMessage::Deferred { .. } | PeerMessage::Misdirected { .. }
         );
-        if find_origin(io, pending.destination) == Some(origin)
-            || matches!(message, PeerMessage::Misdirected { .. })
-        {
-            self.substitutes.restore_origin(pending.destination);
-        } else if is_deferred {
-            (self.substitutes).record_failure(io, pending.destination, origin);
+        // An origin that answers frames from the radio may still fail to get spooled ones saved.
+        if let FrameSource::Spool(_) = pending.source {
+            let is_origin = find_origin(io, pending.destination) == Some(origin);
+            let (substitutes, destination) = (&mut self.substitutes, pending.destination);
+            match message {
+                PeerMessage::Deferred { .. } if is_origin => {
+                    substitutes.record_deferral(io, destination, origin)
+                }
+                PeerMessage::Deferred { .. } => substitutes.record_failure(io, destination, origin),
+                PeerMessage::Misdirected { .. } => substitutes.restore_origin(destination),
+                _ if is_origin => substitutes.restore_origin(destination),
+                _ => {}
+            }
         }
         match message {
             _ if is_deferred => {}
@@ -384,7 +403,10 @@ impl Relay {
         match pending.source {
             FrameSource::Radio(sender, frame) => {
                 self.pending_bytes -= frame.len();
-                if needs_custody && let Ok(frame) = Frame::parse(&frame) {
+                if (needs_custody || !is_settled)
+                    && let Ok(frame) = Frame::parse(&frame)
+                    && (needs_custody || may_be_evicted(&frame))
+                {
                     self.spool_frame(io, sender, &frame, 0);
                 }
             }
@@ -479,11 +501,27 @@ impl Relay {
                 self.finish_pending(io, pending, false, is_cell_silent);
             }
         }
+        let k = io.registry.parameters().quorum.k;
+        (self.shedding).update_shares(&self.list_late_requests(io), now_ms, k);
         self.admission.usage.decay_counters();
         self.drain_ms = now_ms;
         let is_recent = |since_ms: &u64| now_ms - since_ms < UNREACHABLE_AFTER_MS;
         let is_cell_reachable = |cell| self.waiting_since_ms.get(&cell).is_none_or(is_recent);
         self.spool.run_maintenance(now_ms, is_cell_reachable)
+    }
+
+    /// Returns the destination of each fresh request with blocks that is late, although its cell answers.
+    fn list_late_requests(&self, io: &RelayIo<'_>) -> Vec<Destination> {
+        let ages_ms = Shedding::get_late_ages_ms(io.min_round_trip_ms);
+        let is_late = |pending: &&PendingFrame| {
+            ages_ms.contains(&(io.now.monotonic_ms - pending.sent_ms))
+                && pending.charge.is_none()
+                && !(pending.is_origin_unreachable || self.is_cell_silent(pending))
+                && matches!(&pending.source, FrameSource::Radio(_, bytes)
+                    if Frame::parse(bytes).is_ok_and(|frame| !frame.is_empty()))
+        };
+        let late = self.pending.iter().flatten().filter(is_late);
+        Vec::from_iter(late.map(|pending| pending.destination))
     }
 
     fn spool_frame(
@@ -523,6 +561,8 @@ impl Relay {
         self.drain_ms = u64::MAX;
         let now_s = (now_ms / 1000) as u32;
         let (mut destinations, mut has_more) = self.spool.list_destinations(now_s);
+        // The longer a shed sensor's frames wait, the fewer bytes their stretches take.
+        destinations.retain(|(cell, _)| !self.shedding.is_overloaded(*cell));
         let due_cells = Vec::from_iter(destinations.iter().map(|(cell, _)| *cell));
         self.bulk.advance(io, &mut self.spool, &due_cells)?;
         destinations.retain(|(cell, _)| {
@@ -624,6 +664,12 @@ impl Sender {
             outbox.transmit(self.address, packet)
         });
     }
+}
+
+/// Returns true if a custody receipt, which a captured relay can forge, lets the sensor drop the blocks of
+/// `frame`. Without a reply this relay must then spool it, although the sensor would usually retry.
+fn may_be_evicted(frame: &Frame<'_>) -> bool {
+    frame.is_version_3() || frame.ack_request().needs_receipt_tag
 }
 
 fn find_origin(io: &RelayIo<'_>, (cell, slot): Destination) -> Option<StationId> {

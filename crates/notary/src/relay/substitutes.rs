@@ -7,10 +7,14 @@ use pastnet_protocol::StationId;
 use super::RelayIo;
 use super::spool::Destination;
 
+/// An origin that defers this many messages in a row has failed. If it is honest, the substitute says so.
+const MAX_DEFERRAL_COUNT: u32 = 8;
+
 #[derive(Default)]
 pub struct Substitutes {
     /// How many receivers in a row have failed. A destination whose origin answers has no entry.
     failure_counts: BTreeMap<Destination, usize>,
+    deferral_counts: BTreeMap<Destination, u32>,
 }
 
 impl Substitutes {
@@ -42,7 +46,22 @@ impl Substitutes {
         }
     }
 
+    /// Records that `origin` itself has deferred spooled frames.
+    pub fn record_deferral(
+        &mut self,
+        io: &RelayIo<'_>,
+        destination: Destination,
+        origin: StationId,
+    ) {
+        let count = self.deferral_counts.entry(destination).or_default();
+        *count = (*count + 1) % MAX_DEFERRAL_COUNT;
+        if *count == 0 {
+            self.record_failure(io, destination, origin);
+        }
+    }
+
     pub fn restore_origin(&mut self, destination: Destination) {
+        self.deferral_counts.remove(&destination);
         self.failure_counts.remove(&destination);
     }
 }

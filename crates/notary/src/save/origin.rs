@@ -345,7 +345,9 @@ impl Origin {
         }
         let is_misdirected = |frame: &Frame<'_>| {
             let origin = SlotId(frame.origin());
-            origin != context.membership.slot && context.live_slots.contains(origin)
+            origin != context.membership.slot
+                && context.live_slots.contains(origin)
+                && !io.ledger.is_injector(origin)
         };
         if frames.iter().any(is_misdirected) {
             return io.reply(PeerMessage::Misdirected { token });

@@ -159,10 +159,17 @@ fn get_due_ms(io: &SlotIo<'_>, wait_ms: u64) -> u64 {
     io.get_now_ms() + (io.context.get_transit_ms() + wait_ms) * u64::from(io.context.is_caught_up)
 }
 
-/// Applies [`MAX_FOREIGN_EXCERPTS`] to the needed `ids` that the sender has listed.
+/// Applies [`MAX_FOREIGN_EXCERPTS`] to the needed `ids` that the sender has listed. After the catch-up, an
+/// injector's testimony is fetched only from itself: no peer can rebuild it, so each copy is a full one.
 fn limit_foreign_excerpts(io: &SlotIo<'_>, ids: &mut Vec<EvidenceId>) {
     let membership = io.context.membership;
     let signers = [membership.slot, io.context.sender].map(|slot| membership.get_station(slot));
+    ids.retain(|id| {
+        let is_injector = |slot| io.store.ledger().is_injector(slot);
+        !io.context.is_caught_up
+            || signers.contains(&id.signer)
+            || !membership.find_slot(id.signer).is_some_and(is_injector)
+    });
     let is_foreign = |id: &EvidenceId| id.leaf_index.is_some() && !signers.contains(&id.signer);
     if !io.store.is_refilling()
         && ids.iter().copied().filter(is_foreign).count() > MAX_FOREIGN_EXCERPTS

@@ -86,6 +86,8 @@ pub struct Timeline {
     pub deadline_ms: u64,
     pub faults: Vec<ScheduledFault>,
     links: BTreeMap<StationId, Link>,
+    /// True if all audible stations receive the same frames, and those intact.
+    has_uniform_reception: bool,
 }
 
 impl Timeline {
@@ -98,6 +100,9 @@ impl Timeline {
             warm_up_end_ms: start_ms + scenario.warm_up.ms,
             end_ms,
             deadline_ms: end_ms + scenario.settle_timeout.ms,
+            has_uniform_reception: scenario.lora.is_none()
+                && scenario.radio.station_loss == 0.0
+                && scenario.radio.corruption == 0.0,
             ..Self::default()
         };
         let mut random = timeline.create_random("timeline", 0);
@@ -351,8 +356,12 @@ impl Timeline {
     }
 
     /// Returns whether a relay of `sensor` is captured, loses data or stays impaired, or one of the
-    /// `members` of its cell is captured, which as an origin can discard spooled frames.
+    /// `members` of its cell is captured, which as an origin can discard spooled frames. Captures alone
+    /// excuse nothing while an honest relay hears every frame.
     pub fn may_lose_custody(&self, sensor: &SensorPlan, members: &[StationId]) -> bool {
+        if self.has_honest_custodian(sensor) {
+            return false;
+        }
         let relays = &sensor.audible_stations;
         let breaks_custody = |fault: &ScheduledFault| {
             let affects =
@@ -364,6 +373,34 @@ impl Timeline {
             || relays
                 .iter()
                 .any(|relay| self.is_impaired(*relay, NEVER - 1))
+    }
+
+    /// Returns whether an honest relay hears intact every frame of `sensor` that any station does, and
+    /// no fault stops a station or touches a disk. No behaviour of a captured origin confirms unsaved frames.
+    fn has_honest_custodian(&self, sensor: &SensorPlan) -> bool {
+        let keeps_frames = |fault: &ScheduledFault| {
+            matches!(
+                fault.kind,
+                FaultKind::Capture { .. }
+                    | FaultKind::BackhaulOutage {}
+                    | FaultKind::Link { .. }
+                    | FaultKind::Slow { .. }
+                    | FaultKind::Burst { .. }
+            )
+        };
+        let is_honest = |relay: &StationId| {
+            !self.is_impaired(*relay, NEVER - 1)
+                && !(self.faults.iter()).any(|fault| {
+                    matches!(fault.kind, FaultKind::Capture { .. })
+                        && fault.stations.contains(relay)
+                })
+        };
+        let class = &sensor.class;
+        self.has_uniform_reception
+            && !(class.emulates_release_0_2 || class.emulates_release_0_5)
+            && class.max_frame_bytes.is_none()
+            && self.faults.iter().all(keeps_frames)
+            && sensor.audible_stations.iter().any(is_honest)
     }
 
     /// Returns whether faults without an end jam `sensor` or impair every station that it hears.

@@ -78,6 +78,7 @@ impl Ledger {
                 && series.count_rows() >= RESERVED_ROWS.max(MAX_ROWS / series_count);
             let is_over_limit = is_cell_full
                 || series.closed_ranges().len() >= MAX_CLOSED_RANGES
+                || (state.reputation).is_quarantined(blocks[0].source, sensor)
                 || !state.quotas.has_capacity(blocks[0].source, &series.usage);
             if admission == Admission::Refused || (is_over_limit && max_per_index.is_some()) {
                 series.cache_refused_blocks(state, blocks);

@@ -203,7 +203,7 @@ impl Series {
     fn record_refutations(&self, state: &mut CellState, range: Range<usize>) {
         for row in self.rows[range].iter().filter(|_| !self.has_forked) {
             if !row.has(flag::VARIANT) && !state.rules.is_binding(row) {
-                state.reputation.record_refutation(row);
+                state.reputation.record_refutation(self.sensor, row);
             }
         }
     }

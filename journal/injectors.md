@@ -1,0 +1,35 @@
+# An injecting member in an outage
+
+## The problem
+
+A run of 300 real stations lost 433 readings after a backhaul outage of five minutes, and the checker passed it. All were in cells with one member that
+injects blocks and forges replies. One simulated cell of 953 sensors lost 18, and `scenarios/outage-beside-injector.toml`, with 40 fast sensors, lost 10 and 7 on two seeds.
+
+The readings were lost for good. In the traced run each had reached a station, had no ack, and was evicted 76 s later.
+
+| Cause | Fix |
+|---|---|
+| A forged custody receipt lets a sensor evict a block that no run retains. An honest relay had the same frame, but spooled it after its timeout only if the whole cell was silent: it assumed that the sensor would retry | A relay spools every unanswered frame whose receipt permits an eviction |
+| The checker excused every evicted reading of a cell with a captured member | Captures excuse nothing while an honest relay hears every frame and no station stops |
+| A live origin whose blocks the peers refuse kept its spooled frames at the relays, since a substitute refused a live origin's frames. Read from the code | A substitute takes an injector's frames. A relay also tries one after eight deferrals, and acks of other frames no longer end the substitution |
+
+With all three and the quarantine, seeds 0 to 2 lost nothing. They were not measured apart.
+
+## Bounding the forgeries
+
+An origin could add 32,768 forged rows before its quota refused any. Followers read each of them again and again.
+
+| Option, in one cell of 953 sensors | Forged rows | Sweeps, B per reading: without; with an outage | Outcome |
+|---|---|---|---|
+| None | 15,832 after 8 minutes, rising | Not run; 442 | |
+| **Refuse a suspected origin with refuted blocks of 32 sensors, for those sensors** | 5,600, flat | Not run; 405 | Kept. An honest origin is never refused for an honest sensor |
+| **Also fetch its testimony only from itself** | The same | 774; 376 | Kept. Fetched testimony fell from 32 to 20 B per reading |
+| Also refuse it for all sensors | Not recorded | 337; not run | Rejected: 32 stolen sensors could frame each honest origin at another notary, and stop the cell |
+| Instead, ignore its testimony | Not recorded | 347; not run | Rejected: a framed signer and two withholding ones would stop the cell |
+| Both | 264 | Not run; 117 | |
+
+**Wrong guess.** I expected the 175,000 readings without an ack to show a stalled drain. The simulated cell has 7% such readings although all verify: a sensor never learns the ack of an evicted block.
+
+## What remains
+
+An injector still multiplies what followers read. A captured origin that confirms spooled frames without saving them loses those that no stretch has carried; the simulator has no such behaviour.
