@@ -84,3 +84,9 @@ its readings are those of flow and backflow, which must be exact. Replacing the 
 
 It was a gap, in neither bound. Listing uncounted time as an exception would depend on the range, because the old logger's last reading can be outside it. Every successor now continues its predecessor's
 readings, with an unknown change unless it has the same register, so the existing margins and resolutions apply. Two loggers that overlap lose one step's exactness.
+
+## A burst of random values
+
+An independent test found a total of 2,167,772 gal for a day of 6,188. Five random readings went above and below the level, so neither a dip nor a spike explained them, and the rise between
+two of them counted as flow. A deep fall without one of the three intervals now takes any interval that returns. Of 20,000 bursts of up to 11 far values, 2,656 had a wrong bound before, and none has now.
+Calling every step between two contested readings unstable was rejected on paper: it takes the `total` of a meter with an undeclared daily reset to 0.

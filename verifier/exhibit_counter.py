@@ -144,6 +144,24 @@ def find_shortest_glitch(points: list[tuple[int, int, int]], low: int) -> tuple[
             next((index for index in later if points[index][1] > low_level), None),
         ),
     ]
+    shortest = select_shortest_interval(points, candidates)
+    if shortest or high_value <= 2 * low_value:
+        return shortest
+    return select_shortest_interval(
+        points,
+        [
+            (
+                before,
+                next((index for index in later if points[index][1] >= points[before][1]), None),
+            )
+            for before in earlier
+        ],
+    )
+
+
+def select_shortest_interval(
+    points: list[tuple[int, int, int]], candidates: list[tuple[int | None, int | None]]
+) -> tuple[int, int] | None:
     durations = {
         (before, after): points[after - 1][0] - points[before + 1][0]
         for before, after in candidates

@@ -78,8 +78,8 @@ fn measure_distances(levels: impl Iterator<Item = i128>, depth: i128) -> Vec<Opt
     }))
 }
 
-/// Explains each fall of `points` by the shortest of a dip, a spike, and a spike followed by a dip, and
-/// moves the points in those to `glitches`. Returns whether there were any.
+/// Explains each fall of `points` by the shortest of a dip, a spike, and a spike followed by a dip, or else
+/// a deep one by any interval that returns, and moves the points in those to `glitches`. Returns whether there were any.
 fn remove_glitches(points: &mut Vec<Point>, glitches: &mut Vec<usize>) -> bool {
     let [to_base, to_lower] =
         [0, 1].map(|depth| measure_distances(points.iter().map(|point| point.level), depth));
@@ -115,7 +115,30 @@ fn remove_glitches(points: &mut Vec<Point>, glitches: &mut Vec<usize>) -> bool {
             .into_iter()
             .flatten()
             .min_by_key(measure_ms);
-        if let Some((before, after)) = shortest.filter(|it| measure_ms(it) < HORIZON_MS) {
+        let is_brief = |interval: &(usize, usize)| measure_ms(interval) < HORIZON_MS;
+        let find_burst = || {
+            let mut after = Some(low + 1).filter(|after| *after < points.len())?;
+            let starts = std::iter::successors(low.checked_sub(2), |it| Some(it - to_lower[*it]?));
+            let starts = Vec::from_iter(starts.take_while(|before| is_brief(&(*before, low + 1))));
+            // An earlier start is lower, so its end is no later.
+            let intervals = starts.into_iter().rev().map_while(|before| {
+                while points[after].level < points[before].level {
+                    after =
+                        Some(after + to_higher[after]?).filter(|it| is_brief(&(low - 1, *it)))?;
+                }
+                Some((before, after))
+            });
+            Vec::from_iter(intervals)
+                .into_iter()
+                .rev()
+                .min_by_key(measure_ms)
+                .filter(is_brief)
+        };
+        let is_deep = high_point.value > 2 * low_point.value;
+        if let Some((before, after)) = shortest
+            .filter(is_brief)
+            .or_else(|| is_deep.then(find_burst)?)
+        {
             ends[before + 1] = after.max(ends[before + 1]);
         }
     }

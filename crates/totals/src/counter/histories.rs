@@ -282,6 +282,31 @@ fn check_recurring_garbage(seed: u64) -> Result<(), String> {
     Ok(())
 }
 
+/// A register shows random values for a few hours. One that is near the truth has the readings of flow.
+#[test]
+fn burst_of_random_values_adds_no_volume() {
+    let is_wrong = |seed: &u64| {
+        let random = &mut ChaCha8Rng::seed_from_u64(*seed);
+        let mut values = Vec::from_iter((0..200).map(|hour| 400_000 + 100 * hour));
+        for value in &mut values[100..100 + random.random_range(1..12)] {
+            *value = match random.random_ratio(1, 4) {
+                true => random.random_range(1..190_000),
+                false => random.random_range(900_000..10_000_000),
+            };
+        }
+        let readings = (START_MS..).step_by(HOUR_MS as usize).zip(values);
+        let (minimum, maximum, _) = add_steps(&list_steps(&create_facts(HOUR_MS), readings));
+        minimum > 19_900 || maximum.is_some_and(|maximum| maximum < 19_900)
+    };
+    let seeds: Vec<_> = (0..20_000).into_par_iter().filter(is_wrong).collect();
+    assert!(
+        seeds.is_empty(),
+        "{} seeds fail, first {}",
+        seeds.len(),
+        seeds[0]
+    );
+}
+
 #[test]
 fn truth_lies_between_the_bounds_of_each_step_under_recurring_garbage() {
     let results = (0..20_000).into_par_iter().map(check_recurring_garbage);
