@@ -52,9 +52,10 @@ and with them the witnesses of two spooled ones. On a 51-byte radio with 30% los
 Retention still comes first, so it depends on no receipt. If the runs grow into the unheard blocks, the newest of those go, and a jam would not have taken them. The runs never claim a sixth of the buffer,
 which is 19 blocks of one channel.
 
-Two wrong guesses, both found by `scenarios/idle-holes.toml`:
+Three wrong guesses, all found by `scenarios/idle-holes.toml`:
 
 - Taking an unretained reading only if all unheard blocks fit in that sixth lost nothing, but skipped 107 of 29,917 samples of eight-channel sensors at 40% loss.
+- Leaving space for the next retained readings on every radio skipped 4 of those samples, and space for one block 1. Only a small radio leaves it now.
 - A gap after streamed blocks left them without the request that covers them, so the sensor sent nothing more.
 
 ## At the notary

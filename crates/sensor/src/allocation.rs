@@ -66,8 +66,12 @@ impl Sensor {
     }
 
     /// The bytes that an unretained reading leaves for the retained ones of the next hours: for the block
-    /// of the first, which has its witnesses, and for the growth of the runs.
+    /// of the first, which has its witnesses, and for the growth of the runs. Only a small radio keeps its
+    /// queue full for that long. Any other would skip samples for them during short losses.
     fn get_spare_bytes(&self, entry_bytes: usize) -> usize {
+        if !self.config.has_small_radio() {
+            return 0;
+        }
         let free_bytes = (self.get_run_capacity()).saturating_sub(self.runs.used_bytes.into());
         let growth_bytes = free_bytes.min(self.get_run_overhead_bytes() as usize + free_bytes / 6);
         // The largest blocks leave no such space even in an empty queue.
