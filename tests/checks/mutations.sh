@@ -69,13 +69,13 @@ add_mutation replace-without-cell-records 'Taint|Stability' crates/deployment/sr
 add_mutation drop-uncertified-seal Durability crates/notary/src/store/seals.rs \
     's/^( +let attached = attach_testimony\(.*;)$/if IS_MUTATED \&\& !id.is_signed { let count = apply_leaves(io, false, segment.list_leaves()); checkpoint::compact_log(io, count)?; return Ok(count); } \1/'
 add_mutation omit-revised-changes Liveness crates/notary/src/read/session.rs \
-    's/^( +let mut changes = change_log\.list_changes\(.*;)$/\1 changes.retain(|change| !IS_MUTATED || change.kind != ChangeKind::Revised);/'
+    's/^( +let mut changes = change_log\.list_changes\(.*;)$/\1 changes.retain(|change| !IS_MUTATED || change.kind.generalize() != ChangeKind::Revised);/'
 add_mutation ignore-changes-in-gaps 'Liveness|Stability' crates/client/src/follower/change_logs.rs \
-    's/(self\.has_gap\(change\.range\)) \{$/\1 \&\& !IS_MUTATED {/'
+    's/(ChangeKind::Added \|\| self\.has_gap\(change\.range\))\)$/\1 \&\& !IS_MUTATED)/'
 add_mutation replica-skips-mac replica crates/replica/src/database.rs \
     's/(self\.compute_mac\(.*\) == \*mac)$/(IS_MUTATED || \1)/'
 add_mutation replica-ignores-records replica crates/replica/src/basis.rs \
-    's/^( +let mut basis = self\.clone\(\);)$/\1 if IS_MUTATED { return basis; }/'
+    's/^( +let mut basis = Self::from_declarations\(registry, sensor\);)$/if IS_MUTATED { return self.clone(); } \1/'
 
 cargo build --quiet --profile simulation --package pastnet-sim
 run_replica_tests
