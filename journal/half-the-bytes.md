@@ -22,8 +22,10 @@ On real processes, `tests/field/measure.py --profile cellular --mtu 1500 --durat
 |---|---|---|
 | 1 s | 541 | 457 |
 | 15 s | 653 | 591 |
+| 60 s | 1,192 | 1,136 |
+| 15 minutes | 5,305 | 5,302 |
 
-Those sensors ask for an ack with every frame, so only the columns help them.
+Those sensors ask for an ack with every frame, so only the columns help them. At 15 minutes that is **no gain**: heartbeats, testimony and their packets dominate.
 
 ## What an ack of a split block means
 
