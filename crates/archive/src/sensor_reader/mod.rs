@@ -349,6 +349,13 @@ impl SensorReader {
             let day_ms = find_day_range_ms(&proof.id.get_range_ms(), time_ms);
             limit_ms = day_ms.map_or(limit_ms, |day_ms| limit_ms.min(day_ms.end));
         }
+        // No checkpoint needs to cover the time before a sensor's installation.
+        let definition = (self.registry.as_ref()).and_then(|registry| registry.get_sensor(sensor));
+        if let Some(definition) =
+            definition.filter(|it| month_error.is_some() && time_ms < it.installed_at_ms)
+        {
+            return Ok((Ok(None), limit_ms.min(definition.installed_at_ms)));
+        }
         Ok((month_error.map_or(Ok(None), Err), limit_ms))
     }
 
@@ -402,6 +409,7 @@ impl SensorReader {
         max_rank: Option<Rank>,
     ) -> Result<(Option<SensorEvidence>, u64)> {
         let (mut found, mut end_ms, mut as_of_ms) = (None, self.to_ms, 0);
+        let mut void_evidence = None;
         for (index, id) in self.current_checkpoints.clone().iter().enumerate() {
             if !self.precedes_rank(id, time_ms, max_rank) {
                 break;
@@ -426,13 +434,16 @@ impl SensorReader {
             let recovery_count = self.count_recoveries(time_ms, id);
             let has_alternative = (self.current_checkpoints.last())
                 .is_some_and(|other| self.count_recoveries(time_ms, other) > recovery_count);
-            found.take_if(|evidence| has_alternative && self.has_void_summary(evidence));
+            void_evidence = void_evidence
+                .or(found.take_if(|evidence| has_alternative && self.has_void_summary(evidence)));
             if found.is_some() {
                 // An older checkpoint can take over from one that follows a recovery.
                 as_of_ms = if recovery_count == 0 { id.as_of_ms } else { 0 };
                 break;
             }
         }
+        // The checkpoints from after the recovery can be of other sensors only.
+        let found = found.or(void_evidence.filter(|_| max_rank.is_none()));
         if found.is_none() && max_rank.is_some() {
             return Ok((None, end_ms));
         }
