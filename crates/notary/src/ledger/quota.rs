@@ -112,7 +112,8 @@ impl Quotas {
     pub fn has_vouch_capacity(&self, usage: &SensorUsage) -> bool {
         let free_count = MAX_OPEN_VOUCHES.saturating_sub(self.open_vouches);
         let shared_count = free_count.clamp(RESERVED_PER_SENSOR, MAX_PER_SENSOR);
-        usage.open_vouches < shared_count.max(free_count.saturating_sub(SHARED_OPEN_VOUCHES))
+        let withheld_count = SHARED_OPEN_VOUCHES * u32::from(free_count < MAX_OPEN_VOUCHES / 2);
+        usage.open_vouches < shared_count.max(free_count.saturating_sub(withheld_count))
     }
 
     /// Returns true if the open vouches leave room for the stretches that are under way. The holes of a

@@ -345,12 +345,15 @@ impl Relay {
         // An origin that answers frames from the radio may still fail to get spooled ones saved.
         if let FrameSource::Spool(_) = pending.source {
             let is_origin = find_origin(io, pending.destination) == Some(origin);
+            let is_cell_silent = self.is_cell_silent(pending);
             let (substitutes, destination) = (&mut self.substitutes, pending.destination);
             match message {
-                PeerMessage::Deferred { .. } if is_origin => {
+                PeerMessage::Deferred { .. } if is_origin && !is_cell_silent => {
                     substitutes.record_deferral(io, destination, origin)
                 }
-                PeerMessage::Deferred { .. } => substitutes.record_failure(io, destination, origin),
+                PeerMessage::Deferred { .. } if !is_origin => {
+                    substitutes.record_failure(io, destination, origin)
+                }
                 PeerMessage::Misdirected { .. } => substitutes.restore_origin(destination),
                 _ if is_origin => substitutes.restore_origin(destination),
                 _ => {}
