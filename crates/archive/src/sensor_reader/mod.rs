@@ -315,6 +315,15 @@ impl SensorReader {
                 Err(error) => month_error = month_error.or(Some(error)),
             }
         }
+        // No checkpoint needs to cover the time before a sensor's installation, so a doubtful month must not.
+        let definition = (self.registry.as_ref()).and_then(|registry| registry.get_sensor(sensor));
+        if let Some(definition) = definition.filter(|it| time_ms < it.installed_at_ms)
+            && proofs.is_empty()
+            && (month_error.is_some() || !untrusted_proofs.is_empty())
+        {
+            (untrusted_proofs, month_error) = (Vec::new(), None);
+            limit_ms = limit_ms.min(definition.installed_at_ms);
+        }
         // Each step tries the hourly checkpoints that precede a rank, and then a month checkpoint.
         let mut steps = Vec::from_iter(
             proofs
@@ -348,13 +357,6 @@ impl SensorReader {
             }
             let day_ms = find_day_range_ms(&proof.id.get_range_ms(), time_ms);
             limit_ms = day_ms.map_or(limit_ms, |day_ms| limit_ms.min(day_ms.end));
-        }
-        // No checkpoint needs to cover the time before a sensor's installation.
-        let definition = (self.registry.as_ref()).and_then(|registry| registry.get_sensor(sensor));
-        if let Some(definition) =
-            definition.filter(|it| month_error.is_some() && time_ms < it.installed_at_ms)
-        {
-            return Ok((Ok(None), limit_ms.min(definition.installed_at_ms)));
         }
         Ok((month_error.map_or(Ok(None), Err), limit_ms))
     }
