@@ -2,5 +2,6 @@
 source "$(dirname "${BASH_SOURCE[0]}")/../gateway/environment.sh"
 activate_python_environment tests/history/engines.txt
 GENERATE_SNAPSHOTS=$(build_example generate_snapshots)
-export GENERATE_SNAPSHOTS PYTHONPATH=$REPOSITORY/tests/gateway
+BUILD_HISTORY=$(build_example build_history)
+export BUILD_HISTORY GENERATE_SNAPSHOTS PYTHONPATH=$REPOSITORY/tests/gateway:$REPOSITORY/benchmarks/year_ten
 cd "$REPOSITORY/tests/history"
