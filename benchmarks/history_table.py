@@ -88,7 +88,7 @@ def write_sorted_parquet(connection: duckdb.DuckDBPyConnection, path: str) -> No
 
 
 def compare_runs(label: str, runs: dict[str, Callable[[], object]], gateway_pid: str) -> None:
-    """Times `runs` alternately, and prints each time with the CPU of this process and the gateway."""
+    """Times `runs` alternately. The CPU time is that of this process and the gateway."""
     results: dict[str, list[str]] = {name: [] for name in runs}
     for _ in range(REPEAT_COUNT):
         for name, run in runs.items():
