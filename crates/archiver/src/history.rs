@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Scope;
 use pastnet_history::{HistoryWriter, UpdateOutcome};
+use pastnet_replica::TableState;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -53,6 +54,13 @@ impl Archiver {
 
     pub(crate) async fn write_history_forever(&self) {
         let (mut writer, mut record_count, mut listed_at) = (None, 0, Instant::now());
+        // The replica serves from the stored manifest while the first update runs.
+        let unchanged = UpdateOutcome {
+            has_backlog: true,
+            ..UpdateOutcome::default()
+        };
+        let result = self.run_writer(&mut writer, move |_| Ok(unchanged)).await;
+        self.report_step("history", None, result.map(drop));
         self.request_history_update(match self.directory.join(CURRENT_MARK_FILE).exists() {
             true => self.get_closed_months().end_ms,
             false => 0,
@@ -96,6 +104,33 @@ impl Archiver {
         }
     }
 
+    /// Calls `task` with the writer in `slot` on a thread of its own, and gives the replica a reader of the result.
+    async fn run_writer(
+        &self,
+        slot: &mut Option<HistoryWriter>,
+        task: impl FnOnce(&mut HistoryWriter) -> Result<UpdateOutcome> + Send + 'static,
+    ) -> Result<UpdateOutcome> {
+        let mut writer = match slot.take() {
+            Some(writer) => writer,
+            None => HistoryWriter::new(self.archive.clone(), self.replica.create_manifest_key())?,
+        };
+        let (replica, (sender, receiver)) = (self.replica.clone(), oneshot::channel());
+        // The runtime would wait for a blocking task when the gateway stops.
+        std::thread::Builder::new().spawn(move || {
+            let result = task(&mut writer);
+            let is_caught_up = !result.as_ref().is_ok_and(|it| it.has_backlog);
+            let reader = writer.create_reader().ok();
+            replica.set_table(TableState {
+                is_caught_up: is_caught_up || reader.is_none(),
+                reader,
+            });
+            drop(sender.send((writer, result)));
+        })?;
+        let (writer, result) = receiver.await.context("the writer has panicked")?;
+        *slot = Some(writer);
+        result
+    }
+
     async fn update_history(
         &self,
         slot: &mut Option<HistoryWriter>,
@@ -112,18 +147,10 @@ impl Archiver {
             .refresh_registry(&scopes)
             .await
             .map_or(0, |_| now_ms);
-        let mut writer = match slot.take() {
-            Some(writer) => writer,
-            None => HistoryWriter::new(self.archive.clone(), self.replica.create_manifest_key())?,
-        };
-        let (client, (sender, receiver)) = (self.client.clone(), oneshot::channel());
-        // The runtime would wait for a blocking task when the gateway stops.
-        std::thread::Builder::new().spawn(move || {
-            let result = writer.update(&|| client.get_registry(), as_of_ms, from_ms);
-            drop(sender.send((writer, result)));
-        })?;
-        let (writer, result) = receiver.await.context("the writer has panicked")?;
-        *slot = Some(writer);
-        result
+        let client = self.client.clone();
+        self.run_writer(slot, move |writer| {
+            writer.update(&|| client.get_registry(), as_of_ms, from_ms)
+        })
+        .await
     }
 }

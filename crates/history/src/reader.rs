@@ -71,6 +71,12 @@ impl HistoryReader {
         }
     }
 
+    /// Returns whether the signatures of every partition of `cell` count under `registry` as they did.
+    pub fn is_trusted(&self, registry: &Registry, cell: CellId) -> bool {
+        (self.select_partitions(cell, &(0..u64::MAX)).iter())
+            .all(|it| it.trust_digest == compute_trust_digest(registry, cell, it))
+    }
+
     /// Returns the chains of `sensors`, which are of one cell, that overlap `range_ms`. It leaves out the partitions
     /// that [`Self::read_readings`] refuses.
     pub fn list_chains(

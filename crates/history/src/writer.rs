@@ -18,7 +18,7 @@ use crate::reader::HistoryReader;
 use crate::registry_tables::hash_records;
 use crate::snapshot::Header;
 use crate::store::{DamagedObject, Store, block_on};
-use crate::update::{Update, get_present_ms};
+use crate::update::{Update, get_present_ms, list_missing_days};
 
 /// An update stops closing further time after this, so that a long backlog delays no record.
 const UPDATE_DURATION: Duration = Duration::from_secs(20);
@@ -128,7 +128,14 @@ impl HistoryWriter {
         if self.manifest.is_none() {
             self.manifest = Some(self.load_manifest()?);
         }
-        let manifest = Arc::new(self.manifest.clone().unwrap_or_default());
+        let mut manifest = self.manifest.clone().unwrap_or_default();
+        // After a failed update, a damaged partition can be missing.
+        for cell in manifest.cells.values_mut() {
+            let missing_ms =
+                list_missing_days(&cell.partitions, cell.origin_ms, cell.closed_until_ms);
+            cell.closed_until_ms = missing_ms.first().copied().unwrap_or(cell.closed_until_ms);
+        }
+        let manifest = Arc::new(manifest);
         Ok(HistoryReader::from_manifest(
             (self.reader_store.clone(), self.cache.clone()),
             self.key.clone(),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use pastnet_client::prefetch::{prefetch_facts, prefetch_slice};
@@ -23,6 +23,7 @@ use crate::recovery::find_recovery_start_ms;
 use crate::run::Run;
 use crate::series::{Content, OpenRange, Series};
 use crate::series_changes::SensorRecords;
+use crate::table::TableState;
 use crate::{Proof, lock_mutex};
 
 /// Requests wait for a cell's first proof until this long after the start, and for a later one until
@@ -95,6 +96,10 @@ pub struct Cell {
     pub(crate) poll_request: Notify,
     /// Whether the archiver has tried to copy every seal that the stations had at its start.
     pub has_archived_seals: watch::Sender<bool>,
+    /// Unset without an archive.
+    pub(crate) table: OnceLock<watch::Receiver<TableState>>,
+    /// For each sensor, a range with what the table could not serve since its last update.
+    pub(crate) unserved_table_ranges: Mutex<BTreeMap<SensorId, Range<u64>>>,
     started_at: Instant,
     /// When the burst of extra polls will be wholly available again.
     polls_replenished_at: Mutex<Instant>,
@@ -195,6 +200,8 @@ impl Cell {
             status: watch::Sender::default(),
             poll_request: Notify::new(),
             has_archived_seals: watch::Sender::default(),
+            table: OnceLock::new(),
+            unserved_table_ranges: Mutex::default(),
             started_at: Instant::now(),
             polls_replenished_at: Mutex::new(Instant::now()),
         }

@@ -119,6 +119,18 @@ impl Database {
         );
     }
 
+    pub fn delete_entries<T: StoredValue>(&mut self, sensor: u32, times: Range<u64>) {
+        self.execute_statement(
+            "DELETE FROM entries WHERE kind = ? AND sensor = ? AND time >= ? AND time < ?",
+            params![
+                T::KIND,
+                sensor,
+                clamp_time(times.start),
+                clamp_time(times.end)
+            ],
+        );
+    }
+
     /// Runs `write` in one transaction.
     pub fn run_transaction(&mut self, write: impl FnOnce(&mut Self)) {
         self.execute_statement("BEGIN", &[]);

@@ -217,6 +217,13 @@ impl StoredValue for DayTotal {
     const KIND: u8 = 3;
 }
 
+/// Deletes the hours and the hourly rollups that lie within `range_ms`.
+pub fn delete_hours(database: &mut Database, sensor: SensorId, range_ms: &Range<u64>) {
+    let list_whole = |length_ms| range_ms.start.div_ceil(length_ms)..range_ms.end / length_ms;
+    database.delete_entries::<Hour>(sensor.0, list_whole(HOUR_MS));
+    database.delete_entries::<Day>(sensor.0, list_whole(DAY_MS));
+}
+
 /// Passes the stored readings that `coverage` lacks to `visit`, hour by hour. After about `max_count`
 /// it ends `coverage` with the present hour.
 pub fn load_hours(

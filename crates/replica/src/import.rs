@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use pastnet_archive::Archive;
 use pastnet_client::FollowerStart;
-use pastnet_client::rows::intersect_ranges;
+use pastnet_client::rows::{DAY_MS, intersect_ranges};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{
     ReadingFacts, Registry, SignatureVerifier, StatementKind, VerdictContext, VerifiedExcerpt,
@@ -27,6 +27,7 @@ use crate::cell::Cell;
 use crate::create_range;
 use crate::database::StoredValue;
 use crate::series::{Content, Series};
+use crate::table::FORK_MARGIN_MS;
 
 /// The seals of one batch, whose leaves are held in memory together, up to one of these limits.
 const MAX_BATCH_SEALS: usize = 168;
@@ -39,9 +40,9 @@ const MAX_UNSTORED_READINGS: usize = 100_000;
 const FOLLOWED_PAST_MS: u64 = 120_000;
 /// How long the history waits for the archiver, which copies it from the stations in fewer bytes.
 const ARCHIVER_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+/// While the history table lacks more than this, the import waits for it instead of filling the database.
+const MAX_TABLE_LAG_MS: u64 = 3 * DAY_MS;
 const MARK_INTERVAL: Duration = Duration::from_secs(600);
-/// How long before the time of a declaration a fork may have begun.
-const FORK_MARGIN_MS: u64 = 3_600_000;
 
 /// The seals that end before this time add nothing to the replica.
 #[derive(Serialize, Deserialize)]
@@ -77,6 +78,48 @@ impl Import {
             range.from_ms < range.to_ms
         });
         (start.deferred_until_ms).extend(self.sensors.keys().map(|sensor| (*sensor, self.to_ms)));
+    }
+
+    /// Closes what the history table has, and goes on with that while the table is being built.
+    async fn adopt_table(&mut self, cell: &Cell, permits: &Semaphore) -> Result<()> {
+        let Some(mut table) = cell.table.get().cloned() else {
+            return Ok(());
+        };
+        let (sensors, mut adopted_ms) = (Vec::from_iter(self.sensors.keys().copied()), 0);
+        loop {
+            let state = table
+                .wait_for(|it| it.reader.is_some() || it.is_caught_up)
+                .await?
+                .clone();
+            let Some(reader) = state.reader else {
+                return Ok(());
+            };
+            let (registry, closed_ms) = (
+                cell.client.get_registry(),
+                reader.get_closed_until_ms(cell.id),
+            );
+            if state.is_caught_up || reader.is_trusted(&registry, cell.id) {
+                let from_ms = std::mem::replace(&mut adopted_ms, closed_ms);
+                if from_ms < closed_ms {
+                    let _permit = permits.acquire().await;
+                    block_in_place(|| cell.adopt_chains(&reader, &sensors, &(from_ms..u64::MAX)))?;
+                }
+                // The import needs a reading before the end of the table's chains.
+                let margin_ms = DAY_MS.max(2 * registry.parameters().seal_interval_ms);
+                self.from_ms = self.from_ms.max(closed_ms.saturating_sub(margin_ms));
+                let installed_ms = sensors
+                    .iter()
+                    .filter_map(|it| Some(registry.get_sensor(*it)?.installed_at_ms))
+                    .min();
+                let lag_ms = self
+                    .to_ms
+                    .saturating_sub(self.from_ms.max(installed_ms.unwrap_or(0)));
+                if state.is_caught_up || lag_ms <= MAX_TABLE_LAG_MS {
+                    return Ok(());
+                }
+            }
+            table.changed().await?;
+        }
     }
 
     /// Imports the seals that earlier calls have not.
@@ -258,6 +301,9 @@ pub async fn import_history(cell: Arc<Cell>, import: Option<Import>, permits: Ar
                 .wait_for(|status| status.proof.is_some())
                 .await,
         );
+        if let Err(error) = import.adopt_table(&cell, &permits).await {
+            tracing::warn!(cell = cell.id.0, "cannot use the history table: {error:#}");
+        }
         for archiver_timeout in [Duration::ZERO, ARCHIVER_TIMEOUT] {
             drop(
                 timeout(

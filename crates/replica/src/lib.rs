@@ -18,6 +18,7 @@ mod feed;
 mod history;
 mod import;
 mod positions;
+mod pruning;
 mod read;
 mod recovery;
 mod run;
@@ -26,6 +27,7 @@ mod segment_transfer;
 mod series;
 mod series_changes;
 mod snapshot;
+mod table;
 mod tasks;
 
 use std::collections::BTreeMap;
@@ -44,7 +46,7 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_history::ManifestKey;
 use pastnet_protocol::{CellId, SensorId};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
 pub use crate::attestation::Attestation;
@@ -61,6 +63,7 @@ pub use crate::scan::{LimitedScan, ReadingKey, count_expected_readings, get_proo
 pub use crate::segment_transfer::{download_segment_file, list_station_segments};
 pub use crate::series::has_verified_row;
 pub use crate::snapshot::Snapshot;
+pub use crate::table::TableState;
 pub use pastnet_client::rows::{
     RowValues, SpanEvaluator, Statistics, VerdictSet, get_channel_value, get_verdict_index,
     split_claimed_value,
@@ -102,6 +105,7 @@ pub struct Replica {
     served_cells: Vec<CellId>,
     cells: Mutex<BTreeMap<CellId, Arc<Cell>>>,
     archive: Option<Archive>,
+    table: watch::Sender<TableState>,
     imports: Arc<Semaphore>,
     followers: Handle,
 }
@@ -166,6 +170,7 @@ impl Replica {
             cells: Mutex::default(),
             followers: start_follower_runtime().context("cannot start the followers' threads")?,
             archive,
+            table: watch::Sender::default(),
             imports: Arc::new(Semaphore::new(MAX_IMPORTS)),
         };
         replica.list_cells()?;
@@ -175,6 +180,14 @@ impl Replica {
     /// Returns the key of the history table's manifest, which follows from the replica's.
     pub fn create_manifest_key(&self) -> ManifestKey {
         ManifestKey::new(&self.key[..], &self.client.get_registry().fingerprint())
+    }
+
+    /// Serves from `table` from now on. The archiver calls this after each update of the history table.
+    pub fn set_table(&self, table: TableState) {
+        self.table.send_replace(table);
+        Vec::from_iter(lock_mutex(&self.cells).values().cloned())
+            .iter()
+            .for_each(|cell| cell.log_unserved_ranges());
     }
 
     pub fn is_served(&self, id: CellId) -> bool {
@@ -205,6 +218,10 @@ impl Replica {
         )
         .map_err(ReplicaError::Database)?;
         let cell = Arc::new(Cell::new(id, self.client.clone(), database));
+        if self.archive.is_some() {
+            cell.table.get_or_init(|| self.table.subscribe());
+            tokio::spawn(pruning::prune_forever(cell.clone()));
+        }
         tokio::spawn(tasks::start_cell(
             cell.clone(),
             self.followers.clone(),

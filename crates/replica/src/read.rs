@@ -327,6 +327,7 @@ pub mod tests {
             served_cells: Vec::new(),
             cells: Mutex::new([(CELL, cell)].into()),
             archive: None,
+            table: Default::default(),
             imports: Arc::new(tokio::sync::Semaphore::new(1)),
             followers: tokio::runtime::Handle::current(),
         })

@@ -84,6 +84,8 @@ pub struct Series {
     /// The ranges in which the follower has delivered readings. The stations' logs do not name those again,
     /// and seals lack some of them, so the archive cannot stand in for these ranges.
     pub followed_ms: RangeSet<u64>,
+    /// The closed ranges whose readings are in the history table; see [`crate::table`].
+    pub table_ranges_ms: RangeSet<u64>,
     #[serde(skip)]
     pub loaded_version: u64,
     /// The ranges whose readings have been replaced, and of which the history may have the earlier ones.
@@ -169,6 +171,7 @@ impl Series {
             records_logged_ms: 0,
             irregular_ms: RangeSet::new(),
             followed_ms: RangeSet::new(),
+            table_ranges_ms: RangeSet::new(),
             loaded_version: 0,
             replaced_ms: RangeSet::new(),
             unstored: Vec::new(),
@@ -361,6 +364,14 @@ impl Series {
         self.replace_open_ranges(range_ms, open_ranges);
     }
 
+    /// Closes the awaited `range_ms`, whose readings the history table has. `delay_ms` bounds their times.
+    pub fn close_from_table(&mut self, now_ms: u64, range_ms: Range<u64>, delay_ms: u64) {
+        self.max_delay_ms = self.max_delay_ms.max(delay_ms);
+        self.replace_open_ranges(&range_ms, []);
+        self.table_ranges_ms.insert(range_ms.clone());
+        self.log_change(now_ms, range_ms, true);
+    }
+
     /// Queues the readings of a closed range for the history.
     fn add_unstored_range(
         &mut self,
@@ -371,6 +382,7 @@ impl Series {
         if range_ms.is_empty() {
             return;
         }
+        self.table_ranges_ms.remove(range_ms.clone());
         let mut readings = SmallVec::<[_; 8]>::from_iter(
             (readings.iter().copied()).filter(|facts| range_ms.contains(&facts.timestamp_ms)),
         );

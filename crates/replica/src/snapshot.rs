@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pastnet_client::rows::intersect_ranges;
+use pastnet_client::rows::{DAY_MS, intersect_ranges};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, ReadingFacts, Registry, Verdict, VerdictContext};
 use pastnet_protocol::SensorId;
@@ -148,23 +148,26 @@ impl Snapshot<'_> {
             }
         }
         let mut reopened_ms = BTreeSet::new();
-        let mut add_closed = |facts| {
-            let mut reading = evaluate_facts(&context, facts);
+        let mut check_closed = |reading: &mut Reading| {
             // The follower has looked for the further evidence of a gap's unverifiable readings.
-            if needs_reopening(&reading)
+            if needs_reopening(reading)
                 && (reading.verdict.is_pending() || !released_ms.contains(&reading.timestamp_ms))
             {
                 reading.verdict = Verdict::AwaitingWitnesses;
                 reopened_ms.insert(reading.timestamp_ms);
             }
-            loaded.readings.push(reading);
         };
+        let mut closed = Vec::new();
+        let mut add_closed = |facts| closed.push(evaluate_facts(&context, facts));
         for run in series.unstored.iter().rev() {
             coverage.add_run(run).for_each(&mut add_closed);
         }
         (series.empty_ranges_ms.iter()).for_each(|range_ms| drop(coverage.add_range(range_ms)));
         let versions = series.entry_versions.narrow(&coverage.range_ms);
+        let table_ms = series.select_table_ranges(&coverage.range_ms);
         drop(state);
+        let mut tabled = self.load_table(sensor, &table_ms, &mut coverage, max_count);
+        loaded.unknown_ms.extend(tabled.unavailable_ms);
         // What was closed and not in memory has been stored, or is being stored under this lock.
         let mut gaps_ms = coverage.list_gaps();
         if !gaps_ms.is_empty() {
@@ -178,7 +181,11 @@ impl Snapshot<'_> {
             );
             gaps_ms = coverage.list_gaps();
         }
-        loaded.until_ms = coverage.range_ms.end;
+        gaps_ms.extend(tabled.lost_ms);
+        tabled.readings.append(&mut closed);
+        tabled.readings.iter_mut().for_each(&mut check_closed);
+        tabled.readings.append(&mut loaded.readings);
+        (loaded.readings, loaded.until_ms) = (tabled.readings, coverage.range_ms.end);
         loaded
             .readings
             .retain(|reading| reading.timestamp_ms < loaded.until_ms);
@@ -288,6 +295,13 @@ impl Snapshot<'_> {
         length_ms: u64,
         mut visit: impl FnMut(u64, Vec<Statistics>),
     ) {
+        let table_ms = (self.cell.lock_state().series.get(sensor))
+            .filter(|_| length_ms == DAY_MS)
+            .map(|it| it.select_table_ranges(range_ms));
+        // The caller reads the rows of a day without a rollup.
+        let mut rollups = self
+            .load_table_days(sensor, &table_ms.unwrap_or_default())
+            .unwrap_or_default();
         // A rebuilt rollup has the series' version, which must not change meanwhile.
         let (mut database, state) = (self.cell.lock_database(), self.cell.lock_state());
         let Some(series) = (state.series.get(sensor))
@@ -303,6 +317,13 @@ impl Snapshot<'_> {
         // A read of a lagging range states its time, or asks the stations.
         let lagging = state.lagging.get(&sensor).into_iter().flatten();
         excluded_ms.extend(lagging.map(|(range_ms, _)| range_ms.clone()));
+        rollups.retain(|start_ms, _| {
+            series
+                .table_ranges_ms
+                .gaps(&(*start_ms..start_ms + DAY_MS))
+                .next()
+                .is_none()
+        });
         let (versions, version) = (series.entry_versions.narrow(range_ms), series.version);
         drop(state);
         let terms = CellTerms::new(&self.registry, self.cell.id);
@@ -314,9 +335,13 @@ impl Snapshot<'_> {
             (&versions, version),
         )
         .visit_rollups(range_ms, length_ms, |start_ms, statistics| {
+            rollups.entry(start_ms).or_insert(statistics);
+        });
+        drop(database);
+        for (start_ms, statistics) in rollups {
             if !excluded_ms.overlaps(&(start_ms..start_ms + length_ms)) {
                 visit(start_ms, statistics);
             }
-        });
+        }
     }
 }
