@@ -69,6 +69,22 @@ def start_gateway(label: str) -> tuple[str, str]:
     return url, pid
 
 
+def wait_for_table(pid: str) -> None:
+    """Waits until the latest snapshot has every whole day of the generated history."""
+    to_ms = json.loads((DEPLOYMENT / "answers" / "history.json").read_text())["to_ms"]
+    files = DEPLOYMENT / "gateway/archive/v1/*/history/snapshot/*.parquet"
+    sql = f"SELECT epoch_ms(min(closed_until)) FROM '{files}' GROUP BY version ORDER BY -version"
+    start_s, closed_until_ms = time.monotonic(), 0
+    while closed_until_ms < to_ms - 2 * DAY_MS:
+        time.sleep(1)
+        with suppress(duckdb.Error, IndexError):
+            closed_until_ms = duckdb.sql(sql).fetchall()[0][0]
+    # That file precedes the commit by less than this.
+    time.sleep(2)
+    cpu_s, peak_mb = describe_process(pid)
+    print(f"its table: {time.monotonic() - start_s:.0f} s later, {cpu_s:.0f} CPU s, {peak_mb} MB")
+
+
 def write_sorted_parquet(connection: duckdb.DuckDBPyConnection, path: str) -> None:
     """Writes the columns that differ between rows, each in the encoding that suits it."""
     reader = connection.sql("""
@@ -103,7 +119,8 @@ def compare_runs(label: str, runs: dict[str, Callable[[], object]], gateway_pid:
 
 
 def run_benchmark(directory: str) -> None:
-    _, pid = start_gateway("first gateway, which builds the table")
+    _, pid = start_gateway("first gateway")
+    wait_for_table(pid)
     os.kill(int(pid), signal.SIGTERM)
     while read_status("gateway_pid") != "None":
         time.sleep(0.2)

@@ -39,4 +39,13 @@ A rating cannot be computed exactly in SQL. Storing derived rows would double th
 
 ## Measurements
 
-MEASUREMENTS
+These are single runs on a machine with about ten runnable threads for each core, so only bytes and CPU time mean anything. `benchmarks/history_table.py` has the comparison with DuckDB, which has not yet run to its end.
+
+| `build_history --shape` | Result |
+|---|---|
+| `long`, 16.25 million readings | 0.404 bytes a reading in `facts`, and 0.09 more in the two daily tables. The sorted Parquet above was of other readings |
+| `long`, 365 days, before summaries were checked once | An audit that evaluates all evidence twice and builds the table: 294 CPU-seconds, 1.2 GB |
+| `wide`, 7 days, afterwards | The same audit was stopped after 316 CPU-seconds, with 1.4 GB resident and no file written |
+
+The build is far from its roofline, which is about 17 CPU-seconds of signatures for a cell's decade and some tens of nanoseconds a reading. The likely causes: each batch of 128 sensors decodes
+every checkpoint and seal again, each day lists the seals again, and a new month checkpoint makes the writer evaluate its whole month again.

@@ -14,17 +14,17 @@ use rangemap::RangeSet;
 use rayon::prelude::*;
 
 use crate::archive_audit::list_damaged_objects;
-use crate::column::Row;
 use crate::derived::{DERIVED_TABLES, derive_rows};
 use crate::evidence::CellEvidence;
 use crate::fact::Fact;
 use crate::fact_file::{plan_batches, read_facts, recreate_columns};
 use crate::file::IndexedFile;
-use crate::file_audit::{check_file, find_problem, require_content};
+use crate::file_audit::{check_file, find_problem, read_rows, require_content};
 use crate::log_audit::audit_logs;
 use crate::manifest::{
     IndexCache, Manifest, Partition, find_day_ms, overlaps, select_sensor_ranges,
 };
+use crate::missing_evidence::{list_missing_checkpoints, list_missing_records};
 use crate::partition::{BATCH_ROWS, PartitionWriter, digest_checkpoint};
 use crate::publisher::{Publisher, describe_manifest, list_snapshot_rows};
 use crate::readings::ReadingSource;
@@ -75,15 +75,6 @@ fn format_range(range_ms: &Range<u64>) -> String {
         format_timestamp(range_ms.start),
         format_timestamp(range_ms.end)
     )
-}
-
-fn read_rows<'a>(store: &Store, files: impl Iterator<Item = &'a ListedFile>) -> Result<Vec<Row>> {
-    let files = files.map(|file| {
-        Ok(check_file(store, file, |group, _| group.decode_rows())?
-            .1
-            .concat())
-    });
-    Ok(files.collect::<Result<Vec<_>>>()?.concat())
 }
 
 /// Returns the records of `archived` that `snapshot` lists.
@@ -602,6 +593,18 @@ pub fn audit_archive(
         "the archive has no registry with root fingerprint {}",
         hex::encode(root.0)
     );
+    report.archive_problems = list_missing_records(store, publisher.latest.as_ref(), &archived)?;
+    if let Some(snapshot) = &publisher.latest {
+        report
+            .archive_problems
+            .extend(list_missing_checkpoints(store, snapshot)?);
+    }
+    if !report.archive_problems.is_empty() {
+        report
+            .notes
+            .push("the table is neither checked nor rebuilt while evidence is missing".to_owned());
+        return Ok(report);
+    }
     let (mut manifest, mut rebuilt, mut wrong_objects) =
         (Manifest::default(), Vec::new(), Vec::new());
     match &publisher.latest {

@@ -5,7 +5,7 @@ use parquet::basic::Compression;
 use parquet::file::metadata::ParquetMetaDataReader;
 use rayon::prelude::*;
 
-use crate::column::ColumnData;
+use crate::column::{ColumnData, Row};
 use crate::file::{Group, GroupIndex, Layout, index_groups};
 use crate::snapshot::ListedFile;
 use crate::store::{DamagedObject, Store, hash_bytes};
@@ -122,4 +122,17 @@ pub fn check_file<T: Send>(
         ))
         .into()
     })
+}
+
+/// Returns the rows of `files`, after [`check_file`].
+pub fn read_rows<'a>(
+    store: &Store,
+    files: impl Iterator<Item = &'a ListedFile>,
+) -> Result<Vec<Row>> {
+    let files = files.map(|file| {
+        Ok(check_file(store, file, |group, _| group.decode_rows())?
+            .1
+            .concat())
+    });
+    Ok(files.collect::<Result<Vec<_>>>()?.concat())
 }

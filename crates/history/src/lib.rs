@@ -20,6 +20,7 @@ mod file_audit;
 mod fingerprint;
 mod log_audit;
 mod manifest;
+mod missing_evidence;
 mod partition;
 mod publisher;
 mod reader;

@@ -112,7 +112,7 @@ impl VolumeJob<'_> {
         (ranges.iter().map(|it| it.from_ms..it.to_ms)).reduce(|a, b| unite_ranges(&a, &b))
     }
 
-    /// Returns the totals and the unknown times of the devices in service, or why the total is refused.
+    /// Returns the totals and the times that depend on unknown readings of a device in service, or why the total is refused.
     /// Extends `dependency_ms` by what it reads.
     fn integrate(
         &self,
@@ -126,11 +126,17 @@ impl VolumeJob<'_> {
                 Err(error) => return Ok(Err(error)),
             };
             let (mut last_closed_ms, mut unknown_ms) = (0, Vec::new());
-            for range in integrator
-                .list_ranges()
-                .into_iter()
-                .map(|it| margins.widen_range(it))
-            {
+            let (first_ms, last_ms) = (
+                self.days[0].range_ms.start,
+                self.days[self.days.len() - 1].range_ms.end,
+            );
+            for needed in integrator.list_ranges() {
+                // A day depends on as much time around it as the whole request does.
+                let (before_ms, after_ms) = (
+                    first_ms.saturating_sub(needed.from_ms),
+                    needed.to_ms.saturating_sub(last_ms),
+                );
+                let range = margins.widen_range(needed);
                 let (sensor, range_ms) = (range.sensor, range.from_ms..range.to_ms);
                 *dependency_ms = unite_ranges(dependency_ms, &range_ms);
                 let is_loaded = loaded.sensors.contains(&sensor)
@@ -162,8 +168,14 @@ impl VolumeJob<'_> {
                     .get_end_of_service_ms(sensor)
                     .unwrap_or(u64::MAX);
                 let ranges_ms = source.list_unknown_ranges(sensor, &range_ms)?.into_iter();
-                unknown_ms
-                    .extend(ranges_ms.map(|it| it.start.max(installed_ms)..it.end.min(end_ms)));
+                let ranges_ms = ranges_ms
+                    .map(|it| it.start.max(installed_ms)..it.end.min(end_ms))
+                    .filter(|it| !it.is_empty());
+                unknown_ms.extend(
+                    ranges_ms.map(|it| {
+                        it.start.saturating_sub(after_ms)..it.end.saturating_add(before_ms)
+                    }),
+                );
             }
             match integrator.finish() {
                 Ok(totals) if margins.grow(&totals, last_closed_ms) => {}
@@ -195,6 +207,11 @@ impl VolumeJob<'_> {
                     let (mut volume, start_ms) = (create_volume(total), day.range_ms.start);
                     volume.is_complete =
                         day.is_whole && !unknown_ms.iter().any(|it| overlaps(it, &day.range_ms));
+                    // The next reading of a silent counter, whenever it is taken, fills its silence.
+                    let is_open = (totals.counter.dependency_ms.as_ref())
+                        .is_some_and(|it| it.end == u64::MAX);
+                    volume.is_complete &=
+                        !is_open || volume.total.covered_ms == day.range_ms.end - start_ms;
                     volume.continued_exception_count = (totals.counter.exceptions.iter())
                         .filter(|it| {
                             it.from.timestamp_ms < start_ms && start_ms < it.to.timestamp_ms

@@ -86,6 +86,22 @@ impl Import {
             return Ok(());
         };
         let (sensors, mut adopted_ms) = (Vec::from_iter(self.sensors.keys().copied()), 0);
+        // A stored series has its old time, so it need not wait for the table.
+        let find_lacking_ms = |sensor: &SensorId| {
+            let is_new = cell.lock_state().series.get(*sensor)?.loaded_version == 0;
+            Some(
+                cell.client
+                    .get_registry()
+                    .get_sensor(*sensor)?
+                    .installed_at_ms,
+            )
+            .filter(|_| is_new)
+        };
+        let lacking_ms = sensors
+            .iter()
+            .filter_map(find_lacking_ms)
+            .min()
+            .unwrap_or(u64::MAX);
         loop {
             let state = table
                 .wait_for(|it| it.reader.is_some() || it.is_caught_up)
@@ -107,13 +123,7 @@ impl Import {
                 // The import needs a reading before the end of the table's chains.
                 let margin_ms = DAY_MS.max(2 * registry.parameters().seal_interval_ms);
                 self.from_ms = self.from_ms.max(closed_ms.saturating_sub(margin_ms));
-                let installed_ms = sensors
-                    .iter()
-                    .filter_map(|it| Some(registry.get_sensor(*it)?.installed_at_ms))
-                    .min();
-                let lag_ms = self
-                    .to_ms
-                    .saturating_sub(self.from_ms.max(installed_ms.unwrap_or(0)));
+                let lag_ms = self.to_ms.saturating_sub(self.from_ms.max(lacking_ms));
                 if state.is_caught_up || lag_ms <= MAX_TABLE_LAG_MS {
                     return Ok(());
                 }

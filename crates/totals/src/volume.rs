@@ -78,8 +78,8 @@ impl Flow {
     }
 }
 
-/// The unrounded figures of a period, from which those of several periods follow.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The unrounded figures of a period, from which those of several periods follow. They are compared by value.
+#[derive(Clone, Debug, Default, Eq, Serialize, Deserialize)]
 pub struct ExactSums {
     /// `None` if no meter has a value.
     pub volume: Option<Volume>,
@@ -92,8 +92,44 @@ pub struct ExactSums {
     pub peak: Option<Flow>,
 }
 
-/// An exact volume.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+impl PartialEq for ExactSums {
+    fn eq(&self, other: &Self) -> bool {
+        let has_same_peak = match (&self.peak, &other.peak) {
+            (Some(peak), Some(other)) => !peak.is_faster(other) && !other.is_faster(peak),
+            (peak, other) => peak == other,
+        };
+        has_same_peak
+            && (
+                &self.volume,
+                &self.excess,
+                self.is_unbounded,
+                &self.estimated,
+                &self.unannotated,
+            ) == (
+                &other.volume,
+                &other.excess,
+                other.is_unbounded,
+                &other.estimated,
+                &other.unannotated,
+            )
+    }
+}
+
+impl PartialEq for Volume {
+    fn eq(&self, other: &Self) -> bool {
+        if (&self.terms, &self.fractions) == (&other.terms, &other.fractions) {
+            return true;
+        }
+        let [
+            (numerator, denominator),
+            (other_numerator, other_denominator),
+        ] = [self, other].map(|it| Self::compute_ratio([it]));
+        numerator * BigInt::from(other_denominator) == other_numerator * BigInt::from(denominator)
+    }
+}
+
+/// An exact volume. Equal ones can have different terms.
+#[derive(Clone, Debug, Default, Eq, Serialize, Deserialize)]
 pub struct Volume {
     /// For each rate unit, in nanolitres per day, and each scale: the sum of mantissa times
     /// milliseconds. One meter's durations are below 2^48 ms in all, so 2^16 meters cannot overflow it.
@@ -176,6 +212,12 @@ impl Volume {
 
     /// Returns the sum of `volumes` in `unit`, rounded by [`format_ratio`].
     pub fn format_sum<'a>(volumes: impl IntoIterator<Item = &'a Self>, unit: VolumeUnit) -> String {
+        let (numerator, denominator) = Self::compute_ratio(volumes);
+        format_ratio(numerator, denominator * unit.nanolitres)
+    }
+
+    /// Returns the numerator and the denominator of the sum of `volumes`, in nanolitres.
+    fn compute_ratio<'a>(volumes: impl IntoIterator<Item = &'a Self>) -> (BigInt, BigUint) {
         let compute_power = |exponent: u8| BigUint::from(10_u8).pow(exponent.into());
         let (mut numerator, mut fractions) = (BigInt::ZERO, BTreeMap::<u64, BigInt>::new());
         for volume in volumes {
@@ -193,10 +235,7 @@ impl Volume {
             denominator *= other_denominator;
         }
         let (_, denominator) = denominator.into_parts();
-        format_ratio(
-            numerator,
-            denominator * compute_power(MAX_SCALE) * DAY_MS * unit.nanolitres,
-        )
+        (numerator, denominator * compute_power(MAX_SCALE) * DAY_MS)
     }
 }
 

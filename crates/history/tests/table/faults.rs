@@ -329,3 +329,30 @@ fn a_damaged_seal_is_a_stated_gap_until_it_is_repaired() {
         "{report:#?}"
     );
 }
+
+#[test]
+fn an_audit_rebuilds_nothing_without_a_declaration_or_a_checkpoint_that_the_snapshot_has() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut basin = create_basin(directory.path(), 8);
+    let declaration = basin.declare(Subject::Sensors(vec![METER]), START_MS + DAY_MS);
+    basin.update_table(&mut basin.create_writer("key"));
+    let table = read_files(directory.path(), "/history/");
+    for pattern in [
+        &format!("{}.record", hex::encode(declaration.id())),
+        ".checkpoint",
+    ] {
+        let (path, bytes) = read_files(directory.path(), pattern).pop_first().unwrap();
+        std::fs::remove_file(&path).unwrap();
+        let report = run_audit(&basin);
+        assert!(
+            report
+                .archive_problems
+                .iter()
+                .any(|it| it.ends_with("is missing")),
+            "{report:#?}"
+        );
+        assert!(read_files(directory.path(), "/history/") == table);
+        std::fs::write(path, bytes).unwrap();
+        assert_audit_passes(&basin);
+    }
+}

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use basin::{Basin, COUNTER, GAUGE, METER, SENSORS};
 use pastnet_evidence::Reading;
 use pastnet_evidence::test_support::CELL;
-use pastnet_history::{AuditReport, HistoryReader, audit_archive};
+use pastnet_history::{AuditReport, DailyVolume, HistoryReader, audit_archive};
 use pastnet_rows::DAY_MS;
 use pastnet_totals::volume::Volume;
 use pastnet_totals::{SiteIntegrator, TotalKind, TotalsRequest};
@@ -118,6 +118,15 @@ fn assert_volumes_match(basin: &Basin, reader: &HistoryReader) -> usize {
         (COUNTER, "volume", TotalKind::Counter),
     ] {
         let site = &registry.get_sensor(sensor).unwrap().site;
+        let is_provisional =
+            |it: &&DailyVolume| it.total.to_ms + 2 * DAY_MS > basin.get_closed_until_ms();
+        assert!(
+            daily
+                .rows
+                .iter()
+                .filter(is_provisional)
+                .all(|it| it.kind == TotalKind::Rate || !it.is_complete)
+        );
         let mut days = Vec::from_iter(
             daily
                 .rows
