@@ -254,10 +254,11 @@ impl Audit<'_> {
                 .entry(gap.sensor)
                 .or_default()
                 .insert(gap.range_ms.clone());
-            // The next update fills a gap that a newer checkpoint covers.
-            if !newer
-                .iter()
-                .any(|id| overlaps(&id.get_range_ms(), &gap.range_ms))
+            // The next update fills a gap of the table that a newer checkpoint covers.
+            if !(index.gaps.contains(gap)
+                && newer
+                    .iter()
+                    .any(|id| overlaps(&id.get_range_ms(), &gap.range_ms)))
             {
                 gaps.entry(gap.sensor)
                     .or_default()

@@ -45,7 +45,7 @@ impl fmt::Display for DamagedObject {
 impl std::error::Error for DamagedObject {}
 
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
-    RUNTIME.handle().block_on(future)
+    tokio::task::block_in_place(|| RUNTIME.handle().block_on(future))
 }
 
 /// Locks `mutex`. A panic aborts the process, so no lock is ever poisoned.

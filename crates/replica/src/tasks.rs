@@ -118,7 +118,7 @@ impl Cell {
     }
 
     /// Returns, by index in `updates`, the present readings of those that replace closed ranges. The feed
-    /// then repeats only the rows that differ. It does not wait for the database, since the proof would expire.
+    /// then repeats only the rows that differ. It waits neither for the database nor for the history table, since the proof would expire.
     fn load_replaced_readings(
         &self,
         updates: &[RangeUpdate],
@@ -127,7 +127,8 @@ impl Cell {
         let state = self.lock_state();
         let replacing = Vec::from_iter(updates.iter().enumerate().filter(|(_, update)| {
             (state.series.get(update.range.sensor)).is_some_and(|series| {
-                series.has_closed_part(&(update.range.from_ms..update.range.to_ms))
+                let range_ms = update.range.from_ms..update.range.to_ms;
+                series.has_closed_part(&range_ms) && !series.table_ranges_ms.overlaps(&range_ms)
             })
         }));
         drop(state);
