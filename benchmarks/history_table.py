@@ -78,7 +78,7 @@ def wait_for_table(pid: str) -> None:
     while closed_until_ms < to_ms - 2 * DAY_MS:
         time.sleep(1)
         with suppress(duckdb.Error, IndexError):
-            closed_until_ms = duckdb.sql(sql).fetchall()[0][0]
+            closed_until_ms = duckdb.execute(sql).fetchall()[0][0]
     # That file precedes the commit by less than this.
     time.sleep(2)
     cpu_s, peak_mb = describe_process(pid)

@@ -36,6 +36,8 @@ A rating cannot be computed exactly in SQL. Storing derived rows would double th
 - **Every pass evaluated all untrusted readings again,** to find added signatures. They can span years, so one day has its turn in each pass.
 - **Seven days of a full cell took over 680 CPU-seconds and 34 GB,** and were stopped. A summary of an old cell names thousands of records. The archive's reader copied that list for each sensor and hour, and each copy
   was hashed and looked up. The sensors of a page now share it, and a signed summary is checked once.
+- **The audit rebuilt a right table from an archive that had lost a record,** and so showed tainted readings as verified. It now rebuilds nothing without a record or checkpoint that the snapshot has.
+- **A counter's last closed day counted as complete,** although its last step ends in the next day.
 
 ## Measurements
 
