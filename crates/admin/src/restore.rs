@@ -1,17 +1,32 @@
 //! Restoring cells from the archive.
 
-use std::collections::{BTreeSet, HashSet};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
-use pastnet_archive::{Archive, CheckpointId};
+use futures::future::{join_all, try_join};
+use futures::{StreamExt, TryStreamExt, stream};
+use pastnet_archive::{Archive, CheckpointId, select_certificate_checkpoints};
 use pastnet_client::SegmentDelivery;
 use pastnet_deployment::list_new_cells;
 use pastnet_evidence::read::{Request, Response, SegmentId};
-use pastnet_evidence::{KEY_PERIOD_MS, Record, Registry};
+use pastnet_evidence::{KEY_PERIOD_MS, Member, Record, Registry};
 use pastnet_protocol::{CellId, StationId};
 
 use crate::Session;
+
+/// The cells that are restored at one time, and the seals of each. Ten years of a cell's names take 15 MB.
+const CONCURRENT_CELLS: usize = 16;
+const CONCURRENT_SEALS: usize = 8;
+
+/// The members that answer, each with the ascending seals that it may lack.
+type Members = RefCell<BTreeMap<StationId, Vec<SegmentId>>>;
+
+/// What the restores of all cells share.
+struct Progress<'a> {
+    report: RefCell<RestoreReport>,
+    on_seals: &'a dyn Fn(usize),
+}
 
 /// What a restore found and did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -33,11 +48,11 @@ pub struct RestoreReport {
 impl Session {
     /// Gives the running members of every cell the archived or local records, and the archived seals
     /// and unsealable certificates, that they lack. A cell that fails does not stop the others.
-    /// Stations verify each seal, and repeating the call is harmless. `on_seal` reports progress.
+    /// Stations verify each seal, and repeating the call is harmless. `on_seals` counts the finished ones.
     pub fn restore_from_archive(
         &self,
         location: &str,
-        mut on_seal: impl FnMut(),
+        on_seals: impl Fn(usize),
     ) -> Result<RestoreReport> {
         let archive = self
             .runtime
@@ -48,23 +63,29 @@ impl Session {
         let changes = self.deployment.list_unpublished_changes()?.into_iter();
         let queued = Vec::from_iter(changes.flat_map(|change| change.records));
         let queued_cells = Vec::from_iter(list_new_cells(&queued));
-        let (mut report, mut restored_ids) = (RestoreReport::default(), HashSet::new());
-        for cell in self.get_registry().list_cells() {
-            if queued_cells.contains(&cell) {
-                continue;
-            }
-            let result = self.runtime.block_on(async {
-                // The records are first, because a seal without them gives wrong verdicts.
-                let records = (self.client.restore_records(cell, &queued).await).context(
-                    "cannot restore its records; start its members, or run `pastnet recover-cell` first",
-                )?;
-                restored_ids.extend(records.iter().map(Record::id));
-                self.restore_cell(&archive, cell, &mut report, &mut on_seal).await
-            });
+        let mut cells = self.get_registry().list_cells();
+        cells.retain(|cell| !queued_cells.contains(cell));
+        let progress = Progress {
+            report: RefCell::default(),
+            on_seals: &on_seals,
+        };
+        let restored_ids = RefCell::new(HashSet::new());
+        let restore_cell = async |cell| {
+            // The records are first, because a seal without them gives wrong verdicts.
+            let records = (self.client.restore_records(cell, &queued).await).context(
+                "cannot restore its records; start its members, or run `pastnet recover-cell` first",
+            )?;
+            (restored_ids.borrow_mut()).extend(records.iter().map(Record::id));
+            self.restore_cell(&archive, cell, &progress).await
+        };
+        let results = stream::iter(cells.iter().copied()).map(restore_cell);
+        let results: Vec<_> = (self.runtime).block_on(results.buffered(CONCURRENT_CELLS).collect());
+        let mut report = progress.report.take();
+        for (cell, result) in cells.iter().zip(results) {
             (report.cell_failures)
                 .extend(result.err().map(|error| format!("cell {cell}: {error:#}")));
         }
-        report.record_count = restored_ids.len();
+        report.record_count = restored_ids.take().len();
         Ok(report)
     }
 
@@ -72,58 +93,31 @@ impl Session {
         &self,
         archive: &Archive,
         cell: CellId,
-        report: &mut RestoreReport,
-        on_seal: &mut impl FnMut(),
+        progress: &Progress<'_>,
     ) -> Result<()> {
         let registry = self.get_registry();
-        let quorum_size = registry.parameters().quorum.size();
-        let mut members: Vec<StationId> = registry
-            .get_members(cell)
-            .unwrap_or_default()
-            .iter()
-            .map(|member| member.station)
-            .collect();
         let remedy = match registry.list_recoveries(cell).next() {
             Some(_) => {
                 "; if the cell was recovered without this archive, repeat that `pastnet recover-cell` with it as --archive, and then this command"
             }
             None => "",
         };
-        for id in archive.list_segments(cell, 0..u64::MAX).await? {
-            let mut deliveries = self.put_segment(&mut members, cell, id, &[]).await;
-            let is_needed = deliveries.contains(&SegmentDelivery::Refused);
-            if is_needed {
-                match archive.read_segment(cell, &id).await {
-                    Ok(bytes) => {
-                        deliveries = self.put_segment(&mut members, cell, id, &bytes).await
-                    }
-                    Err(error) => tracing::warn!("{error:#}"),
-                }
-            }
-            ensure!(
-                members.len() >= quorum_size,
-                "only {} members of cell {cell} answer, and a quorum is {quorum_size}; start them, or run `pastnet recover-cell` first",
-                members.len()
-            );
-            deliveries.retain(|delivery| *delivery != SegmentDelivery::Refused);
-            if deliveries.len() >= quorum_size {
-                report.seal_count += 1;
-                report.restored_count += usize::from(is_needed);
-            } else {
-                report.failures.push(format!("the archived seal {} of cell {cell} is unreadable, corrupt or lacks valid signatures{remedy}", hex::encode(id.root)));
-            }
-            on_seal();
-        }
+        let (seals, ids) = try_join(
+            archive.list_segments(cell, 0..u64::MAX),
+            archive.list_checkpoints(cell, 0..u64::MAX),
+        )
+        .await?;
+        self.restore_seals(archive, (cell, &seals), remedy, progress)
+            .await?;
         let registry = self.get_registry();
-        let ids = archive.list_checkpoints(cell, 0..u64::MAX).await?;
-        let mut selected = BTreeSet::from_iter(archive.list_certificate_checkpoints(cell).await?);
+        let mut selected = BTreeSet::from_iter(select_certificate_checkpoints(&seals, &ids));
         selected.extend(list_checkpoints_of_losses(&registry, cell, &ids));
         for id in &selected {
             if let Err(error) = self.restore_certificates(archive, cell, id).await
                 && !has_complete_replacement(&registry, cell, id, &ids)
             {
                 let range = format!("{} to {} ms", id.first_ms, id.last_ms);
-                (report.certificate_failures)
+                (progress.report.borrow_mut().certificate_failures)
                     .push(format!("cell {cell}, {range}: {error:#}{remedy}"));
             }
         }
@@ -159,23 +153,90 @@ impl Session {
         Ok(())
     }
 
-    /// Removes from `members` those that do not answer. They copy from their peers when they return.
+    /// Offers each of the ascending `ids` to the members whose digests do not show that they hold it.
+    async fn restore_seals(
+        &self,
+        archive: &Archive,
+        (cell, ids): (CellId, &[SegmentId]),
+        remedy: &str,
+        progress: &Progress<'_>,
+    ) -> Result<()> {
+        let registry = self.get_registry();
+        let quorum_size = registry.parameters().quorum.size();
+        let members = registry.get_members(cell).unwrap_or_default().iter();
+        let compare_member = async |member: &Member| {
+            let differing_ids = self
+                .client
+                .list_differing_segments(member.station, cell, ids);
+            Some((member.station, differing_ids.await.ok()?))
+        };
+        let differences = join_all(members.map(compare_member)).await;
+        let members = Members::new(differences.into_iter().flatten().collect());
+        let require_quorum = || {
+            let count = members.borrow().len();
+            ensure!(
+                count >= quorum_size,
+                "only {count} members of cell {cell} answer, and a quorum is {quorum_size}; start them, or run `pastnet recover-cell` first"
+            );
+            Ok(())
+        };
+        require_quorum()?;
+        let differing_ids = BTreeSet::from_iter(members.borrow().values().flatten().copied());
+        let held_count = ids.len() - differing_ids.len();
+        progress.report.borrow_mut().seal_count += held_count;
+        (progress.on_seals)(held_count);
+        let restore_seal = async |id: SegmentId| {
+            let mut refusing_stations = self.put_segment(&members, (cell, id), &[]).await;
+            let is_needed = !refusing_stations.is_empty();
+            if is_needed {
+                match archive.read_segment(cell, &id).await {
+                    Ok(bytes) => {
+                        refusing_stations = self.put_segment(&members, (cell, id), &bytes).await
+                    }
+                    Err(error) => tracing::warn!("{error:#}"),
+                }
+            }
+            require_quorum()?;
+            let (stations, mut report) = (members.borrow(), progress.report.borrow_mut());
+            let holders = stations
+                .keys()
+                .filter(|station| !refusing_stations.contains(station));
+            if holders.count() >= quorum_size {
+                report.seal_count += 1;
+                report.restored_count += usize::from(is_needed);
+            } else {
+                report.failures.push(format!("the archived seal {} of cell {cell} is unreadable, corrupt or lacks valid signatures{remedy}", hex::encode(id.root)));
+            }
+            (progress.on_seals)(1);
+            Ok(())
+        };
+        // The newest seals come first, as they do when a member copies them from its peers.
+        let results = stream::iter(differing_ids.into_iter().rev()).map(restore_seal);
+        results
+            .buffer_unordered(CONCURRENT_SEALS)
+            .try_collect()
+            .await
+    }
+
+    /// Offers the segment `id` to those of `members` that may lack it, and returns those that refuse it.
+    /// Removes those that do not answer. They copy from their peers when they return.
     async fn put_segment(
         &self,
-        members: &mut Vec<StationId>,
-        cell: CellId,
-        id: SegmentId,
+        members: &Members,
+        (cell, id): (CellId, SegmentId),
         bytes: &[u8],
-    ) -> Vec<SegmentDelivery> {
-        let results = join_all(
-            members
-                .iter()
-                .map(|member| self.client.put_segment(*member, cell, id, bytes)),
-        )
-        .await;
-        let mut outcomes = results.iter();
-        members.retain(|_| outcomes.next().is_some_and(Result::is_ok));
-        results.into_iter().flatten().collect()
+    ) -> Vec<StationId> {
+        let may_lack = |(station, ids): (&StationId, &Vec<SegmentId>)| {
+            ids.binary_search(&id).is_ok().then_some(*station)
+        };
+        let stations = Vec::from_iter(members.borrow().iter().filter_map(may_lack));
+        let put_segment =
+            async |station| match self.client.put_segment(station, cell, id, bytes).await {
+                Ok(delivery) => (delivery == SegmentDelivery::Refused).then_some(station),
+                Err(_) => members.borrow_mut().remove(&station).and(None),
+            };
+        let refusals = join_all(stations.into_iter().map(put_segment)).await;
+        refusals.into_iter().flatten().collect()
     }
 }
 

@@ -312,6 +312,7 @@ impl Node {
             | Request::GetSignatures { cell, .. }
             | Request::ListStatements(StatementQuery { cell, .. })
             | Request::ListSegments { cell, .. }
+            | Request::DigestSegments { cell, .. }
             | Request::ListUnsealable { cell, .. }
             | Request::PutSegment { cell, .. }
             | Request::GetSegment { cell, .. } => cell,

@@ -9,6 +9,7 @@ mod leaf_columns;
 mod leaf_edits;
 mod record_digests;
 mod sealed_summary;
+mod segment_digests;
 mod session;
 mod statements;
 mod status;
@@ -26,6 +27,7 @@ pub use excerpt_list::ExcerptList;
 pub use leaf_columns::LeafColumns;
 pub use record_digests::{BucketDigest, RecordBuckets, list_session_record_ids};
 pub use sealed_summary::*;
+pub use segment_digests::*;
 pub use session::*;
 pub use statements::{StatementCursor, StatementQuery};
 pub use status::*;
@@ -265,6 +267,12 @@ pub enum Request {
         scope: Scope,
         digests: Vec<BucketDigest>,
     },
+    /// Asks for [`compute_segment_digest`] of the intact segments, for each of up to
+    /// [`MAX_DIGEST_RANGES`] ascending ranges. Release 0.5 refuses it.
+    DigestSegments {
+        cell: CellId,
+        ranges_ms: Vec<std::ops::Range<u64>>,
+    },
 }
 
 impl Request {
@@ -358,6 +366,7 @@ pub enum Response {
         shared_buckets: Vec<u8>,
         other_ids: Vec<Hash>,
     },
+    SegmentDigests(Vec<SegmentDigest>),
 }
 
 impl Response {

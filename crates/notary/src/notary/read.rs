@@ -55,6 +55,9 @@ impl Notary {
                     has_more: segments.len() == MAX_LISTED_SEGMENTS,
                     segments,
                 }),
+            Request::DigestSegments { ranges_ms, .. } => segments
+                .digest_ranges(&ranges_ms)
+                .map(Response::SegmentDigests),
             Request::ListUnsealable { to_ms, .. } => {
                 Ok(Response::Unsealable(list_unsealable(io, to_ms)))
             }

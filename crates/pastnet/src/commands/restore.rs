@@ -40,7 +40,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         "{human_pos} seals checked in {elapsed}",
     )?);
     let session = Session::open(&deployment)?;
-    let report = session.restore_from_archive(&location, || progress.inc(1));
+    let report = session.restore_from_archive(&location, |count| progress.inc(count as u64));
     progress.finish_and_clear();
     let report = report?;
     println!(

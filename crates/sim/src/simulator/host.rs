@@ -232,6 +232,10 @@ impl Host {
                 max_whole_proposal_bytes: [0, Tuning::default().max_whole_proposal_bytes]
                     [usize::from(self.station.0) % 2],
                 max_spool_bytes: self.context.scenario.deployment.max_spool_bytes,
+                recent_history_ms: (self.context.scenario.deployment.recent_history)
+                    .map_or(Tuning::default().recent_history_ms, |interval| interval.ms),
+                history_pause_ms: (self.context.scenario.deployment.history_pause)
+                    .map_or(0, |interval| interval.ms),
                 ..Tuning::default()
             },
             seed: self.random.random(),

@@ -11,8 +11,10 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
-use pastnet_evidence::read::SegmentId;
-use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::read::{
+    MAX_DIGEST_RANGES, MAX_DIGESTED_SEGMENTS, SegmentDigest, SegmentId, SensorRange,
+    compute_segment_digest,
+};
 use pastnet_protocol::CellId;
 
 use crate::file_system::{File, FileSystem, create_data_error, get_parent, join_path};
@@ -125,6 +127,17 @@ impl SegmentStore {
             ids.retain(|id| !self.is_damaged(id));
             Ok(ids)
         })
+    }
+
+    /// Returns the digest of the intact segments that start in each of the first of the ascending `ranges_ms`.
+    pub fn digest_ranges(&self, ranges_ms: &[Range<u64>]) -> io::Result<Vec<SegmentDigest>> {
+        let ranges_ms = &ranges_ms[..ranges_ms.len().min(MAX_DIGEST_RANGES)];
+        let (Some(first), Some(last)) = (ranges_ms.first(), ranges_ms.last()) else {
+            return Ok(Vec::new());
+        };
+        let ids = self.list_intact(first.start, last.end, None, MAX_DIGESTED_SEGMENTS)?;
+        let compute_digest = |range_ms| compute_segment_digest(&ids, range_ms);
+        Ok(ranges_ms.iter().map(compute_digest).collect())
     }
 
     fn list_page(
