@@ -37,3 +37,8 @@ finds a kind of failure and not its threshold.
 
 68.9% were seen within 60 s. The cells split in two: 29 were at least 92% timely, and **13 were at 0%**, with a p99 above 320 s. Saving kept up (ack p99 36 s), and 3,835 final queries had no quorum.
 So a cell past its limit collapses, where it should queue.
+
+## Question for the second run
+
+The drain in stretches, the split blocks, the bound on an injector and the shedding under overload were each measured in one simulated cell. Do they hold together at full size, on real processes?
+The fourfold load now gets 4-core hosts, so that their processors are not the limit.
