@@ -1,11 +1,14 @@
 //! Ends of service, the deployment's settings, and the migration of its records.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use pastnet_deployment::{SiteMigrationReport, list_station_cells, list_unmigrated_sites};
 use pastnet_evidence::{DeliveryLimit, Device, Record, RecordBody, RecordKey};
 use pastnet_protocol::StationId;
 
 use crate::Session;
+use crate::replacement::wait_until_spool_is_empty;
 
 impl Session {
     fn publish_record(&self, key: RecordKey, body: RecordBody) -> Result<()> {
@@ -46,6 +49,11 @@ impl Session {
     /// Ends the service of `devices` from now on, and returns the new records. A device whose
     /// service has ended gets none. Needs the operator key.
     pub fn retire_devices(&self, devices: &[Device], reason: &str) -> Result<Vec<Record>> {
+        for device in devices {
+            if let Device::Station(station) = device {
+                self.block_on(wait_until_spool_is_empty(self, *station, Duration::ZERO))?;
+            }
+        }
         self.publish_operator_change(|builder| builder.end_service(devices, reason))
     }
 

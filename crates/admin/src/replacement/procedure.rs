@@ -19,6 +19,7 @@ use super::collection::{collect_final_lists, fetch_list};
 use super::lease::ReplacementLease;
 use super::readiness::{
     fetch_slot_statuses, list_unrevoked_members, require_old_seals, wait_until_replaceable,
+    wait_until_spool_is_empty,
 };
 use crate::addition::require_distinct_addresses;
 use crate::session::find_station;
@@ -88,6 +89,16 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         let mut succession = create_succession(&registry, &retired, new_station, 0);
         // A trial run reports bad input before the irreversible revocation.
         self.sign_replacement(&succession)?;
+        let wait_for_spool = || {
+            environment.run_unlocked(wait_until_spool_is_empty(
+                environment,
+                retired.id,
+                options.timeout,
+            ))
+        };
+        if cells.is_empty() && !options.skips_wait {
+            wait_for_spool().await??;
+        }
         if !cells.is_empty() {
             let mut lease = ReplacementLease::new(retired.id, &cells);
             // A stale member waits for this replacement once the station is revoked.
@@ -97,6 +108,7 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
                 // The wait counts on members that may fail, or be revoked, before this machine has the lease.
                 loop {
                     let counted_members = list_members();
+                    wait_for_spool().await??;
                     for cell in &cells {
                         let wait =
                             wait_until_replaceable(environment, *cell, retired.id, options.timeout);

@@ -14,17 +14,23 @@ use super::OperatorEnvironment;
 const POLL_INTERVAL_MS: u64 = 500;
 const REFRESH_INTERVAL_MS: u64 = 10_000;
 
+async fn fetch_status(
+    environment: &impl OperatorEnvironment,
+    station: StationId,
+) -> Option<Status> {
+    match environment.send_request(station, &Request::Status).await {
+        Ok(Response::Status(json)) => serde_json::from_str(&json).ok(),
+        _ => None,
+    }
+}
+
 /// Returns the status of each member of `cell` that answers.
 pub(crate) async fn fetch_statuses(
     environment: &impl OperatorEnvironment,
     cell: CellId,
 ) -> Vec<(StationId, Status)> {
     let registry = environment.get_registry();
-    let fetch_status =
-        async |station| match environment.send_request(station, &Request::Status).await {
-            Ok(Response::Status(json)) => Some((station, serde_json::from_str(&json).ok()?)),
-            _ => None,
-        };
+    let fetch_status = async |station| Some((station, fetch_status(environment, station).await?));
     let members = registry.get_members(cell).unwrap_or_default().iter();
     let statuses = join_all(members.map(|member| fetch_status(member.station))).await;
     statuses.into_iter().flatten().collect()
@@ -70,6 +76,34 @@ pub(super) async fn wait_until_replaceable(
             }
             refreshed_ms = environment.get_time_ms();
         }
+    }
+    Ok(())
+}
+
+/// Waits while `station` answers, is not declared, and has frames in its spool. It may have their only copies.
+pub(crate) async fn wait_until_spool_is_empty(
+    environment: &impl OperatorEnvironment,
+    station: StationId,
+    timeout: Duration,
+) -> Result<()> {
+    let (start_ms, mut has_logged) = (environment.get_time_ms(), false);
+    while environment
+        .get_registry()
+        .get_capture_period(station)
+        .is_none()
+        && let Some(status) = fetch_status(environment, station).await
+        && let frame_count @ 1.. = status.relay.spooled_frames
+    {
+        if Duration::from_millis(environment.get_time_ms().saturating_sub(start_ms)) >= timeout {
+            bail!(
+                "the station's spool has {frame_count} frames that no quorum has saved; restore their \
+                 cells first, or declare the station if it is captured"
+            );
+        }
+        if !std::mem::replace(&mut has_logged, true) {
+            tracing::info!("waiting until the station has delivered {frame_count} spooled frames");
+        }
+        environment.sleep(POLL_INTERVAL_MS).await;
     }
     Ok(())
 }
