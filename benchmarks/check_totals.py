@@ -17,17 +17,17 @@ from datetime import datetime
 from decimal import ROUND_HALF_UP, Context, Decimal, localcontext
 from fractions import Fraction
 from functools import cache, partial
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import NamedTuple
 
 import season_records as records
+from season_counters import Register, wrap_change
 
 CUBIC_FOOT = Fraction("0.3048") ** 3
 ACRE_FOOT = 43_560 * CUBIC_FOOT
 STOLEN_SITES = 7, 27, 47
 DROPOUT_SITE = 42
-MODULUS = 100_000_000  # In tenths of a gallon.
 DISCHARGE_SCALE = 12
 
 # A start, an end, and an amount that flows evenly between them.
@@ -106,26 +106,34 @@ class Site(NamedTuple):
     ) -> Iterator[Segment]:
         """The meter change is an annotation too, and so is known only if there is an exclusion."""
         readings = [item for item in readings if item[1] or self.number != DROPOUT_SITE]
+        changes = []
         for (start_ms, start), (end_ms, end) in pairwise(readings):
-            if start_ms < excluded.stop and excluded.start <= end_ms:
-                continue
             is_reset = (
                 self.number == records.RESET_SITE and start_ms < self.season.reset_ms <= end_ms
             )
-            if is_reset and excluded:
-                yield start_ms, end_ms, self.season.compute_last_register() - start + end
-            elif (end - start) % MODULUS < MODULUS // 2:
-                yield start_ms, end_ms, (end - start) % MODULUS
+            last = self.season.compute_last_register() if is_reset and excluded else 0
+            changes.append(wrap_change(last - start + end))
+        times_ms, values = [item[0] for item in readings], [item[1] for item in readings]
+        register = Register(times_ms, values, list(accumulate(changes, initial=0)))
+        for index, (start_ms, end_ms) in enumerate(pairwise(times_ms)):
+            is_excluded = start_ms < excluded.stop and excluded.start <= end_ms
+            if not is_excluded and changes[index] >= 0 and not register.is_unstable(index):
+                yield start_ms, end_ms, changes[index]
 
     def list_segments(self, is_annotated: bool) -> list[list[Segment]]:
         """Returns the segments of each device, the newest first."""
         excluded = self.season.compute_exclusion(self.number) if is_annotated else range(0)
         devices: list[list[Segment]] = []
+        successor_start_ms = sys.maxsize
         for times_ms, mantissas in self.season.load_devices(self.number):
             # A reading is received after 50 ms, and is verified if that is before the compromise.
             count = bisect_left(times_ms, self.compromise_ms - 50)
             readings = list(zip(times_ms[:count], mantissas, strict=False))
             if self.number >= records.STAGE_SITES.stop:
+                # A counter's readings end at its successor's first one. The step between the two
+                # devices is a `meter_change`, which adds neither volume nor covered time.
+                del readings[bisect_left(times_ms, successor_start_ms) :]
+                successor_start_ms = times_ms[0]
                 devices.append(list(self.subtract_registers(readings, excluded)))
             else:
                 service_end_ms = self.season.compute_time_ms(50) if devices else sys.maxsize
