@@ -176,6 +176,9 @@ def test_map_to_sensor_to_tainted_reading_to_exhibit(
             re.compile(f"{reason}.*{declaration}")
         )
 
+        # The map refreshes on its own timer. Its list starts with the topmost marker.
+        expect(page.locator("#map li").first).to_have_text(f"{SENSOR} sensor, declared compromised")
+
         # The edge of the red dot lies over the centre of a neighbour.
         page.goto(f"{url}#{fragment}&sensor=gauge-7")
         expect(title).to_have_text("gauge-7")
