@@ -41,6 +41,8 @@ def main() -> None:
     restart_cluster(2, "*.seal")
     cluster.run_command("add", *SENSOR_OPTIONS)
     run_readings()
+    # No hourly checkpoint covers the time after the last reading.
+    end_time = cluster.query_rows("--sensor=sensor-1")[1][-1]["timestamp"]
     restart_cluster(3, "*.seal")
     restart_cluster(38, MONTH_PATTERN)
     cluster.run_command("down")
@@ -50,7 +52,7 @@ def main() -> None:
         path.unlink()
         if "control" not in sys.argv:
             path.write_bytes(content)
-    period = ["--from", format_time(month_s), "--to", format_time(month_s + 3 * DAY_S)]
+    period = ["--from", format_time(month_s), "--to", end_time]
     result, _, counts = cluster.make_exhibit(
         "exhibit", "--sensor=sensor-1", "--archive", archive, *period
     )
