@@ -9,7 +9,8 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use pastnet_evidence::SeriesEffect;
+use pastnet_evidence::test_support::START_MS;
+use pastnet_evidence::{SeriesEffect, Subject};
 use pastnet_rows::{DAY_MS, Format, RowWriter};
 
 fn main() -> Result<()> {
@@ -21,6 +22,7 @@ fn main() -> Result<()> {
     let mut basin = basin::Basin::new(&directory.join("archive"), seed.parse()?);
     let mut writer = basin.create_writer("key");
     basin.advance(60);
+    let mut declaration = None;
     for step in 1..=step_count {
         match step {
             ..=24 => basin.run_random_step(),
@@ -31,6 +33,13 @@ fn main() -> Result<()> {
                 let flag = SeriesEffect::Flag(format!("flag {step}"));
                 basin.add_entry(basin::GAUGE, "temperature", from_ms..from_ms + 60_000, flag);
             }
+        }
+        // Every seed has tainted readings in some snapshots, whatever its random records are.
+        if step == 8 {
+            declaration =
+                Some(basin.declare(Subject::Sensors(vec![basin::COUNTER]), START_MS + DAY_MS));
+        } else if let Some(declaration) = declaration.take_if(|_| step == 15) {
+            basin.cell.withdraw_declaration(&declaration);
         }
         // The oldest uncertified readings expire.
         basin.now_ms += 150 * DAY_MS * u64::from(step == 24);
