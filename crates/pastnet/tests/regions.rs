@@ -216,3 +216,32 @@ fn proposed_swap_lowers_the_risk_and_keeps_every_relay() {
     );
     cluster.assert_all_verified(&cluster.run_fleet("2s"));
 }
+
+#[test]
+fn unsuitable_spare_is_refused() {
+    let cluster = Cluster::start(7, 1, &[]);
+    cluster.kill_station("station-0");
+    let plan_with_spare = |row: &str| {
+        let table = format!("id,latitude,longitude,reliability\n{row}\n");
+        std::fs::write(cluster.get_path("spares.csv"), table).unwrap();
+        let line =
+            "replace-region --lost station-0 --spares-file spares.csv --reason Fire --dry-run";
+        let output = cluster.run_command(&Vec::from_iter(line.split(' ')));
+        (
+            output.status.success(),
+            String::from_utf8(output.stderr).unwrap(),
+        )
+    };
+    for (row, is_valid, expected) in [
+        ("spare,44.5,-114.9,0.99", true, "by the spare"),
+        ("spare,44.5,114.9,0.99", false, "114.9"),
+        ("spare,44.5,-114.9,0.1", false, "reliability below"),
+        ("station-1,44.5,-114.9,0.99", false, "existing station"),
+    ] {
+        let (has_succeeded, text) = plan_with_spare(row);
+        assert!(
+            has_succeeded == is_valid && text.contains(expected),
+            "{row}: {text}"
+        );
+    }
+}

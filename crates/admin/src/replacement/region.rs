@@ -137,7 +137,26 @@ impl Session {
         let lost = select_lost_stations(&registry, loss, &answering, reason)?;
         let has_queued_changes = !self.deployment.list_unpublished_changes()?.is_empty();
         let mut steps = list_steps(&registry, &lost, has_queued_changes);
-        spares.retain(|spare| registry.find_station(&spare.name).is_none());
+        let successors = Vec::from_iter(
+            lost.iter()
+                .filter_map(|it| find_successor(&registry, it.id)),
+        );
+        spares.retain(|spare| {
+            (registry.find_station(&spare.name)).is_none_or(|id| !successors.contains(&id))
+        });
+        for StationSpec {
+            name, reliability, ..
+        } in &spares
+        {
+            ensure!(
+                registry.find_station(name).is_none(),
+                "the spare {name:?} has the id of an existing station"
+            );
+            ensure!(
+                reliability.is_none_or(|it| it >= MIN_NOTARY_RELIABILITY),
+                "the spare {name:?} has a reliability below {MIN_NOTARY_RELIABILITY}, so it cannot be a member"
+            );
+        }
         self.editor.assign_local_addresses(&mut spares)?;
         let hosts = list_spare_hosts(&registry, &answering);
         let member_steps = steps.iter_mut().filter(|step| step.cell.is_some());

@@ -11,7 +11,7 @@ use pastnet_admin::{Loss, RecoveryOptions, RegionStep, Session};
 use pastnet_deployment::import::{ColumnNames, ImportTable, Surroundings, TableKind};
 use pastnet_deployment::time::TypedTime;
 use pastnet_deployment::{Deployment, StationSpec, compute_distance_km};
-use pastnet_evidence::{Coordinates, Station};
+use pastnet_evidence::{Coordinates, Registry, Station};
 
 use crate::archive_location::find_recovery_archive;
 use crate::arguments::{DeploymentArgument, parse_duration, parse_reason};
@@ -83,10 +83,16 @@ fn parse_coordinates(text: &str) -> Result<Coordinates, String> {
         .ok_or_else(|| "expected decimal degrees, such as 44.5,-114.3".to_owned())
 }
 
-fn read_spares(path: &Path) -> Result<Vec<StationSpec>> {
+fn read_spares(path: &Path, registry: &Registry) -> Result<Vec<StationSpec>> {
     let table = ImportTable::read(path, TableKind::Stations, &ColumnNames::default())?;
     eprintln!("{}", table.describe_columns());
-    table.read_stations(&Surroundings::default())
+    let stations = registry
+        .list_stations()
+        .map(|it| (it.name.as_str(), it.coordinates));
+    table.read_stations(&Surroundings {
+        stations: Some(stations.collect()),
+        ..Surroundings::default()
+    })
 }
 
 fn print_step(step: &RegionStep) {
@@ -107,12 +113,10 @@ fn print_step(step: &RegionStep) {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let deployment = Deployment::open(&arguments.deployment.directory)?;
-    let spares = arguments
-        .spares_file
-        .as_deref()
-        .map(read_spares)
-        .transpose()?;
     let session = Session::open(&deployment)?;
+    let spares = (arguments.spares_file.as_deref())
+        .map(|path| read_spares(path, &session.get_registry()))
+        .transpose()?;
     let is_inside = |station: &Station| match arguments.center.zip(arguments.radius_km) {
         Some((center, radius_km)) => {
             (station.coordinates).is_some_and(|it| compute_distance_km(it, center) <= radius_km)
