@@ -89,15 +89,9 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         let mut succession = create_succession(&registry, &retired, new_station, 0);
         // A trial run reports bad input before the irreversible revocation.
         self.sign_replacement(&succession)?;
-        let wait_for_spool = || {
-            environment.run_unlocked(wait_until_spool_is_empty(
-                environment,
-                retired.id,
-                options.timeout,
-            ))
-        };
         if cells.is_empty() && !options.skips_wait {
-            wait_for_spool().await??;
+            let wait = wait_until_spool_is_empty(environment, retired.id, options.timeout);
+            environment.run_unlocked(wait).await??;
         }
         if !cells.is_empty() {
             let mut lease = ReplacementLease::new(retired.id, &cells);
@@ -108,7 +102,6 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
                 // The wait counts on members that may fail, or be revoked, before this machine has the lease.
                 loop {
                     let counted_members = list_members();
-                    wait_for_spool().await??;
                     for cell in &cells {
                         let wait =
                             wait_until_replaceable(environment, *cell, retired.id, options.timeout);

@@ -41,13 +41,16 @@ pub(super) async fn fetch_slot_statuses(
     environment: &impl OperatorEnvironment,
     cell: CellId,
 ) -> Vec<(StationId, SlotStatus)> {
+    select_slots(fetch_statuses(environment, cell).await, cell)
+}
+
+fn select_slots(statuses: Vec<(StationId, Status)>, cell: CellId) -> Vec<(StationId, SlotStatus)> {
     let find_slot = |(station, status): (StationId, Status)| {
         Some((
             station,
             status.slots.into_iter().find(|slot| slot.cell == cell.0)?,
         ))
     };
-    let statuses = fetch_statuses(environment, cell).await;
     statuses.into_iter().filter_map(find_slot).collect()
 }
 
@@ -80,28 +83,32 @@ pub(super) async fn wait_until_replaceable(
     Ok(())
 }
 
-/// Waits while `station` answers, is not declared, and has frames in its spool. It may have their only copies.
+/// Describes the spool of `station` if it has frames and is not declared. It may have their only copies.
+fn describe_spool(registry: &Registry, station: StationId, status: &Status) -> Option<String> {
+    let frame_count = status.relay.spooled_frames;
+    (frame_count > 0 && registry.get_capture_period(station).is_none()).then(|| {
+        format!(
+            "the station's spool has {frame_count} frames that no quorum has saved; restore their \
+             cells first, or declare the station if it is captured"
+        )
+    })
+}
+
+/// Waits while the relay `station` answers and has a spool that must not be lost.
 pub(crate) async fn wait_until_spool_is_empty(
     environment: &impl OperatorEnvironment,
     station: StationId,
     timeout: Duration,
 ) -> Result<()> {
     let (start_ms, mut has_logged) = (environment.get_time_ms(), false);
-    while environment
-        .get_registry()
-        .get_capture_period(station)
-        .is_none()
-        && let Some(status) = fetch_status(environment, station).await
-        && let frame_count @ 1.. = status.relay.spooled_frames
+    while let Some(status) = fetch_status(environment, station).await
+        && let Some(obstacle) = describe_spool(&environment.get_registry(), station, &status)
     {
         if Duration::from_millis(environment.get_time_ms().saturating_sub(start_ms)) >= timeout {
-            bail!(
-                "the station's spool has {frame_count} frames that no quorum has saved; restore their \
-                 cells first, or declare the station if it is captured"
-            );
+            bail!(obstacle);
         }
         if !std::mem::replace(&mut has_logged, true) {
-            tracing::info!("waiting until the station has delivered {frame_count} spooled frames");
+            tracing::info!("waiting: {obstacle}");
         }
         environment.sleep(POLL_INTERVAL_MS).await;
     }
@@ -144,7 +151,10 @@ async fn find_obstacle(
 ) -> Option<String> {
     let registry = environment.get_registry();
     let quorum_size = registry.parameters().quorum.size();
-    let mut statuses = fetch_slot_statuses(environment, cell).await;
+    let statuses = fetch_statuses(environment, cell).await;
+    let spool = (statuses.iter().find(|(station, _)| *station == leaving))
+        .and_then(|(_, status)| describe_spool(&registry, leaving, status));
+    let mut statuses = select_slots(statuses, cell);
     statuses.retain(|(station, status)| {
         *station != leaving
             && !registry.is_station_revoked(*station)
@@ -156,6 +166,9 @@ async fn find_obstacle(
             "only {} other members serve, and {quorum_size} must; if the rest are lost for good, use `pastnet recover-cell`",
             statuses.len()
         ));
+    }
+    if spool.is_some() {
+        return spool;
     }
     // A member without its old seals counts as a lost disk, and so does the successor.
     let copy_count = (statuses.iter())
