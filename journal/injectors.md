@@ -30,6 +30,16 @@ An origin could add 32,768 forged rows before its quota refused any. Followers r
 
 **Wrong guess.** I expected the 175,000 readings without an ack to show a stalled drain. The simulated cell has 7% such readings although all verify: a sensor never learns the ack of an evicted block.
 
+## An injector of few sensors
+
+`outage-beside-injected-runs` has four sensors, and never saved up to 48 readings on three seeds. The origin's forgery held its one candidate for an index, so the slots refused
+the genuine block from it, and it never answered the relay. Each substitute answered `Misdirected`, because the origin was live, and an injector needs refuted blocks of 32 sensors.
+
+**Wrong guess.** The relays did not drop those frames. They alternated between the origin and a substitute until the run ended.
+
+A substitute now takes a live origin's frame if its own ledger has a refuted block of that sensor from the origin, or a competing one at one of the frame's indices.
+The second test also covers a forgery that nothing has refuted yet. Seeds 0 to 2 then verify every reading, also with `corrupt_messages` and with firmware 0.5.0.
+
 ## What remains
 
 An injector still multiplies what followers read. A captured origin that confirms spooled frames without saving them loses those that no stretch has carried; the simulator has no such behaviour.

@@ -30,6 +30,11 @@ impl Ledger {
     pub fn is_injector(&self, slot: SlotId) -> bool {
         self.state.reputation.is_injector(slot)
     }
+
+    /// Returns true if `origin` has supplied a refuted block of `sensor`, so that one of the two is captured.
+    pub fn has_refuted_block(&self, sensor: SensorId, origin: SlotId) -> bool {
+        self.state.reputation.refuted_sensors[origin].contains(&sensor)
+    }
 }
 
 impl Reputation {

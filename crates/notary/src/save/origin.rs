@@ -13,7 +13,7 @@ use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTE
 use super::gaps::{GapReporter, find_gap};
 use super::intake::{Intake, may_transmit_downlink};
 use super::split::{is_split, write_split_frame};
-use super::spooled::{convert_orphaned_frame, remove_request};
+use super::spooled::{convert_orphaned_frame, is_misdirected, remove_request};
 use super::{MIN_CHALLENGE, SPOOL_REFUSAL, Saver, is_hedged};
 use crate::backlog::BACKLOG_FRAME_BYTES;
 use crate::clock::MAX_CLOCK_OFFSET_MS;
@@ -343,13 +343,9 @@ impl Origin {
         if self.is_queueing(context) {
             return io.reply(PeerMessage::Deferred { token });
         }
-        let is_misdirected = |frame: &Frame<'_>| {
-            let origin = SlotId(frame.origin());
-            origin != context.membership.slot
-                && context.live_slots.contains(origin)
-                && !io.ledger.is_injector(origin)
-        };
-        if frames.iter().any(is_misdirected) {
+        let ledger = io.ledger;
+        let is_misdirected = |frame: &Frame<'_>| is_misdirected(context, ledger, frame);
+        if !frames.is_empty() && frames.iter().all(is_misdirected) {
             return io.reply(PeerMessage::Misdirected { token });
         }
         // One batch must hold all of them.
@@ -360,9 +356,8 @@ impl Origin {
         }
         let (number, initial_count, mut is_deferred) =
             (self.next.number, self.next.frame_count, false);
-        let ledger = io.ledger;
         for frame in frames {
-            if !io.saver.backlog_gate.admits_frame(ledger, frame) {
+            if is_misdirected(frame) || !io.saver.backlog_gate.admits_frame(ledger, frame) {
                 is_deferred = true;
                 continue;
             }

@@ -1,5 +1,6 @@
 //! Converts spooled frames to streamed ones, which are shorter in a list and need no shares.
 
+use pastnet_evidence::SlotId;
 use pastnet_protocol::{
     BlockRef, Frame, FrameHeader, FrameMode, FrameWriter, GapCheck, LinkTag, MAX_FRAME_BYTES, Run,
 };
@@ -18,6 +19,24 @@ pub fn remove_request(ledger: &Ledger, frame: &Frame<'_>, use_frame: impl FnMut(
     } else if let Some((series, blocks)) = decode_blocks(ledger, frame) {
         encode_frames(series, frame, frame.origin(), &blocks, use_frame);
     }
+}
+
+/// Returns true if `frame` must go to its origin, which is another live slot. A substitute takes it only
+/// with evidence in its own `ledger` that the slots may refuse it from that origin.
+pub fn is_misdirected(context: &Context<'_>, ledger: &Ledger, frame: &Frame<'_>) -> bool {
+    let (sensor, origin) = (frame.sensor(), SlotId(frame.origin()));
+    let has_competitor = || {
+        let plain_bytes = ledger.decrypt_frame(frame);
+        let plain = &Frame::parse(&plain_bytes).unwrap_or(*frame);
+        decode_blocks(ledger, plain).is_some_and(|(_, blocks)| {
+            (blocks.iter()).any(|block| ledger.has_competing_block(sensor, origin, *block))
+        })
+    };
+    origin != context.membership.slot
+        && context.live_slots.contains(origin)
+        && !(ledger.is_injector(origin)
+            || ledger.has_refuted_block(sensor, origin)
+            || has_competitor())
 }
 
 /// Passes to `use_frame` the blocks to store of a `frame` whose link tag this slot cannot check. Returns

@@ -2,7 +2,7 @@
 //! substitute some whose link tags it cannot check.
 
 use pastnet_evidence::SlotId;
-use pastnet_protocol::{ReadingRef, SensorId};
+use pastnet_protocol::{BlockRef, ReadingRef, SensorId};
 
 use crate::backlog::BACKLOG_AGE_MS;
 use crate::ledger::quota::{MAX_PER_SENSOR, StrandedRows};
@@ -118,6 +118,25 @@ impl Ledger {
         (higher.clone().take_while(|it| !is_settled(it))).any(is_stranded)
             || (higher.any(|it| is_settled(&it))
                 && lower.take_while(|it| !is_settled(it)).any(is_stranded))
+    }
+
+    /// Returns true if `origin` has supplied another block for the index of `block`. That uses up its
+    /// limit for the index, so the slots refuse `block` from it.
+    pub fn has_competing_block(
+        &self,
+        sensor: SensorId,
+        origin: SlotId,
+        block: BlockRef<'_>,
+    ) -> bool {
+        let is_competing = |row: &Row| {
+            row.source == Source::Origin(origin)
+                && (row.reading() != block.reading
+                    || (!row.has(flag::PARTIAL)
+                        && row.witnesses().is_some_and(|it| it != block.witnesses)))
+        };
+        self.get_series(sensor).is_some_and(|series| {
+            (series.get_index_rows(block.reading.index).iter()).any(is_competing)
+        })
     }
 
     /// Admits only a `reading` that fills a gap or follows a silent sensor's last one, so that a forger
