@@ -307,7 +307,7 @@ impl Registry {
 
     /// Returns the ids of the records of `scope`, ascending.
     pub fn list_record_ids(&self, scope: Scope) -> Vec<Hash> {
-        Vec::from_iter(self.scope_ids.get(&scope).into_iter().flatten().copied())
+        self.list_scope_records(scope).map(Record::id).collect()
     }
 
     /// Returns, ascending, the ids of all records that can affect the rows of `sensors`, which
