@@ -40,6 +40,17 @@ the genuine block from it, and it never answered the relay. Each substitute answ
 A substitute now takes a live origin's frame if its own ledger has a refuted block of that sensor from the origin, or a competing one at one of the frame's indices.
 The second test also covers a forgery that nothing has refuted yet. Seeds 0 to 2 then verify every reading, also with `corrupt_messages` and with firmware 0.5.0.
 
+## An origin that withholds its testimony
+
+Such an origin counts its own vouch, so it holds certificates that no other slot has. It confirmed the spooled frames of those readings without a save, and the relays deleted them.
+A stretch had supplied the reading, but not the witness that the fifth honest slot needed. `outage-beside-withholding-origins` left 5 to 30 readings `pending` on three seeds in five.
+
+A member's relay now keeps a confirmed frame while its own notary holds the reading without witnesses. After a second confirmation it turns to a substitute, first its own station.
+Seeds 0 to 4 then verify every reading. **Wrong guess:** checking each double window whose middle row has no witnesses changed nothing.
+
+A relay still trusts the confirmation of any other frame, because it cannot tell a discarded frame from one with an invalid link tag. With `corrupt_messages` as well, 5 to 7 readings
+stay `pending` on three seeds in five, probably because a corrupted copy takes the block's row. That was not traced.
+
 ## What remains
 
 An injector still multiplies what followers read. A captured origin that confirms spooled frames without saving them loses those that no stretch has carried; the simulator has no such behaviour.

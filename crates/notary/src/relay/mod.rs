@@ -365,7 +365,10 @@ impl Relay {
             // After a duplicate the other relay waits for the cell, and spools if it must.
             _ => drop(self.waiting_since_ms.remove(&pending.destination.0)),
         }
-        if let Some(pending) = self.pending[offset].take() {
+        if let Some(mut pending) = self.pending[offset].take() {
+            if !is_deferred && origin != io.station {
+                self.requeue_incomplete_frames(io, &mut pending);
+            }
             // After a deferral the window holds one frame. A second one may be due to that frame's sensor.
             if let (PeerMessage::Deferred { .. }, FrameSource::Spool(entries)) =
                 (message, &pending.source)
@@ -379,6 +382,21 @@ impl Relay {
         }
         while self.pending.front().is_some_and(Option::is_none) {
             self.pop_pending();
+        }
+    }
+
+    /// Moves back to the spool those frames of the confirmed `pending` whose witnesses this station's notary
+    /// lacked, because the receiver may not have saved them. A second confirmation counts as its failure.
+    fn requeue_incomplete_frames(&mut self, io: &RelayIo<'_>, pending: &mut PendingFrame) {
+        let FrameSource::Spool(entries) = &mut pending.source else {
+            return;
+        };
+        let retry_s = (io.now.monotonic_ms / 1000) as u32 + RETRY_DELAY_S;
+        for mut entry in entries.extract_if(.., |entry| entry.is_incomplete) {
+            if std::mem::replace(&mut entry.is_confirmed, true) {
+                (self.substitutes).record_failure(io, pending.destination, pending.origin);
+            }
+            (self.spool).requeue_frame(pending.destination.1, entry, retry_s);
         }
     }
 

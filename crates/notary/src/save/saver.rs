@@ -308,6 +308,9 @@ impl Saver {
         let get_state = |block: &Row| match view.find_unsealed_row(block.reading()) {
             _ if view.is_block_redundant(block.reading(), quorum) => BlockState::Certified,
             Some(row) if is_recent(row) => BlockState::Stored,
+            Some(row) if row.witnesses().is_none() && block.witnesses().is_some() => {
+                BlockState::Incomplete
+            }
             Some(_) => BlockState::Uncertified,
             None => BlockState::Missing,
         };

@@ -22,21 +22,25 @@ pub fn remove_request(ledger: &Ledger, frame: &Frame<'_>, use_frame: impl FnMut(
 }
 
 /// Returns true if `frame` must go to its origin, which is another live slot. A substitute takes it only
-/// with evidence in its own `ledger` that the slots may refuse it from that origin.
+/// with evidence in its own `ledger` that the slots may refuse it from that origin, or lack only its
+/// witnesses.
 pub fn is_misdirected(context: &Context<'_>, ledger: &Ledger, frame: &Frame<'_>) -> bool {
     let (sensor, origin) = (frame.sensor(), SlotId(frame.origin()));
-    let has_competitor = || {
+    let needs_block = || {
         let plain_bytes = ledger.decrypt_frame(frame);
         let plain = &Frame::parse(&plain_bytes).unwrap_or(*frame);
         decode_blocks(ledger, plain).is_some_and(|(_, blocks)| {
-            (blocks.iter()).any(|block| ledger.has_competing_block(sensor, origin, *block))
+            blocks.iter().any(|block| {
+                ledger.has_competing_block(sensor, origin, *block)
+                    || ledger.lacks_witnesses(sensor, block.reading)
+            })
         })
     };
     origin != context.membership.slot
         && context.live_slots.contains(origin)
         && !(ledger.is_injector(origin)
             || ledger.has_refuted_block(sensor, origin)
-            || has_competitor())
+            || needs_block())
 }
 
 /// Passes to `use_frame` the blocks to store of a `frame` whose link tag this slot cannot check. Returns

@@ -139,6 +139,14 @@ impl Ledger {
         })
     }
 
+    /// Returns true if this slot holds `reading` without the witnesses of its block.
+    pub fn lacks_witnesses(&self, sensor: SensorId, reading: ReadingRef<'_>) -> bool {
+        self.get_series(sensor).is_some_and(|series| {
+            let view = series.view_indices(reading.index, reading.index);
+            (view.find_unsealed_row(reading)).is_some_and(|row| row.witnesses().is_none())
+        })
+    }
+
     /// Admits only a `reading` that fills a gap or follows a silent sensor's last one, so that a forger
     /// adds nothing to a series that arrives whole. `wall_ms` must be confirmed.
     pub fn classify_orphan(

@@ -230,7 +230,7 @@ impl Spool {
                     Some((queue.find_due_frame(*slot, now_s)?, *slot, quota))
                 })
                 .min_by_key(|(entry, ..)| *entry);
-            let Some((entry, origin, quota)) = next.filter(|next| next.2.byte_count > 0) else {
+            let Some((mut entry, origin, quota)) = next.filter(|next| next.2.byte_count > 0) else {
                 return (lists, false);
             };
             let postponement_s = self.postponements_s.get(&(entry.sensor, origin));
@@ -247,13 +247,15 @@ impl Spool {
             };
             queue.take_frame(origin, entry);
             // On its first attempt an `Uncertified` frame waits, since it may be certified without a copy.
-            let may_wait = entry.retry_s == 0 && state == BlockState::Uncertified;
+            let may_wait = entry.retry_s == 0
+                && matches!(state, BlockState::Incomplete | BlockState::Uncertified);
             if state == BlockState::Certified {
                 self.remove_frame(entry);
             } else if matches!(state, BlockState::Stored | BlockState::Halted) || may_wait {
                 self.requeue_frame(origin, entry, now_s + CERTIFICATE_WAIT_S);
             } else {
                 let (entries, frames) = lists.entry(origin).or_default();
+                entry.is_incomplete = state == BlockState::Incomplete;
                 entries.push(entry);
                 push_item(frames, &bytes);
                 quota.byte_count = quota.byte_count.saturating_sub(bytes.len());

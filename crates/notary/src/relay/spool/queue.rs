@@ -50,6 +50,10 @@ pub struct SpooledFrame {
     sensor_rank: u32,
     pub location: Location,
     pub sensor: SensorId,
+    /// Whether this station's notary lacked the frame's witnesses when the frame was last taken.
+    pub is_incomplete: bool,
+    /// Whether another station has reported the frame as saved.
+    pub is_confirmed: bool,
 }
 
 impl SpooledFrame {
@@ -179,6 +183,8 @@ impl Index {
             sensor_rank: compute_hash((self.station, sensor)) as u32,
             location,
             sensor,
+            is_incomplete: false,
+            is_confirmed: false,
         };
         let queue = &mut self.queues[usize::from(frame.origin())];
         match retry_s {
