@@ -42,3 +42,37 @@ So a cell past its limit collapses, where it should queue.
 
 The drain in stretches, the split blocks, the bound on an injector and the shedding under overload were each measured in one simulated cell. Do they hold together at full size, on real processes?
 The fourfold load now gets 4-core hosts, so that their processors are not the limit.
+
+## The main job at `c2791433`
+
+The same machines and scenario, one run, after stretches, split blocks, encryption and shedding. The planner now forms other cells, so the faults and links meet in other combinations.
+
+| | One reading, in normal service | The backlog of the 300 s outage |
+|---|---|---|
+| Time | Median 16.0 s, p99 28.8 s; 99.999% within 60 s | **156 s**, from 657 |
+| Limit | 10.4 s; 22.4 s | 8.8 s for the slowest cell |
+| Time over limit | 1.5; 1.3 | 18; 27 for the median cell |
+| Phases, median and p99 | Witnesses 10.0, 20.0 s. After them 6.3, 17.5 s, of which the radio and the save take 1.2, 11.4 s | |
+| Half; 90%; the last of the cells | Their p99: 28.5; 29.3; 31.4 s | All saved: 90; 127; 149 s. All seen: 93; 134; 156 s |
+| The same of the stations | | Spool 99% empty: 108 s; 148 s; never |
+| The mean station, up to the 90% | Computing 1.4%, fsync 1.4%, sending to peers 16.6% and to readers 2.7%, waiting 77.9% | Computing 3.1%, fsync 6.0%, sending to peers 48.1% and to readers 8.2%, waiting 34.9% |
+| Why the last were last | Each of the last four has a dead, slow or hostile member | **Slower links:** the last three have four or five narrow ones, and their busiest is 93 to 101% full |
+
+No reading was lost, against 295 and 433, and 27 samples were skipped. The tail fell from 483 s to 22 s. The run took 1.4% fewer readings than the first two, all outside the two scored ranges; the cause is unknown.
+
+**The median cell gained only 12%,** and the bytes of normal service fell by as little, where one cell of equal 10 s sensors without radio loss gains 39%. This traffic has 1 s and 60 s sensors, which gain 16% and 5% in the simulator,
+and 10% radio loss. The benchmark that guided that work was too even.
+
+### Four times the load
+
+On twelve 4-core hosts, the busiest at 66% CPU; the machine of the sensors and readers was at 78%. Of all readings, 81.1% were seen within 60 s, against 68.9%, and 2 cells were at 0%, against 13.
+The first run's hosts were saturated, so part of that gain may be theirs. Reads got worse: the checker counted 7,532 violations of liveness, against 3,835, and 183,103 readings stayed unread. Two readings were lost.
+The mean station sent 53% of the time and computed 3.6%. The last four cells have three to five narrow links and a dead or injecting member, and their busiest uplink is 90 to 99% full.
+
+## What stands in the way
+
+- **The drain is 18 to 27 times its limit, and bound by bytes.** In the last cells the busiest uplink is full, while the mean station sends 56% of the time. The limit assumes that a cell's links share the bytes by their
+  rates, but every member sends about as much, so the narrowest decide. Both must change: fewer bytes for a short backlog, which still goes mostly as whole frames, and fewer of them from a narrow link.
+  The share of whole frames is inferred from the design, and not measured here.
+- **A cell past its links' limit still fails reads,** although it now keeps certifying.
+- **Normal service is within twice its limit.** The rest is three timers, which buy bytes.
