@@ -1,4 +1,4 @@
-//! The command line that `pastnet verify` and `pastnet-verify` share.
+//! The command line that `pastnet verify`, `pastnet-verify` and the verifier page share.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -9,12 +9,13 @@ use anyhow::{Context, Result};
 use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::RootFingerprint;
 
-use crate::files::read_outside_file;
+use crate::file_system::{FileSystem, LocalFileSystem};
+use crate::files::{ExhibitFiles, read_outside_file};
+use crate::format::REPORT_FILE;
 use crate::other_rating::RatingArguments;
 use crate::report::shorten_list;
-use crate::{
-    Findings, RecordsFile, Requirements, Unreadable, VerifyOptions, render_details, verify_exhibit,
-};
+use crate::verifier::verify_exhibit_in;
+use crate::{Findings, RecordsFile, Requirements, Unreadable, VerifyOptions, render_details};
 
 const REJECTED: u8 = 1;
 const INCONCLUSIVE: u8 = 3;
@@ -96,16 +97,26 @@ fn parse_time_ms(text: &str) -> Result<u64, String> {
 }
 
 /// Reads a file from outside the exhibit. Its faults say nothing about the exhibit.
-fn parse_file<T>(path: &Path, parse: impl Fn(&[u8]) -> Result<T>) -> Result<T> {
-    let parsed = read_outside_file(path).and_then(|bytes| parse(&bytes));
+fn parse_file<T>(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    parse: impl Fn(&[u8]) -> Result<T>,
+) -> Result<T> {
+    let parsed = read_outside_file(file_system, path).and_then(|bytes| parse(&bytes));
     Ok(parsed.map_err(|error| Unreadable::new(path, format!("{error:#}")))?)
 }
 
-fn verify(arguments: Arguments) -> Result<Findings> {
+fn verify(
+    file_system: &'static dyn FileSystem,
+    arguments: Arguments,
+) -> Result<(Findings, ExhibitFiles)> {
     let records_files =
-        (arguments.records.iter()).map(|path| parse_file(path, RecordsFile::decode));
-    let timestamp_roots = (arguments.timestamp_roots)
-        .map(|path| parse_file(&path, |bytes| Ok(TrustedRoots::from_pem(bytes)?)));
+        (arguments.records.iter()).map(|path| parse_file(file_system, path, RecordsFile::decode));
+    let timestamp_roots = (arguments.timestamp_roots).map(|path| {
+        parse_file(file_system, &path, |bytes| {
+            Ok(TrustedRoots::from_pem(bytes)?)
+        })
+    });
     let options = VerifyOptions {
         records_files: records_files.collect::<Result<_>>()?,
         timestamp_roots: timestamp_roots.transpose()?,
@@ -118,17 +129,17 @@ fn verify(arguments: Arguments) -> Result<Findings> {
             as_of_ms: arguments.as_of_ms,
         },
     };
-    let findings = verify_exhibit(&arguments.path, arguments.root, options)?;
+    let verified = verify_exhibit_in(file_system, &arguments.path, arguments.root, options)?;
     if let Some(path) = arguments.details {
         let details = render_details(&arguments.path, arguments.root)?;
         // An existing file could be one of the exhibit.
         (File::create_new(&path).and_then(|mut file| file.write_all(details.as_bytes())))
             .map_err(|error| Unreadable(format!("cannot create --details {path:?}: {error}")))?;
     }
-    Ok(findings)
+    Ok(verified)
 }
 
-/// Returns the exit code for the result of [`verify_exhibit`].
+/// Returns the exit code for the result of [`crate::verify_exhibit`].
 pub fn get_exit_code(result: &Result<Findings>) -> u8 {
     let is_unreadable = |cause: &(dyn std::error::Error + 'static)| {
         let inner = cause.downcast_ref().and_then(io::Error::get_ref);
@@ -142,12 +153,11 @@ pub fn get_exit_code(result: &Result<Findings>) -> u8 {
     }
 }
 
-fn print_findings(findings: &Findings, is_json: bool) -> Result<()> {
+/// Returns the last line of the output.
+fn format_conclusion(findings: &Findings) -> String {
     let row_count = findings.count_rows();
     let objections = findings.list_objections();
-    let text = if is_json {
-        serde_json::to_string_pretty(findings)?
-    } else if objections.is_empty() {
+    if objections.is_empty() {
         let notice = match findings.unattested_activations.is_empty() {
             true => "",
             false => {
@@ -161,15 +171,56 @@ fn print_findings(findings: &Findings, is_json: bool) -> Result<()> {
             ),
         };
         format!(
-            "{findings}\nAccepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above that the stations had saved by {}. The exhibit proves nothing about later deliveries, or about other sensors or times.{notice}{voided}",
+            "Accepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above that the stations had saved by {}. The exhibit proves nothing about later deliveries, or about other sensors or times.{notice}{voided}",
             pastnet_rows::format_timestamp(findings.get_proven_as_of_ms())
         )
     } else {
         let causes = shorten_list(objections.iter().cloned(), objections.len() as u64);
         format!(
-            "{findings}\nNot accepted: the {row_count} rows match the exhibit's evidence, but {}.",
+            "Not accepted: the {row_count} rows match the exhibit's evidence, but {}.",
             Vec::from_iter(causes).join("; ")
         )
+    }
+}
+
+/// The result of a verification.
+pub struct Outcome {
+    pub exit_code: u8,
+    /// Absent if the exhibit is rejected or cannot be read.
+    pub findings: Option<Findings>,
+    /// The end of the output, which states the result and its cause.
+    pub conclusion: String,
+    /// The exhibit's report, if the exhibit is accepted.
+    pub report: Option<String>,
+}
+
+/// Verifies the exhibit that `arguments` name in `file_system`. Only `--rating` and `--details` use local files.
+pub fn compute_outcome(file_system: &'static dyn FileSystem, arguments: Arguments) -> Outcome {
+    let mut report = None;
+    let result = verify(file_system, arguments).and_then(|(findings, files)| {
+        if findings.is_conclusive() {
+            report = Some(String::from_utf8(files.reread_file(REPORT_FILE)?)?);
+        }
+        Ok(findings)
+    });
+    let exit_code = get_exit_code(&result);
+    let conclusion = match &result {
+        Ok(findings) => format_conclusion(findings),
+        Err(error) if exit_code == REJECTED => format!("Rejected: {error:#}"),
+        Err(error) => format!("Cannot be read, so neither accepted nor rejected: {error:#}"),
+    };
+    Outcome {
+        exit_code,
+        findings: result.ok(),
+        conclusion,
+        report,
+    }
+}
+
+fn print_findings(findings: &Findings, conclusion: &str, is_json: bool) -> Result<()> {
+    let text = match is_json {
+        true => serde_json::to_string_pretty(findings)?,
+        false => format!("{findings}\n{conclusion}"),
     };
     writeln!(io::stdout(), "{text}").context("cannot print the findings")
 }
@@ -178,17 +229,16 @@ fn print_findings(findings: &Findings, is_json: bool) -> Result<()> {
 pub fn run(arguments: Arguments) -> ExitCode {
     crate::progress::enable_progress();
     let is_json = arguments.json;
-    let result = verify(arguments);
-    let exit_code = get_exit_code(&result);
-    match result.and_then(|findings| print_findings(&findings, is_json)) {
-        Ok(()) => return exit_code.into(),
-        Err(error) if exit_code == REJECTED => {
-            eprintln!("Rejected: {error:#}")
+    let outcome = compute_outcome(&LocalFileSystem, arguments);
+    let Some(findings) = &outcome.findings else {
+        eprintln!("{}", outcome.conclusion);
+        return outcome.exit_code.into();
+    };
+    match print_findings(findings, &outcome.conclusion, is_json) {
+        Ok(()) => outcome.exit_code.into(),
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            outcome.exit_code.max(REJECTED).into()
         }
-        Err(error) if exit_code == UNREADABLE => {
-            eprintln!("Cannot be read, so neither accepted nor rejected: {error:#}")
-        }
-        Err(error) => eprintln!("error: {error:#}"),
     }
-    exit_code.max(REJECTED).into()
 }

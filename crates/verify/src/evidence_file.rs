@@ -1,6 +1,7 @@
 //! Streams the pages of the evidence through their checks, in parallel and in bounded memory.
 
 use std::io::{BufRead, Read, Write};
+use std::ops::ControlFlow;
 use std::sync::mpsc;
 use std::thread;
 
@@ -10,11 +11,11 @@ use pastnet_evidence::{SignatureVerifier, Verdict};
 use pastnet_protocol::SensorId;
 use pastnet_rows::SensorSeries;
 
-use crate::Header;
 use crate::files::{ExhibitFiles, Unreadable};
 use crate::format::{EVIDENCE_FILE, EvidenceDecoder, EvidencePage, VERSION, get_evidence_file};
 use crate::page_check::{CheckedPage, PageChecker};
 use crate::row_stream::{RowStream, encode_rows};
+use crate::{HAS_THREADS, Header};
 
 const MAX_LINE_BYTES: u64 = 256 << 20;
 /// One task checks consecutive pages that need about this much memory.
@@ -24,6 +25,8 @@ const MAX_PENDING_BYTES: usize = 112 << 20;
 /// The memory that one byte of a leaf takes as readings, and while they are evaluated.
 const LEAF_EXPANSION_FACTOR: usize = 14;
 
+/// Consecutive pages with their numbers.
+type UncheckedBatch = Vec<(usize, UncheckedPage)>;
 type CheckedBatch = Result<Vec<CheckedPage>>;
 
 /// A page as it was read. Parsing JSON is slow, so the task that checks a line also parses it.
@@ -69,7 +72,7 @@ pub(crate) fn check_pages(
         get_evidence_file(header.version),
         &SignatureVerifier::with_shared_cache(),
     );
-    let check_batch = |pages: Vec<(usize, UncheckedPage)>| -> CheckedBatch {
+    let check_batch = |pages: UncheckedBatch| -> CheckedBatch {
         let mut verifier = verifier.clone();
         let check_numbered = |(number, page)| {
             check_page(checker, &mut verifier, page)
@@ -77,63 +80,47 @@ pub(crate) fn check_pages(
         };
         pages.into_iter().map(check_numbered).collect()
     };
-    thread::scope(|scope| {
-        let ((sender, batches), (release_sender, releases)) = (mpsc::channel(), mpsc::channel());
-        let reader = scope.spawn(move || {
-            files.stream_file(name, |input| {
-                let start_batches = |pages: &mut dyn Iterator<Item = _>| {
-                    start_batches(pages, &check_batch, &sender, &releases)
-                };
-                match name {
-                    EVIDENCE_FILE => EvidenceDecoder::new(input).and_then(|pages| {
-                        start_batches(&mut pages.map(|it| it.map(UncheckedPage::Decoded)))
-                    }),
-                    _ => start_batches(&mut std::iter::from_fn(|| read_line(input).transpose())),
-                }
-                .context(name)
-            })
-        });
-        for (memory_bytes, result) in batches {
-            // A task that panics drops its sender, and the reader passes the panic on.
-            let Ok(batch) = result.recv() else { break };
-            let batch = batch?;
-            let mut consumer_result = Ok(());
-            let output_result = rayon::in_place_scope(|scope| {
-                scope.spawn(|_| {
-                    consumer_result = batch.iter().try_for_each(|page| {
-                        tiling.advance(page.range)?;
-                        check_index_order(page, &mut last_verified)?;
-                        consume_page(page)
-                    });
+    let mut consume_batch = |batch: Vec<CheckedPage>| {
+        let mut consumer_result = Ok(());
+        let output_result = rayon::in_place_scope(|scope| {
+            scope.spawn(|_| {
+                consumer_result = batch.iter().try_for_each(|page| {
+                    tiling.advance(page.range)?;
+                    check_index_order(page, &mut last_verified)?;
+                    consume_page(page)
                 });
-                rows.write_pages(&batch)
             });
-            // A missing page also causes a row mismatch, so its error takes precedence.
-            consumer_result?;
-            output_result?;
-            drop(batch);
-            // This fails only after the reader has ended.
-            let _ = release_sender.send(memory_bytes);
-        }
-        drop(release_sender);
-        reader
-            .join()
-            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-    })?;
+            rows.write_pages(&batch)
+        });
+        // A missing page also causes a row mismatch, so its error takes precedence.
+        consumer_result?;
+        Ok(output_result?)
+    };
+    if HAS_THREADS {
+        check_batches_in_parallel(files, name, &check_batch, consume_batch)?;
+    } else {
+        let mut result = Ok(());
+        read_batches(files, name, |batch, _| {
+            result = check_batch(batch).and_then(&mut consume_batch);
+            match result {
+                Ok(()) => ControlFlow::Continue(()),
+                Err(_) => ControlFlow::Break(()),
+            }
+        })?;
+        result?;
+    }
     tiling.finish()?;
     Ok(rows.finish()?)
 }
 
-/// Runs `check_batch` in parallel on batches of the numbered `pages`, and sends the memory and the future
-/// result of each to `batches`. `releases` gives that memory back. Ends early once either is closed.
-fn start_batches(
-    pages: &mut dyn Iterator<Item = Result<UncheckedPage>>,
-    check_batch: &(impl Fn(Vec<(usize, UncheckedPage)>) -> CheckedBatch + Sync),
-    batches: &mpsc::Sender<(usize, mpsc::Receiver<CheckedBatch>)>,
-    releases: &mpsc::Receiver<usize>,
+/// Passes each batch of the evidence file `name` and its memory to `start_batch`, until that breaks.
+fn read_batches(
+    files: &ExhibitFiles,
+    name: &'static str,
+    mut start_batch: impl FnMut(UncheckedBatch, usize) -> ControlFlow<()>,
 ) -> Result<()> {
-    let (mut pages, mut pending_bytes) = ((1..).zip(pages), 0);
-    rayon::in_place_scope(|scope| {
+    let mut split_pages = |pages: &mut dyn Iterator<Item = Result<UncheckedPage>>| {
+        let mut pages = (1..).zip(pages);
         loop {
             let (mut batch, mut memory_bytes) = (Vec::new(), 0);
             while memory_bytes < BATCH_BYTES
@@ -143,19 +130,73 @@ fn start_batches(
                 memory_bytes += page.estimate_memory_bytes();
                 batch.push((number, page));
             }
+            if batch.is_empty() || start_batch(batch, memory_bytes).is_break() {
+                return Ok(());
+            }
+        }
+    };
+    files.stream_file(name, |input| {
+        match name {
+            EVIDENCE_FILE => EvidenceDecoder::new(input)
+                .and_then(|pages| split_pages(&mut pages.map(|it| it.map(UncheckedPage::Decoded)))),
+            _ => split_pages(&mut std::iter::from_fn(|| read_line(input).transpose())),
+        }
+        .context(name)
+    })
+}
+
+/// Runs `check_batch` in parallel on the batches of the evidence file `name`, and passes the results to
+/// `consume_batch` in order.
+fn check_batches_in_parallel(
+    files: &ExhibitFiles,
+    name: &'static str,
+    check_batch: &(impl Fn(UncheckedBatch) -> CheckedBatch + Sync),
+    mut consume_batch: impl FnMut(Vec<CheckedPage>) -> Result<()>,
+) -> Result<()> {
+    thread::scope(|scope| {
+        let ((sender, batches), (release_sender, releases)) = (mpsc::channel(), mpsc::channel());
+        let reader =
+            scope.spawn(move || start_batches(files, name, check_batch, &sender, &releases));
+        for (memory_bytes, result) in batches {
+            // A task that panics drops its sender, and the reader passes the panic on.
+            let Ok(batch) = result.recv() else { break };
+            consume_batch(batch?)?;
+            // This fails only after the reader has ended.
+            let _ = release_sender.send(memory_bytes);
+        }
+        drop(release_sender);
+        reader
+            .join()
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
+/// Starts a task with `check_batch` for each batch, and sends its memory and its future result to
+/// `batches`. `releases` gives that memory back. Ends early once either is closed.
+fn start_batches(
+    files: &ExhibitFiles,
+    name: &'static str,
+    check_batch: &(impl Fn(UncheckedBatch) -> CheckedBatch + Sync),
+    batches: &mpsc::Sender<(usize, mpsc::Receiver<CheckedBatch>)>,
+    releases: &mpsc::Receiver<usize>,
+) -> Result<()> {
+    let mut pending_bytes = 0;
+    rayon::in_place_scope(|scope| {
+        read_batches(files, name, |batch, memory_bytes| {
             while pending_bytes > 0 && pending_bytes + memory_bytes > MAX_PENDING_BYTES {
                 let Ok(released_bytes) = releases.recv() else {
-                    return Ok(());
+                    return ControlFlow::Break(());
                 };
                 pending_bytes -= released_bytes;
             }
             let (sender, result) = mpsc::channel();
-            if batch.is_empty() || batches.send((memory_bytes, result)).is_err() {
-                return Ok(());
+            if batches.send((memory_bytes, result)).is_err() {
+                return ControlFlow::Break(());
             }
             pending_bytes += memory_bytes;
             scope.spawn(move |_| drop(sender.send(check_batch(batch))));
-        }
+            ControlFlow::Continue(())
+        })
     })
 }
 

@@ -1,8 +1,7 @@
 //! Access to the untrusted files of an exhibit, in a directory or a ZIP file.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, BufRead, Read};
+use std::io::{BufRead, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
@@ -10,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use pastnet_evidence::Hash;
 use zip::ZipArchive;
 
+use crate::file_system::{FileSystem, SeekableFile};
 use crate::format::{EVIDENCE_FILE, HEADER_FILE, JSON_EVIDENCE_FILE};
 use crate::hashing_reader::read_and_hash;
 use crate::progress::Progress;
@@ -38,21 +38,23 @@ enum Location {
 /// An exhibit's files. It keeps the hash of each file as it was read, so the bytes that the
 /// manifest is compared with are those that were checked.
 pub(crate) struct ExhibitFiles {
+    file_system: &'static dyn FileSystem,
     location: Location,
     hashes: Mutex<BTreeMap<&'static str, Hash>>,
 }
 
-/// Opens a regular file. Pipes and devices are refused, since reading them may never end.
-fn open_file(path: &Path) -> Result<File, Unreadable> {
-    let open = || match fs::metadata(path)?.is_file() {
-        true => File::open(path),
-        false => Err(io::Error::other("it is not a regular file")),
-    };
-    open().map_err(|error| Unreadable::new(path, error))
+fn open_file(
+    file_system: &dyn FileSystem,
+    path: &Path,
+) -> Result<Box<dyn SeekableFile>, Unreadable> {
+    (file_system.open_file(path)).map_err(|error| Unreadable::new(path, error))
 }
 
-fn open_zip(path: &Path) -> Result<ZipArchive<File>, Unreadable> {
-    ZipArchive::new(open_file(path)?).map_err(|error| {
+fn open_zip(
+    file_system: &dyn FileSystem,
+    path: &Path,
+) -> Result<ZipArchive<Box<dyn SeekableFile>>, Unreadable> {
+    ZipArchive::new(open_file(file_system, path)?).map_err(|error| {
         Unreadable::new(
             path,
             format!("expected a directory or a complete ZIP file: {error}"),
@@ -74,8 +76,8 @@ fn read_bounded(input: impl Read, name: &Path) -> Result<Vec<u8>> {
 }
 
 /// Reads a file that is not part of the exhibit.
-pub(crate) fn read_outside_file(path: &Path) -> Result<Vec<u8>> {
-    let file = File::open(path).map_err(|error| Unreadable::new(path, error))?;
+pub(crate) fn read_outside_file(file_system: &dyn FileSystem, path: &Path) -> Result<Vec<u8>> {
+    let file = (file_system.open_stream(path)).map_err(|error| Unreadable::new(path, error))?;
     read_bounded(file, path)
 }
 
@@ -107,16 +109,18 @@ fn select_only<T>(path: &Path, candidates: Vec<T>) -> Result<T, Unreadable> {
 
 impl ExhibitFiles {
     /// Opens the exhibit at `path`: a ZIP file, an exhibit's directory, or the parent of one.
-    pub fn open(path: &Path) -> Result<Self> {
-        let location = if path.join(HEADER_FILE).exists() {
+    pub fn open(file_system: &'static dyn FileSystem, path: &Path) -> Result<Self> {
+        let has_header = |directory: &Path| file_system.has_entry(&directory.join(HEADER_FILE));
+        let location = if has_header(path) {
             Location::Directory(path.to_owned())
-        } else if path.is_dir() {
-            let entries = fs::read_dir(path).map_err(|error| Unreadable::new(path, error))?;
-            let directories = (entries.flatten().map(|entry| entry.path()))
-                .filter(|directory| directory.join(HEADER_FILE).exists());
+        } else if file_system.is_directory(path) {
+            let names =
+                (file_system.list_directory(path)).map_err(|error| Unreadable::new(path, error))?;
+            let directories = (names.iter().map(|name| path.join(name)))
+                .filter(|directory| has_header(directory));
             Location::Directory(select_only(path, directories.collect())?)
         } else {
-            let zip = open_zip(path)?;
+            let zip = open_zip(file_system, path)?;
             // Programs differ in which of two entries they unpack.
             ensure!(
                 !zip.has_duplicate_names(),
@@ -126,10 +130,11 @@ impl ExhibitFiles {
                 .filter_map(|name| Some(name.strip_suffix(HEADER_FILE)?.to_owned()))
                 .filter(|prefix| prefix.is_empty() || prefix.ends_with('/'));
             let prefix: String = select_only(path, prefixes.collect())?;
-            check_zip_entries(&zip, open_file(path)?, &prefix)?;
+            check_zip_entries(&zip, open_file(file_system, path)?, &prefix)?;
             Location::Zip(path.to_owned(), prefix)
         };
         Ok(Self {
+            file_system,
             location,
             hashes: Mutex::default(),
         })
@@ -138,13 +143,14 @@ impl ExhibitFiles {
     /// Returns whether the exhibit's directory has an entry called `name`, in any ASCII case.
     pub fn has_file(&self, name: &str) -> Result<bool> {
         Ok(match &self.location {
-            Location::Directory(directory) => fs::read_dir(directory)
+            Location::Directory(directory) => (self.file_system.list_directory(directory))
                 .map_err(|error| Unreadable::new(directory, error))?
-                .flatten()
-                .any(|entry| entry.file_name().eq_ignore_ascii_case(name)),
+                .iter()
+                .any(|other| other.eq_ignore_ascii_case(name)),
             Location::Zip(path, prefix) => {
                 let entry_name = format!("{prefix}{name}");
-                (open_zip(path)?.file_names().flatten()).any(|other| *other == entry_name)
+                (open_zip(self.file_system, path)?.file_names().flatten())
+                    .any(|other| *other == entry_name)
             }
         })
     }
@@ -158,12 +164,13 @@ impl ExhibitFiles {
         let mut zip;
         let (input, size_bytes): (Box<dyn Read>, u64) = match &self.location {
             Location::Directory(directory) => {
-                let file = open_file(&directory.join(name))?;
-                let size_bytes = file.metadata()?.len();
-                (Box::new(file), size_bytes)
+                let mut file = open_file(self.file_system, &directory.join(name))?;
+                let size_bytes = file.seek(SeekFrom::End(0))?;
+                file.rewind()?;
+                (file, size_bytes)
             }
             Location::Zip(path, prefix) => {
-                zip = open_zip(path)?;
+                zip = open_zip(self.file_system, path)?;
                 let entry = zip.by_name(&format!("{prefix}{name}"));
                 let entry = entry.map_err(|error| Unreadable::new(name, error))?;
                 let size_bytes = entry.size();
@@ -198,6 +205,17 @@ impl ExhibitFiles {
     /// Reads the whole file `name`.
     pub fn read_file(&self, name: &'static str) -> Result<Vec<u8>> {
         self.stream_file(name, |input| read_bounded(input, name.as_ref()))
+    }
+
+    /// Reads the whole file `name` again, and fails unless it has the bytes that were read before.
+    pub fn reread_file(&self, name: &'static str) -> Result<Vec<u8>> {
+        let expected_hash = self.get_hash(name)?;
+        let bytes = self.read_file(name)?;
+        ensure!(
+            self.get_hash(name)? == expected_hash,
+            Unreadable::new(name, "it changed while it was verified")
+        );
+        Ok(bytes)
     }
 
     /// Returns the SHA-256 hash of the file `name`, and reads it whole if it has not been read.

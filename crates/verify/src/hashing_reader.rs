@@ -1,18 +1,37 @@
 //! Hashes the bytes of a stream on a separate thread. SHA-256 is sequential and is the slowest step
 //! for a large file, so that thread does nothing else.
 
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
 use pastnet_evidence::Hash;
 use sha2::{Digest, Sha256};
 
+use crate::HAS_THREADS;
 use crate::files::Unreadable;
 
 const BUFFER_BYTES: usize = 1 << 20;
 /// The most buffers that wait to be hashed. They keep the thread busy while the consumer is not reading.
 const MAX_QUEUED_BUFFER_COUNT: usize = 16;
+
+fn mark_unreadable(error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), Unreadable(error.to_string()))
+}
+
+/// Hashes on the calling thread.
+struct InlineHashingReader<R> {
+    input: R,
+    hasher: Sha256,
+}
+
+impl<R: Read> Read for InlineHashingReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.input.read(buffer).map_err(mark_unreadable)?;
+        self.hasher.update(&buffer[..length]);
+        Ok(length)
+    }
+}
 
 struct HashingReader<R> {
     input: R,
@@ -33,7 +52,7 @@ impl<R: Read> BufRead for HashingReader<R> {
             (self.consumed_buffers)
                 .send(std::mem::replace(&mut self.buffer, buffer))
                 .map_err(io::Error::other)?;
-            result.map_err(|error| io::Error::new(error.kind(), Unreadable(error.to_string())))?;
+            result.map_err(mark_unreadable)?;
         }
         Ok(&self.buffer[self.consumed_length..])
     }
@@ -56,6 +75,13 @@ pub(crate) fn read_and_hash<T>(
     input: impl Read,
     consume: impl FnOnce(&mut dyn BufRead) -> T,
 ) -> (T, Hash) {
+    if !HAS_THREADS {
+        let hasher = Sha256::new();
+        let mut reader =
+            BufReader::with_capacity(BUFFER_BYTES, InlineHashingReader { input, hasher });
+        let output = consume(&mut reader);
+        return (output, reader.into_inner().hasher.finalize().into());
+    }
     let (consumed_buffers, queue) = mpsc::channel::<Vec<u8>>();
     let (recycler, hashed_buffers) = mpsc::channel();
     thread::scope(|scope| {

@@ -8,6 +8,7 @@ mod anchors;
 pub mod command;
 mod comparer;
 mod evidence_file;
+pub mod file_system;
 mod files;
 mod findings;
 pub mod format;
@@ -35,6 +36,9 @@ mod total_changes;
 mod verifier;
 mod voided;
 mod zip_entries;
+
+/// A browser starts no thread for WebAssembly, and rayon then runs every task on the calling one.
+const HAS_THREADS: bool = cfg!(not(target_family = "wasm"));
 
 pub use anchors::Anchors;
 pub use files::Unreadable;

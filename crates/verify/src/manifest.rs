@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
 use crate::Header;
+use crate::file_system::LocalFileSystem;
 use crate::files::ExhibitFiles;
 use crate::format::*;
 
@@ -32,7 +33,11 @@ fn format_line(files: &ExhibitFiles, name: &'static str) -> Result<String> {
 
 /// Writes the manifest of the exhibit in `directory`, replacing any earlier one.
 pub fn write_manifest(directory: &Path, header: &Header) -> Result<()> {
-    complete_manifest(directory, &ExhibitFiles::open(directory)?, header)
+    complete_manifest(
+        directory,
+        &ExhibitFiles::open(&LocalFileSystem, directory)?,
+        header,
+    )
 }
 
 /// Like [`write_manifest`], with the hashes that `files` has already.

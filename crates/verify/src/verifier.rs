@@ -19,6 +19,7 @@ use sha2::{Digest, Sha256};
 use crate::Header;
 use crate::comparer::Comparer;
 use crate::evidence_file::check_pages;
+use crate::file_system::{FileSystem, LocalFileSystem};
 use crate::files::{ExhibitFiles, Unreadable};
 use crate::findings::{ChangeCause, Findings, FindingsBuilder, Incompleteness, SensorFindings};
 use crate::format::*;
@@ -75,12 +76,16 @@ fn parse_header(files: &ExhibitFiles) -> Result<Header> {
 
 /// Returns what the exhibit at `path` claims to cover, without verifying it.
 pub fn read_header(path: &Path) -> Result<Header> {
-    parse_header(&ExhibitFiles::open(path)?)
+    parse_header(&ExhibitFiles::open(&LocalFileSystem, path)?)
 }
 
 impl Exhibit {
-    fn open(path: &Path, fingerprint: RootFingerprint) -> Result<Self> {
-        let files = ExhibitFiles::open(path)?;
+    fn open(
+        file_system: &'static dyn FileSystem,
+        path: &Path,
+        fingerprint: RootFingerprint,
+    ) -> Result<Self> {
+        let files = ExhibitFiles::open(file_system, path)?;
         let header = parse_header(&files)?;
         let registry = decode_records(&files.read_file(REGISTRY_FILE)?)
             .and_then(|records| Registry::from_disclosed_records(fingerprint, records))
@@ -455,7 +460,7 @@ pub fn write_derived_files_with(
     fingerprint: RootFingerprint,
     template: &str,
 ) -> Result<Findings> {
-    let exhibit = Exhibit::open(directory, fingerprint)?;
+    let exhibit = Exhibit::open(&LocalFileSystem, directory, fingerprint)?;
     let file = HashingWriter::new(File::create(directory.join(READINGS_FILE))?);
     let mut rows = BufWriter::with_capacity(1 << 20, file);
     let derived = exhibit.derive_rows(None, None, &[], &mut rows)?;
@@ -478,7 +483,7 @@ pub fn write_derived_files_with(
 /// Returns the charts, tables and calculations of the exhibit at `path` as HTML, from its evidence. Before
 /// version 6 they are its own report, so the caller must have verified that.
 pub fn render_details(path: &Path, fingerprint: RootFingerprint) -> Result<String> {
-    let exhibit = Exhibit::open(path, fingerprint)?;
+    let exhibit = Exhibit::open(&LocalFileSystem, path, fingerprint)?;
     if exhibit.header.version < 6 {
         return Ok(String::from_utf8(exhibit.files.read_file(REPORT_FILE)?)?);
     }
@@ -494,7 +499,17 @@ pub fn verify_exhibit(
     fingerprint: RootFingerprint,
     options: VerifyOptions,
 ) -> Result<Findings> {
-    let exhibit = Exhibit::open(path, fingerprint)?;
+    Ok(verify_exhibit_in(&LocalFileSystem, path, fingerprint, options)?.0)
+}
+
+/// Like [`verify_exhibit`], with `path` in `file_system`. Also returns the files that were read.
+pub(crate) fn verify_exhibit_in(
+    file_system: &'static dyn FileSystem,
+    path: &Path,
+    fingerprint: RootFingerprint,
+    options: VerifyOptions,
+) -> Result<(Findings, ExhibitFiles)> {
+    let exhibit = Exhibit::open(file_system, path, fingerprint)?;
     let ranges = &exhibit.header.ranges;
     let has_records = !options.records_files.is_empty();
     let (mut records, mut pages, mut evidence) = (Vec::new(), Vec::new(), Vec::new());
@@ -566,7 +581,7 @@ pub fn verify_exhibit(
     let relabelled = (findings.sensors.iter())
         .filter(|sensor| is_relabelled(sensor, &exhibit.registry, &newer_registry));
     findings.relabelled_sensors = relabelled.map(|sensor| sensor.sensor.clone()).collect();
-    Ok(findings)
+    Ok((findings, exhibit.files))
 }
 
 /// Returns whether `newer` gives a covered time of `sensor` another site, name, variable or unit.

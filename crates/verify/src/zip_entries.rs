@@ -1,6 +1,5 @@
 //! Rejects a ZIP file that could unpack to other files than those that are verified.
 
-use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 
 use anyhow::{Result, ensure};
@@ -51,7 +50,7 @@ fn is_exhibit_file_alias(path: &str) -> bool {
 
 /// Reads the name in the central directory header at `offset`. [`ZipArchive`] reports that of a
 /// Unicode Path field instead, which other programs ignore.
-fn read_header_name(file: &mut File, offset: u64) -> io::Result<Vec<u8>> {
+fn read_header_name(file: &mut (impl Read + Seek), offset: u64) -> io::Result<Vec<u8>> {
     let mut header = [0; NAME_OFFSET];
     file.seek(SeekFrom::Start(offset))?;
     file.read_exact(&mut header)?;
@@ -73,8 +72,8 @@ fn is_code_page_spelling(header_name: &[u8], name: &str) -> bool {
 /// Fails if an entry of `zip`, which was read from `file`, could be unpacked over, or instead of,
 /// a file of the exhibit in the directory `prefix`.
 pub(crate) fn check_zip_entries(
-    zip: &ZipArchive<File>,
-    mut file: File,
+    zip: &ZipArchive<impl Read + Seek>,
+    mut file: impl Read + Seek,
     prefix: &str,
 ) -> Result<()> {
     for index in 0..zip.len() {

@@ -1,0 +1,55 @@
+//! The verifier's only access to its inputs: local files, or those that a browser's user has chosen.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek};
+use std::path::Path;
+
+pub trait SeekableFile: Read + Seek {}
+
+impl<T: Read + Seek> SeekableFile for T {}
+
+pub trait FileSystem: Sync {
+    /// Opens a regular file. Pipes and devices are refused, since reading them may never end.
+    fn open_file(&self, path: &Path) -> io::Result<Box<dyn SeekableFile>>;
+
+    /// Opens a file that the user has named, which can also be a pipe.
+    fn open_stream(&self, path: &Path) -> io::Result<Box<dyn Read>> {
+        Ok(self.open_file(path)?)
+    }
+
+    /// Returns the names of the entries of the directory `path`.
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<OsString>>;
+
+    fn has_entry(&self, path: &Path) -> bool;
+
+    fn is_directory(&self, path: &Path) -> bool;
+}
+
+/// The files of the operating system.
+pub struct LocalFileSystem;
+
+impl FileSystem for LocalFileSystem {
+    fn open_file(&self, path: &Path) -> io::Result<Box<dyn SeekableFile>> {
+        match fs::metadata(path)?.is_file() {
+            true => Ok(Box::new(File::open(path)?)),
+            false => Err(io::Error::other("it is not a regular file")),
+        }
+    }
+
+    fn open_stream(&self, path: &Path) -> io::Result<Box<dyn Read>> {
+        Ok(Box::new(File::open(path)?))
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<OsString>> {
+        Ok((fs::read_dir(path)?.flatten().map(|entry| entry.file_name())).collect())
+    }
+
+    fn has_entry(&self, path: &Path) -> bool {
+        path.exists()
+    }
+
+    fn is_directory(&self, path: &Path) -> bool {
+        path.is_dir()
+    }
+}
