@@ -53,6 +53,11 @@ class Deployment:
         require(result.returncode == 0, f"{arguments} succeeds: {result.stderr}")
         return result
 
+    def run_audit(self) -> subprocess.CompletedProcess[str]:
+        options = ["--archive", str(self.archive), "--root", self.answers.root_fingerprint]
+        command = [self.pastnet, "audit", *options]
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
     def list_objects(self, pattern: str) -> list[Path]:
         return sorted(self.archive.rglob(pattern), key=get_first_ms)
 
@@ -112,6 +117,27 @@ def move_files(moves: dict[Path, Path]) -> None:
         source.rename(target)
 
 
+def erase_second_half(path: Path) -> bytes:
+    """Returns the previous content."""
+    content = path.read_bytes()
+    path.write_bytes(content[: len(content) // 2].ljust(len(content), b"\0"))
+    return content
+
+
+def check_audit(deployment: Deployment) -> None:
+    result = deployment.run_audit()
+    require(result.returncode == 0, f"the audit accepts the archive: {result}")
+    months = [it for it in deployment.list_objects("*.month") if not it.name.endswith(".0.month")]
+    for kind, paths in ("month checkpoint", months), ("pack", deployment.list_objects("*.pack")):
+        contents = {path: erase_second_half(path) for path in paths}
+        result = deployment.run_audit()
+        is_reported = result.returncode == 1 and f"Archive: the {kind} of cell 0" in result.stdout
+        require(is_reported, f"the audit reports a damaged {kind}: {result}")
+        for path, content in contents.items():
+            path.write_bytes(content)
+    print("the audit reads month checkpoints and packs", flush=True)
+
+
 def check_deployment(deployment: Deployment) -> None:
     # The cell gets one old seal only after the archive has finished its month.
     seals = sorted(deployment.directory.rglob("*.seal"), key=get_first_ms)
@@ -136,12 +162,11 @@ def check_deployment(deployment: Deployment) -> None:
     deployment.run_gateway_until_months_are_finished()
     deployment.check_archive_alone()
     print("the archive alone proves every reading", flush=True)
+    check_audit(deployment)
 
     deployment.run_command("up", "--no-gateway", "--timeout", "300s")
     for pack in deployment.list_objects("*.pack"):
-        content = bytearray(pack.read_bytes())
-        content[len(content) // 2 :] = bytes(len(content) - len(content) // 2)
-        pack.write_bytes(content)
+        erase_second_half(pack)
     require(PACK_WARNING in deployment.check_query(), "a query reads the packs")
     deployment.check_archive_alone()
     for path in deployment.list_objects("*.pack"):

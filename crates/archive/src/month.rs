@@ -100,6 +100,12 @@ impl Archive {
         .collect())
     }
 
+    /// Fails unless every page of the month checkpoint `id` is intact. It checks no signature.
+    pub async fn check_month_checkpoint(&self, cell: CellId, id: CheckpointId) -> Result<()> {
+        let sensors = self.read_checkpoint_sensors(cell, id).await?;
+        self.read_month_pages(cell, id, &sensors).await.map(drop)
+    }
+
     async fn open_month(
         &self,
         cell: CellId,

@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use futures::future::try_join_all;
 use pastnet_archive::{PackBuilder, PackId};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::read::SegmentId;
@@ -49,12 +48,7 @@ impl Archiver {
         month_ms: Range<u64>,
         is_audit: bool,
     ) -> Result<()> {
-        let mut seals = self
-            .archive
-            .list_segment_sizes(cell, month_ms.clone())
-            .await?;
-        seals.retain(|(id, _)| id.is_signed && month_ms.contains(&id.last_ms));
-        seals.sort_by_key(|(id, _)| (id.last_ms, *id));
+        let seals = self.archive.list_packable_seals(cell, &month_ms).await?;
         let packs = self.archive.list_packs(cell, month_ms.clone()).await?;
         let find_pack = |id: &SegmentId| PackId::select_newest(&packs, id);
         let mut unpacked_count = 0;
@@ -97,16 +91,7 @@ impl Archiver {
     }
 
     async fn build_pack(&self, cell: CellId, seals: Seals<'_>) -> Result<PackBuilder> {
-        let mut builder = PackBuilder::default();
-        for batch in seals.chunks(PackBuilder::BATCH_SEAL_COUNT) {
-            let read_file =
-                async |id: SegmentId| anyhow::Ok((id, self.read_intact_segment(cell, id).await?));
-            let files =
-                try_join_all(Vec::from_iter(batch.iter().map(|(id, _)| read_file(*id)))).await?;
-            let add_files = move || builder.add_seals(&files).map(|()| builder);
-            builder = tokio::task::spawn_blocking(add_files).await??;
-        }
-        Ok(builder)
+        PackBuilder::load(seals, |id| self.read_intact_segment(cell, id)).await
     }
 }
 

@@ -472,8 +472,31 @@ fn check_open_time(store: &Store, registry: &Registry, cell: CellId, from_ms: u6
     Ok(gaps)
 }
 
+/// Returns the gaps of `cell` from `from_ms` on. `rebuilt` has just been computed from the seals, so it gives those of
+/// its closed time.
+fn list_later_gaps(
+    store: &Store,
+    (registry, rebuilt): (&Registry, Option<&Manifest>),
+    cell: CellId,
+    from_ms: u64,
+) -> Result<Gaps> {
+    let Some(rebuilt) = rebuilt.and_then(|it| it.cells.get(&cell)) else {
+        return check_open_time(store, registry, cell, from_ms);
+    };
+    let mut gaps = check_open_time(store, registry, cell, rebuilt.closed_until_ms.max(from_ms))?;
+    let (cache, later_ms) = (IndexCache::default(), from_ms..u64::MAX);
+    for partition in rebuilt.partitions.iter().filter(|it| it.defect_count > 0) {
+        let index = cache.load_index(store, partition)?;
+        for gap in (index.gaps.iter()).filter(|it| overlaps(&it.range_ms, &later_ms)) {
+            (gaps.entry(gap.sensor).or_default())
+                .insert(intersect_ranges(&gap.range_ms, &later_ms));
+        }
+    }
+    Ok(gaps)
+}
+
 /// Completes `manifest`, and commits it.
-fn rebuild_table(store: &Store, mut manifest: Manifest, rebuilt: Periods) -> Result<u64> {
+fn rebuild_table(store: &Store, manifest: &mut Manifest, rebuilt: Periods) -> Result<u64> {
     let (cache, mut publisher) = (&IndexCache::default(), Publisher::default());
     manifest.forget_stored_objects();
     for _ in 0..MAX_COMMIT_ATTEMPTS {
@@ -501,10 +524,10 @@ fn rebuild_table(store: &Store, mut manifest: Manifest, rebuilt: Periods) -> Res
             checkpoints_from_ms: Some(0),
             deadline: None,
         }
-        .run(&mut manifest)?;
-        let mut header = describe_manifest(registry, &manifest);
+        .run(manifest)?;
+        let mut header = describe_manifest(registry, manifest);
         (header.manifest_hash, header.rebuilt) = (manifest.save(store)?, rebuilt.clone());
-        if publisher.publish(store, (registry, &manifest), header, true)? {
+        if publisher.publish(store, (registry, manifest), header, true)? {
             return Ok(publisher.latest.map_or(0, |it| it.header.version));
         }
     }
@@ -633,23 +656,22 @@ pub fn audit_archive(
             .notes
             .push("the archive has no history table yet".to_owned()),
     }
-    for cell in archived.list_cells() {
-        report
-            .archive_problems
-            .extend(list_damaged_objects(archive, cell)?);
-        let from_ms = manifest.cells.get(&cell).map_or(0, |it| it.closed_until_ms);
-        report.archive_problems.extend(describe_gaps(
-            cell,
-            &check_open_time(store, &archived, cell, from_ms)?,
-        ));
-    }
+    let checked_until_ms =
+        BTreeMap::from_iter((manifest.cells.iter()).map(|(id, it)| (*id, it.closed_until_ms)));
     if publisher.latest.is_none() || !report.table_problems.is_empty() {
         let result = (wrong_objects.into_iter())
             .try_for_each(|(path, bytes)| store.write_object(&path, bytes));
         report.rebuilt = Some(
-            (result.and_then(|()| rebuild_table(store, manifest, rebuilt)))
+            (result.and_then(|()| rebuild_table(store, &mut manifest, rebuilt)))
                 .map_err(|error| format!("{error:#}")),
         );
+    }
+    let rebuilt = Some(&manifest).filter(|_| matches!(report.rebuilt, Some(Ok(_))));
+    for cell in archived.list_cells() {
+        let from_ms = checked_until_ms.get(&cell).copied().unwrap_or(0);
+        let gaps = list_later_gaps(store, (&archived, rebuilt), cell, from_ms)?;
+        (report.archive_problems).extend(list_damaged_objects(archive, cell)?);
+        report.archive_problems.extend(describe_gaps(cell, &gaps));
     }
     Ok(report)
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{
     Hash, MerkleTree, Signature, SignatureTable, get_leaf_sensor, hash_leaf, merge_paths,
@@ -54,10 +55,26 @@ fn decode_seal(id: SegmentId, file: &[u8]) -> Result<Option<DecodedSeal>> {
 
 impl PackBuilder {
     /// The number of seals to add at a time. Each sensor's leaves of one call are compressed together.
-    pub const BATCH_SEAL_COUNT: usize = 24;
+    const BATCH_SEAL_COUNT: usize = 24;
+
+    /// Returns the pack of `seals`, which ascend by `last_ms`. `read_file` gives the object of each.
+    pub async fn load<F: Future<Output = Result<Vec<u8>>>>(
+        seals: &[(SegmentId, u64)],
+        read_file: impl Fn(SegmentId) -> F,
+    ) -> Result<Self> {
+        let mut builder = Self::default();
+        for batch in seals.chunks(Self::BATCH_SEAL_COUNT) {
+            let ids = Vec::from_iter(batch.iter().map(|(id, _)| *id));
+            let files = try_join_all(Vec::from_iter(ids.iter().copied().map(&read_file))).await?;
+            let files = Vec::from_iter(ids.into_iter().zip(files));
+            let add_files = move || builder.add_seals(&files).map(|()| builder);
+            builder = tokio::task::spawn_blocking(add_files).await??;
+        }
+        Ok(builder)
+    }
 
     /// Adds the signed seals `files`, on all cores.
-    pub fn add_seals(&mut self, files: &[(SegmentId, Vec<u8>)]) -> Result<()> {
+    pub(super) fn add_seals(&mut self, files: &[(SegmentId, Vec<u8>)]) -> Result<()> {
         let decode_file = |(id, file): &(SegmentId, Vec<u8>)| {
             decode_seal(*id, file).with_context(|| {
                 format!("the archived segment {} is corrupt", hex::encode(id.root))

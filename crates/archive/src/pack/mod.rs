@@ -94,6 +94,18 @@ impl Archive {
         self.list_names(cell, range_ms).await
     }
 
+    /// Returns the signed seals that end in `range_ms`, with the sizes of their objects, in the order of a pack.
+    pub async fn list_packable_seals(
+        &self,
+        cell: CellId,
+        range_ms: &Range<u64>,
+    ) -> Result<Vec<(SegmentId, u64)>> {
+        let mut seals = self.list_segment_sizes(cell, range_ms.clone()).await?;
+        seals.retain(|(id, _)| id.is_signed && range_ms.contains(&id.last_ms));
+        seals.sort_by_key(|(id, _)| (id.last_ms, *id));
+        Ok(seals)
+    }
+
     /// Reads the whole pack `id`, and returns the number of the seals in `builder` that it lacks, or has another
     /// copy of. The inner error means that it is damaged, or has the same seals with other content.
     pub async fn compare_pack(

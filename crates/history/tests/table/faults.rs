@@ -331,6 +331,18 @@ fn a_damaged_seal_is_a_stated_gap_until_it_is_repaired() {
 }
 
 #[test]
+fn an_audit_that_builds_the_table_reports_the_time_without_evidence() {
+    let directory = tempfile::tempdir().unwrap();
+    let basin = create_basin(directory.path(), 8);
+    let mut seals = read_files(directory.path(), ".seal").into_keys();
+    std::fs::remove_file(seals.nth(1).unwrap()).unwrap();
+    let (first, second) = (run_audit(&basin), run_audit(&basin));
+    assert_eq!((first.rebuilt, second.rebuilt), (Some(Ok(0)), None));
+    assert_eq!(first.archive_problems, second.archive_problems);
+    assert!(first.archive_problems[0].contains("lacks valid evidence"));
+}
+
+#[test]
 fn an_audit_rebuilds_nothing_without_a_declaration_or_a_checkpoint_that_the_snapshot_has() {
     let directory = tempfile::tempdir().unwrap();
     let mut basin = create_basin(directory.path(), 8);
