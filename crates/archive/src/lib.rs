@@ -6,6 +6,7 @@
 
 mod checkpoint;
 mod layout;
+mod log;
 mod month;
 mod pack;
 mod records;
@@ -27,6 +28,7 @@ use pastnet_storage::Segment;
 pub use checkpoint::{Checkpoint, CheckpointPage};
 use layout::ObjectName;
 pub use layout::{CheckpointId, PackId, TokenId};
+pub use log::{LogReader, LogStore, read_response_body};
 pub use month::MonthPage;
 pub use pack::PackBuilder;
 pub use records::DamagedRecord;
@@ -122,6 +124,11 @@ impl Archive {
     /// Returns a segment file, unchecked.
     pub async fn read_segment(&self, cell: CellId, id: &SegmentId) -> Result<Vec<u8>> {
         self.store.read_object(&id.format_path(cell)).await
+    }
+
+    /// Like [`Self::read_segment`], but returns `None` if there is no such file.
+    pub async fn find_segment(&self, cell: CellId, id: &SegmentId) -> Result<Option<Vec<u8>>> {
+        self.store.find_object(&id.format_path(cell)).await
     }
 
     /// Returns each version 1 `.unsigned` file, unchecked, with its path in the segment directory.

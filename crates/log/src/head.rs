@@ -114,6 +114,14 @@ impl SignedHead {
         lines.filter(|line| line.name != self.head.origin).count()
     }
 
+    /// Iterates over the names and times that the cosignatures state, without checking them.
+    pub fn list_cosignatures(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.lines.iter().filter_map(|line| {
+            let (time, signature) = line.signature.split_first_chunk()?;
+            (signature.len() == 64).then_some((line.name.as_str(), u64::from_be_bytes(*time)))
+        })
+    }
+
     /// Checks that this is a tree head of the log `key`, with its signature.
     pub fn verify_log_signature(&self, key: &VerifierKey) -> Result<()> {
         if self.head.origin != key.get_name() {

@@ -18,7 +18,8 @@ pub struct BundleSummary {
     record_prefixes: Vec<[u8; 4]>,
 }
 
-fn get_day(time_ms: u64) -> u32 {
+/// Returns the number of whole days from 1970 to `time_ms`.
+pub fn get_day(time_ms: u64) -> u32 {
     (time_ms / 86_400_000).try_into().unwrap_or(u32::MAX)
 }
 
@@ -51,6 +52,11 @@ impl BundleSummary {
     pub fn may_hold_seal(&self, range_ms: &Range<u64>) -> bool {
         !range_ms.is_empty()
             && (self.seal_days).overlaps(get_day(range_ms.start)..=get_day(range_ms.end - 1))
+    }
+
+    /// Returns false if no seal ends in one of `days`.
+    pub fn has_seal_in_days(&self, days: &NumberSet) -> bool {
+        self.seal_days.list_runs().any(|run| days.overlaps(run))
     }
 
     pub fn list_record_prefixes(&self) -> &[[u8; 4]] {

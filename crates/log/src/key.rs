@@ -56,6 +56,16 @@ impl VerifierKey {
         }
     }
 
+    /// Returns the key of the cosigner `name` from `text`, an Ed25519 public key file of OpenSSH.
+    pub fn from_openssh(name: &str, text: &str) -> Result<Self> {
+        let blob = (text.split_whitespace().nth(1)).and_then(|it| BASE64_STANDARD.decode(it).ok());
+        let key = (blob.as_deref())
+            .and_then(|blob| blob.strip_prefix(b"\0\0\0\x0bssh-ed25519\0\0\0\x20"))
+            .and_then(|key| VerifyingKey::try_from(key).ok())
+            .ok_or_else(|| Error::malformed("public key", "expected `ssh-ed25519 BASE64`"))?;
+        Self::new(name, KeyKind::Cosigner, key)
+    }
+
     fn new(name: &str, kind: KeyKind, key: VerifyingKey) -> Result<Self> {
         if !is_valid_name(name) {
             let cause = format!("the name is {name:?}; expected a text without spaces or '+'");

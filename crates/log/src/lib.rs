@@ -19,7 +19,7 @@ mod tree;
 
 pub use entry::{Entry, RecordEntry, Salt, SealEntry, SealSalter, SensorGroup};
 pub use head::{SignedHead, TreeHead, decode_heads, encode_heads};
-pub use index::{BundleSummary, decode_summaries};
+pub use index::{BundleSummary, decode_summaries, get_day};
 pub use key::{CosignerKey, KeyKind, LogKey, VerifierKey};
 pub use number_set::NumberSet;
 pub use policy::{CosignedTimes, Cosigner, Policy};
@@ -27,8 +27,8 @@ pub use proof::{TileCache, verify_consistency, verify_inclusion};
 pub use scanner::LogScanner;
 pub use selection::select_records;
 pub use tile::{
-    HEAD_PATH, MAX_FILE_BYTES, TILE_WIDTH, Tile, TileKind, decode_bundle, encode_bundle,
-    format_heads_path,
+    HEAD_PATH, KEY_PATH, MAX_FILE_BYTES, TILE_WIDTH, Tile, TileKind, decode_bundle, encode_bundle,
+    format_batch_path, format_heads_path,
 };
 pub use tree::{TreeBuilder, TreeEdge};
 
@@ -52,6 +52,8 @@ pub enum Error {
     MissingQuorum { size: u64, cosigners: Vec<String> },
     #[error("the log is stale: its tree head is {age_s} s old; the policy allows {max_age_s} s")]
     Stale { age_s: u64, max_age_s: u64 },
+    #[error("the log lacks the file {path}")]
+    MissingFile { path: String },
     #[error("the proof does not lead to the root of the tree head of size {size}")]
     InvalidProof { size: u64 },
     #[error("the log's first {size} entries do not have the root of the tree head of that size")]

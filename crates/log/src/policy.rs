@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use jiff::{Span, SpanRelativeTo, Timestamp};
+use jiff::Timestamp;
 
 use crate::{Error, KeyKind, Result, SignedHead, VerifierKey, parse_decimal};
 
@@ -258,7 +258,15 @@ fn set_once<T>(keyword: &str, field: &mut Option<T>, value: T) -> Result<(), Str
 }
 
 fn parse_time_ms(text: &str) -> Result<u64, String> {
-    (text.parse::<Timestamp>().ok())
+    // jiff also accepts other forms of ISO 8601 than that of RFC 3339.
+    let shape = text.replace(|it: char| it.is_ascii_digit(), "0");
+    let is_rfc_3339 = (shape.strip_prefix("0000-00-00T00:00:00")).is_some_and(|rest| {
+        let offset = rest
+            .strip_prefix(".0")
+            .map_or(rest, |it| it.trim_start_matches('0'));
+        matches!(offset, "Z" | "+00:00" | "-00:00")
+    });
+    (text.parse::<Timestamp>().ok().filter(|_| is_rfc_3339))
         .and_then(|time| time.as_millisecond().try_into().ok())
         .ok_or(format!(
             "the time is {text:?}; expected one like 2027-01-10T00:00:00Z"
@@ -266,9 +274,14 @@ fn parse_time_ms(text: &str) -> Result<u64, String> {
 }
 
 fn parse_duration_ms(text: &str) -> Result<u64, String> {
-    (text.parse::<Span>().ok())
-        .and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()).ok())
-        .and_then(|duration| duration.as_millis().try_into().ok())
+    let units = [
+        ('s', 1000),
+        ('m', 60_000),
+        ('h', 3_600_000),
+        ('d', 86_400_000),
+    ];
+    (units.into_iter())
+        .find_map(|(unit, unit_ms)| parse_decimal(text.strip_suffix(unit)?)?.checked_mul(unit_ms))
         .filter(|duration_ms| *duration_ms > 0)
         .ok_or(format!(
             "the duration is {text:?}; expected one above 0, like 90s, 6h or 8d"

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use pastnet_evidence::{Hash, RootFingerprint};
 
 use crate::{
-    CosignerKey, Entry, HEAD_PATH, LogKey, SignedHead, TILE_WIDTH, Tile, TileCache, TreeBuilder,
-    encode_heads, format_heads_path,
+    CosignerKey, Entry, HEAD_PATH, KEY_PATH, LogKey, SignedHead, TILE_WIDTH, Tile, TileCache,
+    TreeBuilder, encode_heads, format_heads_path,
 };
 
 /// Clone it to make a fork.
@@ -67,6 +67,8 @@ impl MemoryLog {
             file.or_default().extend(encode_heads([&head]));
         }
         (self.files).insert(HEAD_PATH.to_owned(), head.to_string().into_bytes());
+        let key = format!("{}\n", self.key.get_verifier_key());
+        self.files.insert(KEY_PATH.to_owned(), key.into_bytes());
         self.heads.push(head.clone());
         head
     }

@@ -6,6 +6,8 @@ use crate::{Error, Result};
 
 /// The path of the latest tree head.
 pub const HEAD_PATH: &str = "checkpoint";
+/// The path of the log's verifier key, which a reader without a policy trusts on first use.
+pub const KEY_PATH: &str = "key";
 /// The number of items in a full tile.
 pub const TILE_WIDTH: u64 = 256;
 /// The size of the largest bundle, and the limit for every file of a log.
@@ -108,6 +110,11 @@ impl Tile {
 /// Returns the path of the file with the past tree heads whose last entry is in the bundle `index`.
 pub fn format_heads_path(index: u64) -> String {
     format!("heads/{}", format_index(index))
+}
+
+/// Returns the path of the writer's file with the entries that were appended at `first_index`.
+pub fn format_batch_path(first_index: u64) -> String {
+    format!("batches/{}", format_index(first_index))
 }
 
 fn format_index(mut index: u64) -> String {

@@ -5,15 +5,37 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use object_store::{Error, ObjectStoreExt, PutMode};
 
+use super::Store;
 use crate::Archive;
+
+impl Store {
+    /// See [`Archive::read_object`].
+    pub async fn find_object(&self, path: &str) -> Result<Option<Vec<u8>>> {
+        match self.read_object(path).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound { .. })) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// See [`Archive::create_object`].
+    pub async fn create_object(&self, path: &str, bytes: Vec<u8>) -> Result<bool> {
+        let location = self.resolve_path(path).await?;
+        match (self
+            .writer
+            .put_opts(&location, bytes.into(), PutMode::Create.into()))
+        .await
+        {
+            Ok(_) => Ok(true),
+            Err(Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(error).with_context(|| format!("cannot write {path} to the archive")),
+        }
+    }
+}
 
 impl Archive {
     /// Returns the object at `path`, or `None` if there is none.
     pub async fn read_object(&self, path: &str) -> Result<Option<Vec<u8>>> {
-        match self.store.read_object(path).await {
-            Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound { .. })) => Ok(None),
-            result => result.map(Some),
-        }
+        self.store.find_object(path).await
     }
 
     /// Returns the bytes in the non-empty `range`, or `None` if the object is absent or ends before `range.end`.
@@ -42,17 +64,7 @@ impl Archive {
 
     /// Stores `bytes` at `path` atomically. Returns false, and stores nothing, if there is an object.
     pub async fn create_object(&self, path: &str, bytes: Vec<u8>) -> Result<bool> {
-        let location = self.store.resolve_path(path).await?;
-        match (self
-            .store
-            .writer
-            .put_opts(&location, bytes.into(), PutMode::Create.into()))
-        .await
-        {
-            Ok(_) => Ok(true),
-            Err(Error::AlreadyExists { .. }) => Ok(false),
-            Err(error) => Err(error).with_context(|| format!("cannot write {path} to the archive")),
-        }
+        self.store.create_object(path, bytes).await
     }
 
     /// Returns the names of the objects directly inside `directory`.
