@@ -3,4 +3,4 @@
 source "$(dirname "$0")/../gateway/environment.sh"
 require_debian_packages chromium chromium
 require_dashboard_packages
-pytest test_dashboard.py
+pytest test_dashboard.py test_dashboard_token.py

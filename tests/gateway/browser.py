@@ -22,7 +22,9 @@ CHROMIUM_ARGUMENTS = [
 
 
 @contextmanager
-def open_dashboard(url: str, fragment: str = "", is_phone: bool = False) -> Iterator[Page]:
+def open_dashboard(
+    url: str, fragment: str = "", is_phone: bool = False, token: str = ""
+) -> Iterator[Page]:
     """Fails on exit if the page raised an error or requested anything outside `url`."""
     problems: list[str] = []
     with sync_playwright() as playwright:
@@ -31,7 +33,10 @@ def open_dashboard(url: str, fragment: str = "", is_phone: bool = False) -> Iter
         )
         width, height = (390, 844) if is_phone else (1440, 1000)
         page = browser.new_page(
-            viewport={"width": width, "height": height}, has_touch=is_phone, is_mobile=is_phone
+            viewport={"width": width, "height": height},
+            has_touch=is_phone,
+            is_mobile=is_phone,
+            http_credentials={"username": "", "password": token} if token else None,
         )
         expect.set_options(timeout=TIMEOUT_S * 1000)
         page.set_default_timeout(TIMEOUT_S * 1000)

@@ -1,20 +1,34 @@
-//! The registry's sensors, sites and variables, sorted by name.
+//! The sensors, sites and variables of a scope, sorted by name. Nothing outside the scope is in a list or
+//! can be found.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
+use pastnet_client::get_station_name;
 use pastnet_client::rows::{
     ChannelSpan, SensorSeries, SeriesFilter, intersect_ranges, list_channel_spans,
     list_descriptions,
 };
+use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{
     Attributes, Coordinates, Hash, RecordBody, Registry, Sensor, SeriesEffect, Variable,
 };
-use pastnet_protocol::SensorId;
+use pastnet_protocol::{CellId, SensorId, StationId};
+use rangemap::RangeSet;
+
+use crate::scope::Scope;
 
 pub struct Catalog {
+    /// Of all sites. Look up only what the catalog has listed.
     pub registry: Arc<Registry>,
+    scope: Arc<Scope>,
+    /// The cells that have sensors of the scope, or have had them.
+    pub cells: BTreeSet<CellId>,
+    /// For a limited scope, the sensors that a record has ever put in it.
+    assigned_sensors: BTreeSet<SensorId>,
+    /// The catalogs of limited scopes for the same registry.
+    limited_catalogs: Mutex<HashMap<Arc<Scope>, Arc<Catalog>>>,
     /// Ascending by name.
     pub sensors: Vec<SensorId>,
     /// The same sensors, ascending by id.
@@ -43,7 +57,7 @@ pub struct DerivedSpan {
 }
 
 impl DerivedSpan {
-    fn list_all(registry: &Registry, sensor: SensorId) -> Vec<Self> {
+    fn list_all(registry: &Registry, scope: &Scope, sensor: SensorId) -> Vec<Self> {
         // The evaluator then changes its adjustments only where a rating starts or ends.
         let mut entries = SensorSeries::new(registry, sensor).entries().to_vec();
         entries.retain(|item| matches!(item.entry.effect, SeriesEffect::Rating(_)));
@@ -66,7 +80,11 @@ impl DerivedSpan {
                 ratings,
             }
         };
-        Vec::from_iter(series.list_derived_spans().into_iter().map(convert_span))
+        let spans = clip_spans(
+            series.list_derived_spans(),
+            &scope.list_hidden_ranges(registry, sensor),
+        );
+        Vec::from_iter(spans.into_iter().map(convert_span))
     }
 
     /// Returns the distinct ids of the ratings that apply in `range_ms`, in the order of their first use.
@@ -87,7 +105,21 @@ pub struct Site {
     pub coordinates: Option<Coordinates>,
 }
 
-fn list_former_names(registry: &Registry) -> BTreeMap<SensorId, BTreeSet<String>> {
+/// Returns the parts of `spans` outside `hidden_ms`.
+fn clip_spans<'a>(spans: Vec<ChannelSpan<'a>>, hidden_ms: &RangeSet<u64>) -> Vec<ChannelSpan<'a>> {
+    if hidden_ms.is_empty() {
+        return spans;
+    }
+    let parts = spans.iter().flat_map(|span| {
+        (hidden_ms.gaps(&span.range_ms)).map(|range_ms| ChannelSpan {
+            range_ms,
+            ..span.clone()
+        })
+    });
+    parts.collect()
+}
+
+fn list_former_names(registry: &Registry, scope: &Scope) -> BTreeMap<SensorId, BTreeSet<String>> {
     let mut names = BTreeMap::<_, BTreeSet<_>>::new();
     for record in registry.list_records() {
         let RecordBody::Sensors(batch) = record.get_body() else {
@@ -96,6 +128,7 @@ fn list_former_names(registry: &Registry) -> BTreeMap<SensorId, BTreeSet<String>
         for (id, definition) in batch.list_ids().zip(&batch.sensors) {
             if let Some(definition) = definition
                 && registry.get_original_sensor(id) != Some(definition)
+                && scope.contains(definition)
             {
                 names.entry(id).or_default().insert(definition.name.clone());
             }
@@ -105,12 +138,26 @@ fn list_former_names(registry: &Registry) -> BTreeMap<SensorId, BTreeSet<String>
 }
 
 impl Catalog {
-    pub fn build(registry: Arc<Registry>) -> Self {
+    pub fn build(registry: Arc<Registry>, scope: Arc<Scope>) -> Self {
         let mut sensors: Vec<(SensorId, &Sensor)> = registry.list_sensors().collect();
+        let (mut cells, mut assigned_sensors) =
+            (BTreeSet::from_iter(registry.list_cells()), BTreeSet::new());
+        if !scope.is_unlimited() {
+            let void_sensors =
+                (cells.iter()).flat_map(|cell| registry.list_void_cell_sensors(*cell));
+            let ids = (sensors.iter().map(|(id, _)| *id)).chain(void_sensors.map(|(id, _)| id));
+            assigned_sensors.extend(ids.filter(|id| scope.has_ever_contained(&registry, *id)));
+            cells = assigned_sensors.iter().map(|id| id.cell()).collect();
+            sensors.retain(|(id, _)| {
+                list_descriptions(&registry, *id).any(|(_, it)| scope.contains(it))
+            });
+        }
         let mut descriptions = Vec::from_iter(sensors.iter().flat_map(|&(id, _)| {
-            list_descriptions(&registry, id).map(move |(range_ms, sensor)| {
-                (range_ms.start.max(sensor.installed_at_ms), id, sensor)
-            })
+            list_descriptions(&registry, id)
+                .filter(|(_, it)| scope.contains(it))
+                .map(move |(range_ms, sensor)| {
+                    (range_ms.start.max(sensor.installed_at_ms), id, sensor)
+                })
         }));
         descriptions.sort_by_key(|(from_ms, ..)| *from_ms);
         let mut sites = BTreeMap::new();
@@ -132,7 +179,7 @@ impl Catalog {
         let derived_spans = BTreeMap::from_iter(
             (sensors_by_id.iter())
                 .filter(|id| !registry.list_series_history(**id).is_empty())
-                .map(|id| (*id, DerivedSpan::list_all(&registry, *id)))
+                .map(|id| (*id, DerivedSpan::list_all(&registry, &scope, *id)))
                 .filter(|(_, spans)| !spans.is_empty()),
         );
         variables.extend((derived_spans.values().flatten()).map(|span| &span.variable.name));
@@ -141,13 +188,139 @@ impl Catalog {
         Self {
             declared_sensors: sensors_by_id.iter().copied().filter(is_declared).collect(),
             sensors_by_id,
-            former_names: list_former_names(&registry),
+            former_names: list_former_names(&registry, &scope),
             sensors: sensors.into_iter().map(|(id, _)| id).collect(),
             sites: sites.into_values().collect(),
             variables: variables.into_iter().cloned().collect(),
             derived_spans,
             registry,
+            scope,
+            cells,
+            assigned_sensors,
+            limited_catalogs: Mutex::default(),
         }
+    }
+
+    /// Returns the catalog of `scope`. `self` must be unlimited.
+    pub fn limit_to_scope(self: Arc<Self>, scope: &Arc<Scope>) -> Arc<Self> {
+        if scope.is_unlimited() {
+            return self;
+        }
+        let lock_catalogs = || {
+            self.limited_catalogs
+                .lock()
+                .expect("no panic occurs under this lock")
+        };
+        let cached = lock_catalogs().get(scope).cloned();
+        cached.unwrap_or_else(|| {
+            let catalog = Arc::new(Self::build(self.registry.clone(), scope.clone()));
+            lock_catalogs().insert(scope.clone(), catalog.clone());
+            catalog
+        })
+    }
+
+    pub fn is_limited(&self) -> bool {
+        !self.scope.is_unlimited()
+    }
+
+    pub fn has_sensor(&self, sensor: SensorId) -> bool {
+        self.sensors_by_id.binary_search(&sensor).is_ok()
+    }
+
+    /// Returns whether the present description of `sensor` is in the scope.
+    pub fn is_present(&self, sensor: SensorId) -> bool {
+        self.scope.contains_row(&self.registry, sensor, u64::MAX)
+    }
+
+    /// Returns whether a record has ever put `sensor` in the scope.
+    pub fn was_assigned(&self, sensor: SensorId) -> bool {
+        !self.is_limited() || self.assigned_sensors.contains(&sensor)
+    }
+
+    /// Returns a number above those of the sensors of `cell` that have ever been in the scope.
+    pub fn get_next_sensor_number(&self, cell: CellId) -> u32 {
+        if !self.is_limited() {
+            return self.registry.get_next_sensor_number(cell);
+        }
+        let last = self.assigned_sensors.iter().rfind(|id| id.cell() == cell);
+        last.map_or(0, |id| id.number() + 1)
+    }
+
+    /// Returns those of [`Registry::list_named_sensors`] that are in the scope.
+    pub fn list_named_sensors(&self, name: &str) -> Vec<SensorId> {
+        let mut sensors = self.registry.list_named_sensors(name);
+        sensors.retain(|id| self.has_sensor(*id));
+        sensors
+    }
+
+    pub fn find_sensor(&self, name: &str) -> Option<SensorId> {
+        self.list_named_sensors(name).first().copied()
+    }
+
+    /// Returns those of [`Registry::list_site_devices`] that are in the scope, if `site` is.
+    pub fn list_site_devices(&self, site: &str) -> Vec<SensorId> {
+        let mut devices = self.registry.list_site_devices(site);
+        devices.retain(|id| {
+            !self.is_limited() || self.find_site(site).is_some() && self.was_assigned(*id)
+        });
+        devices
+    }
+
+    /// Returns the error message for a `site` that is not in the catalog.
+    pub fn describe_unknown_site(&self, site: &str) -> String {
+        match self.is_limited() {
+            true => format!("site {site:?} is not among the token's sites"),
+            false => self.registry.describe_unknown_site(site),
+        }
+    }
+
+    /// Returns the station's name, or for a limited scope a label with the number that exhibits have.
+    pub fn get_station_label(&self, registry: &Registry, station: StationId) -> String {
+        match self.is_limited() {
+            true => format!("notary {}", station.0),
+            false => get_station_name(registry, station),
+        }
+    }
+
+    /// Returns the timestamps at which the rows of `sensor` are outside the scope.
+    pub fn list_hidden_ranges(&self, sensor: SensorId) -> RangeSet<u64> {
+        self.scope.list_hidden_ranges(&self.registry, sensor)
+    }
+
+    /// Returns whether `sensor` has a timestamp from `from_ms` on that is in the scope.
+    pub fn has_rows_from(&self, sensor: SensorId, from_ms: u64) -> bool {
+        let hidden_ms = self.list_hidden_ranges(sensor);
+        hidden_ms
+            .get(&from_ms)
+            .is_none_or(|range_ms| range_ms.end < u64::MAX)
+    }
+
+    /// Iterates over the descriptions of `sensor` that are in the scope.
+    pub fn list_descriptions(
+        &self,
+        sensor: SensorId,
+    ) -> impl Iterator<Item = (Range<u64>, &Sensor)> {
+        list_descriptions(&self.registry, sensor).filter(|(_, it)| self.scope.contains(it))
+    }
+
+    /// Returns the parts of `range_ms` in which `filter` selects rows of `sensor`, ascending.
+    pub fn list_ranges(
+        &self,
+        filter: &SeriesFilter,
+        sensor: SensorId,
+        range_ms: &Range<u64>,
+    ) -> Vec<SensorRange> {
+        self.scope.clip_ranges(
+            &self.registry,
+            filter.list_ranges(&self.registry, sensor, range_ms),
+        )
+    }
+
+    pub fn list_measured_spans(&self, sensor: SensorId) -> Vec<ChannelSpan<'_>> {
+        clip_spans(
+            list_channel_spans(&self.registry, sensor),
+            &self.list_hidden_ranges(sensor),
+        )
     }
 
     pub fn list_derived_spans(&self, sensor: SensorId) -> &[DerivedSpan] {
@@ -157,8 +330,11 @@ impl Catalog {
     /// Returns the measured spans of `sensor`, followed by the derived ones.
     pub fn list_spans(&self, sensor: SensorId) -> Vec<ChannelSpan<'_>> {
         match self.list_derived_spans(sensor) {
-            [] => list_channel_spans(&self.registry, sensor),
-            _ => SensorSeries::new(&self.registry, sensor).list_spans(),
+            [] => self.list_measured_spans(sensor),
+            _ => clip_spans(
+                SensorSeries::new(&self.registry, sensor).list_spans(),
+                &self.list_hidden_ranges(sensor),
+            ),
         }
     }
 
@@ -176,18 +352,19 @@ impl Catalog {
             .map_or(Vec::new(), |derived| derived.list_rating_ids(range_ms))
     }
 
-    /// Returns the definition of `sensor`, which must come from this catalog.
+    /// Returns the last description in the scope of `sensor`, which must come from this catalog.
     pub fn get_sensor(&self, sensor: SensorId) -> &Sensor {
-        self.registry
-            .get_sensor(sensor)
-            .expect("the catalog lists only defined sensors")
+        let description = match self.is_limited() {
+            true => self.list_descriptions(sensor).last().map(|(_, it)| it),
+            false => self.registry.get_sensor(sensor),
+        };
+        description.expect("the catalog lists only defined sensors")
     }
 
     /// Returns, for each attribute name, the value that the latest device had when it was last at `site`.
     pub fn collect_attributes(&self, site: &Site) -> Attributes {
         let descriptions = site.sensors.iter().filter_map(|id| {
-            let descriptions = list_descriptions(&self.registry, *id);
-            descriptions
+            self.list_descriptions(*id)
                 .filter(|(_, sensor)| sensor.site == site.name)
                 .last()
         });

@@ -95,14 +95,15 @@ impl Config {
     }
 
     /// Refuses settings that contradict each other or would expose the data on `address`.
-    pub(crate) fn validate(&self, address: SocketAddr) -> Result<()> {
+    pub(crate) fn validate(&self, address: SocketAddr, has_issued_tokens: bool) -> Result<()> {
         ensure!(
             self.tls_certificate.is_some() == self.tls_key.is_some(),
             "tls_certificate and tls_key must be set together"
         );
         ensure!(
-            address.ip().is_loopback() || (self.tls_key.is_some() && self.tokens_file.is_some()),
-            "the listen address {address} is not loopback, so tls_certificate, tls_key and tokens_file are required"
+            address.ip().is_loopback()
+                || (self.tls_key.is_some() && (has_issued_tokens || self.tokens_file.is_some())),
+            "the listen address {address} is not loopback, so tls_certificate, tls_key and a token are required; run `pastnet token issue` or set tokens_file"
         );
         ensure!(
             self.timestamp_authorities.is_empty() || self.get_archive_location().is_some(),
@@ -142,7 +143,7 @@ mod tests {
     use super::*;
 
     fn validate_text(text: &str, address: &str) -> Result<()> {
-        toml::from_str::<Config>(text)?.validate(address.parse()?)
+        toml::from_str::<Config>(text)?.validate(address.parse()?, false)
     }
 
     #[test]

@@ -2,9 +2,9 @@
 
 use std::io;
 
-use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use pastnet_client::ClientError;
 use pastnet_replica::ReplicaError;
 use serde::Serialize;
@@ -51,6 +51,20 @@ impl ApiError {
 
     pub fn not_found(message: impl Into<String>) -> Self {
         Self::new(StatusCode::NOT_FOUND, "not_found", message)
+    }
+
+    pub fn outside_scope(message: impl Into<String>) -> Self {
+        Self::new(StatusCode::FORBIDDEN, "outside_scope", message)
+    }
+
+    /// Replaces the message of a server error, which can name stations, addresses and files.
+    pub fn remove_details(mut self) -> Self {
+        self.message = match self.code {
+            "no_quorum" => "the result is pending: a cell has no quorum".to_owned(),
+            "internal" => "the gateway has failed; its log has the cause".to_owned(),
+            _ => self.message,
+        };
+        self
     }
 
     pub fn no_quorum(cause: impl std::fmt::Display) -> Self {
@@ -101,11 +115,13 @@ impl From<io::Error> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        if self.status == StatusCode::INTERNAL_SERVER_ERROR {
-            tracing::warn!("request failed: {}", self.message);
-        }
         let status = self.status;
-        let mut response = (status, Json(ErrorBody { error: self })).into_response();
+        let mut response = (
+            status,
+            Extension(self.clone()),
+            Json(ErrorBody { error: self }),
+        )
+            .into_response();
         if status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(
                 header::WWW_AUTHENTICATE,

@@ -3,7 +3,6 @@
 use std::fmt::Display;
 use std::ops::Range;
 use std::str::FromStr;
-use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -22,7 +21,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
-use crate::state::Gateway;
+use crate::view::View;
 
 const CURSOR_VERSION: u8 = 1;
 
@@ -30,13 +29,14 @@ const CURSOR_VERSION: u8 = 1;
 #[derive(Clone, Debug, Default)]
 pub struct Parameters(pub Vec<(String, String)>);
 
-impl FromRequestParts<Arc<Gateway>> for Parameters {
+impl<S: Sync> FromRequestParts<S> for Parameters {
     type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> ApiResult<Self> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        let view = View::from_request_parts(parts, state).await?;
         let query = parts.uri.query().unwrap_or_default().as_bytes();
         Self(form_urlencoded::parse(query).into_owned().collect())
-            .resolve_local_times(gateway.client.get_registry().get_time_zone())
+            .resolve_local_times(view.get_registry().get_time_zone())
     }
 }
 

@@ -43,10 +43,13 @@ use crate::api::documentation::{Document, complete_document};
 use crate::attestation::{AS_OF_HEADER, CELLS_HEADER};
 use crate::error::ApiError;
 use crate::local_registry::follow_local_registry;
+use crate::open_response::OpenResponse;
 use crate::peer::Peer;
-use crate::state::Gateway;
+use crate::state::{ExhibitStores, Gateway};
 use crate::streaming::OMITTED_ROWS_HEADER;
 use crate::timestamp_client::load_authority;
+use crate::tokens::TokenFile;
+use crate::view::View;
 use crate::write_timeout::WriteTimeout;
 use crate::{Config, api, assets, limits, metrics, sensor_things};
 
@@ -65,17 +68,19 @@ const RESPONSE_HEADERS: [(HeaderName, &str); 3] = [
 /// Serves `deployment` until SIGINT or SIGTERM. Needs a multi-threaded tokio runtime.
 pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()> {
     let address = config.listen.unwrap_or(deployment.get_gateway_address());
-    config.validate(address)?;
+    let token_file = TokenFile::new(&deployment.get_gateway_directory());
+    config.validate(address, token_file.get_path().exists())?;
     let tls = config
         .tls_certificate
         .as_deref()
         .zip(config.tls_key.as_deref())
         .map(load_tls_acceptor)
         .transpose()?;
-    let policy = config.tokens_file.as_deref().map_or(
-        Ok(AccessPolicy::Owner(geteuid().as_raw())),
-        AccessPolicy::load_tokens,
-    )?;
+    let policy = Arc::new(AccessPolicy::load(
+        geteuid().as_raw(),
+        config.tokens_file.as_deref(),
+        token_file,
+    )?);
     let archive = config
         .get_archive_location()
         .map(|location| open_archive(location, deployment))
@@ -101,9 +106,11 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
         deployment.clone(),
         client,
         replica.clone(),
-        archive,
-        !config.timestamp_authorities.is_empty(),
-        exhibits,
+        ExhibitStores {
+            archive: archive.clone(),
+            has_timestamp_authority: !config.timestamp_authorities.is_empty(),
+            exhibits,
+        },
         scheme,
     ));
 
@@ -112,7 +119,7 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
         .iter()
         .map(load_authority)
         .collect::<Result<_>>()?;
-    let archiver = gateway.archive.clone().map(|archive| {
+    let archiver = archive.map(|archive| {
         Archiver::new(
             gateway.client.clone(),
             replica.clone(),
@@ -236,20 +243,33 @@ pub fn format_openapi_document() -> Result<String> {
     Ok(build_documented_routes().1.to_json()?)
 }
 
+/// Returns the routes that have the [`Gateway`] as their state, which refuse a limited token, together
+/// with those that have only a [`View`].
 fn build_documented_routes() -> (Router<Arc<Gateway>>, utoipa::openapi::OpenApi) {
-    let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
-        .merge(api::build_router())
+    let scoped: OpenApiRouter<()> = (api::build_scoped_router())
         .merge(sensor_things::build_router())
-        .routes(routes!(get_liveness))
+        .routes(routes!(get_liveness));
+    let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
+        .merge(api::build_unlimited_router())
         .routes(routes!(metrics::get_metrics))
+        .route_layer(middleware::from_fn(refuse_limited_token))
+        .merge(scoped.with_state(()))
         .split_for_parts();
     complete_document(&mut document);
     (router, document)
 }
 
-fn build_router(gateway: Arc<Gateway>, policy: AccessPolicy, config: &Config) -> Router {
+async fn refuse_limited_token(view: View, request: Request, next: Next) -> Response {
+    match view.is_limited() {
+        true => ApiError::outside_scope("this path needs a token for all sites").into_response(),
+        false => next.run(request).await,
+    }
+}
+
+fn build_router(gateway: Arc<Gateway>, policy: Arc<AccessPolicy>, config: &Config) -> Router {
     let (router, document) = build_documented_routes();
     let router = router
+        .with_state(gateway.clone())
         .merge(assets::build_router())
         .route("/openapi.json", get(async move || axum::Json(document)))
         .fallback(|| async {
@@ -263,10 +283,9 @@ fn build_router(gateway: Arc<Gateway>, policy: AccessPolicy, config: &Config) ->
             )
         })
         .layer(middleware::from_fn_with_state(
-            (gateway.clone(), Arc::new(policy)),
+            (gateway, policy),
             handle_request,
-        ))
-        .with_state(gateway);
+        ));
     match config.cors_origins.as_slice() {
         [] => router,
         origins => router.layer(create_cors_layer(origins)),
@@ -275,17 +294,24 @@ fn build_router(gateway: Arc<Gateway>, policy: AccessPolicy, config: &Config) ->
 
 async fn handle_request(
     State((gateway, policy)): State<(Arc<Gateway>, Arc<AccessPolicy>)>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     let started_at = Instant::now();
     let matched_path = request.extensions().get::<MatchedPath>().cloned();
     let route = matched_path.as_ref().map_or("other", MatchedPath::as_str);
-    let mut response = match policy.check_request(
-        request.headers(),
-        request.extensions().get::<Arc<Peer>>().map(Arc::as_ref),
-    ) {
-        Err(error) if route != LIVENESS_PATH => error.into_response(),
+    let grant = policy
+        .check_request(
+            request.headers(),
+            request.extensions().get::<Arc<Peer>>().map(Arc::as_ref),
+        )
+        .map(Arc::new);
+    if let Ok(grant) = &grant {
+        (request.extensions_mut()).insert(View::new(gateway.clone(), grant.scope.clone()));
+    }
+    let open_response = request.extensions().get::<Arc<OpenResponse>>().cloned();
+    let mut response = match &grant {
+        Err(error) if route != LIVENESS_PATH => error.clone().into_response(),
         _ if request
             .uri()
             .path_and_query()
@@ -304,6 +330,20 @@ async fn handle_request(
                 ApiError::new(StatusCode::GATEWAY_TIMEOUT, "timeout", message).into_response()
             }),
     };
+    if let Some(error) = response.extensions_mut().remove::<ApiError>() {
+        if error.status == StatusCode::INTERNAL_SERVER_ERROR {
+            tracing::warn!("request failed: {}", error.message);
+        }
+        if grant
+            .as_ref()
+            .is_ok_and(|grant| !grant.scope.is_unlimited())
+        {
+            response = error.remove_details().into_response();
+        }
+    }
+    if let (Ok(grant), Some(open_response)) = (grant, open_response) {
+        response = open_response.watch_grant(policy, grant, response);
+    }
     response
         .headers_mut()
         .extend(RESPONSE_HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
@@ -357,8 +397,10 @@ async fn serve_connection(
     router: Router,
 ) {
     let router = TowerToHyperService::new(router);
+    let open_response = Arc::new(OpenResponse::default());
     let service = service_fn(|mut request: hyper::Request<Incoming>| {
         request.extensions_mut().insert(peer.clone());
+        request.extensions_mut().insert(open_response.clone());
         router.call(request)
     });
     let connection = http1::Builder::new()
@@ -366,7 +408,7 @@ async fn serve_connection(
         .header_read_timeout(limits::HEADER_TIMEOUT)
         .max_buf_size(limits::MAX_HEADER_BYTES)
         .serve_connection(TokioIo::new(stream), service);
-    if let Err(error) = connection.await {
+    if let Some(Err(error)) = open_response.run_until_grant_ends(connection).await {
         tracing::debug!("connection ended: {error}");
     }
 }

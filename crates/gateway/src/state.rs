@@ -9,7 +9,7 @@ use pastnet_client::Client;
 use pastnet_deployment::Deployment;
 use pastnet_exhibit::ExhibitList;
 use pastnet_health::{Health, collect_cell_health};
-use pastnet_replica::{Attestation, Replica};
+use pastnet_replica::Replica;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::block_in_place;
 use tokio::time::timeout;
@@ -52,14 +52,18 @@ pub struct ReadPermit {
     _permits: (Option<OwnedSemaphorePermit>, OwnedSemaphorePermit),
 }
 
-pub struct Gateway {
-    pub deployment: Deployment,
-    pub client: Client,
-    pub replica: Arc<Replica>,
+pub struct ExhibitStores {
     pub archive: Option<Archive>,
     /// Whether the archive gets timestamp tokens, without which an exhibit of a seal is then not complete.
     pub has_timestamp_authority: bool,
     pub exhibits: ExhibitList,
+}
+
+pub struct Gateway {
+    pub deployment: Deployment,
+    pub client: Client,
+    pub replica: Arc<Replica>,
+    pub exhibit_stores: ExhibitStores,
     pub metrics: Metrics,
     health: Cached<Arc<Health>>,
     /// `http` or `https`.
@@ -74,19 +78,18 @@ impl Gateway {
         deployment: Deployment,
         client: Client,
         replica: Arc<Replica>,
-        archive: Option<Archive>,
-        has_timestamp_authority: bool,
-        exhibits: ExhibitList,
+        exhibit_stores: ExhibitStores,
         scheme: &'static str,
     ) -> Self {
         Self {
-            catalog: Mutex::new(Arc::new(Catalog::build(client.get_registry()))),
+            catalog: Mutex::new(Arc::new(Catalog::build(
+                client.get_registry(),
+                Arc::default(),
+            ))),
             deployment,
             client,
             replica,
-            archive,
-            has_timestamp_authority,
-            exhibits,
+            exhibit_stores,
             metrics: Metrics::default(),
             health: Cached::default(),
             scheme,
@@ -114,41 +117,9 @@ impl Gateway {
             .lock()
             .expect("no panic occurs under this lock");
         if registry.len() > catalog.registry.len() {
-            *catalog = Arc::new(Catalog::build(registry));
+            *catalog = Arc::new(Catalog::build(registry, Arc::default()));
         }
         catalog.clone()
-    }
-
-    /// Returns the catalog after a fresh proof of every served cell, or its failure.
-    pub async fn refresh_catalog(&self) -> ApiResult<(Arc<Catalog>, Attestation)> {
-        loop {
-            let cells = self.replica.list_cell_ids();
-            let attestation = self.replica.attest_cells(cells.iter().copied()).await?;
-            let catalog = self.get_catalog();
-            if self.replica.list_cell_ids() == cells {
-                return Ok((catalog, attestation));
-            }
-        }
-    }
-
-    /// Runs `find`, and once more on a fresh catalog if it reports `not_found`.
-    pub async fn find_in_catalog<T>(
-        &self,
-        find: impl Fn(&Catalog) -> ApiResult<T>,
-    ) -> ApiResult<(Arc<Catalog>, T)> {
-        let catalog = self.get_catalog();
-        match find(&catalog) {
-            Err(error) if error.status == StatusCode::NOT_FOUND => {}
-            result => return result.map(|found| (catalog, found)),
-        }
-        let (catalog, attestation) = self.refresh_catalog().await?;
-        match find(&catalog) {
-            Err(error) if !attestation.has_quorum() => Err(ApiError::no_quorum(format!(
-                "{}, but some cell has no quorum",
-                error.message
-            ))),
-            result => result.map(|found| (catalog, found)),
-        }
     }
 
     /// Waits for a permit. Bulk reads have their own, smaller limit, so they cannot starve the others.

@@ -5,6 +5,7 @@
 
 mod assessment;
 mod collection;
+mod limited;
 mod setup;
 
 use std::collections::BTreeMap;

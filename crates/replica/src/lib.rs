@@ -52,11 +52,12 @@ use tokio::time::Instant;
 pub use crate::attestation::Attestation;
 pub use crate::cell::Cell;
 pub use crate::change_history::ChangedRange;
+pub use crate::chunks::ChunkReader;
 pub use crate::detached::DetachedCell;
 pub use crate::error::{ReplicaError, ReplicaResult};
 pub use crate::feed::{Mark, SensorChanges};
 pub use crate::history::{HOUR_MS, ROLLUP_LENGTHS_MS};
-pub use crate::read::Detail;
+pub use crate::read::{Detail, PageReader};
 #[cfg(feature = "test-support")]
 pub use crate::scan::create_test_reading;
 pub use crate::scan::{LimitedScan, ReadingKey, count_expected_readings, get_proof_rank};

@@ -1,7 +1,7 @@
 // The page: the deployment's state, the panel that the route selects, the map and the declaration log.
 
 import { render } from "preact";
-import { BasinContext, getEpoch, loadBasin } from "./basin";
+import { BasinContext, getEpoch, loadBasin, useBasin } from "./basin";
 import { Loaded } from "./components";
 import { DeclarationLog } from "./declarations";
 import { Glossary } from "./evidence";
@@ -23,7 +23,7 @@ function Panel({ route }: { route: Route }) {
   if (route.list === "silent") return <SilentPanel route={route} />;
   return (
     <section>
-      <h2>Choose a site, a sensor or a station</h2>
+      <h2>{useBasin().map.is_limited ? "Choose a site or a sensor" : "Choose a site, a sensor or a station"}</h2>
       <p>Use the search box or the map. Every reading has one of four verdicts.</p>
       <Glossary />
     </section>

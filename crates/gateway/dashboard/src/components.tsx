@@ -23,6 +23,7 @@ export function Badge({ style, children }: { style: string; children?: Component
 }
 
 export function DeviceLink({ kind, id }: Pick<Device, "kind" | "id">) {
+  if (useBasin().map.is_limited && kind === "station") return <>{id}</>;
   return <a href={formatLink({ [kind]: id })}>{id}</a>;
 }
 

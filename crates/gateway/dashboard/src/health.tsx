@@ -48,12 +48,14 @@ function summarizeHealth({ map }: Basin, { isOutOfDate, error }: Resource<Basin>
   const cause = error ?? "the gateway does not answer";
   if (isOutOfDate) return ["unknown", "out of date", `This page shows old data, because ${cause}.`];
   const sensorCount = map.sensor_count - map.unknown_sensor_count;
-  if (map.silent_sensor_count <= ALARMING_SILENT_SHARE * sensorCount)
-    return [map.state, map.state, STATE_SENTENCES[map.state]];
+  const isLimitedHealthy = map.is_limited && map.state === "healthy";
+  const sentence = isLimitedHealthy ? "Every cell of your sites has a quorum." : STATE_SENTENCES[map.state];
+  if (map.silent_sensor_count <= ALARMING_SILENT_SHARE * sensorCount) return [map.state, map.state, sentence];
   const share = `${formatCount(map.silent_sensor_count)} of ${formatCount(sensorCount, "sensor")}`;
   if (map.state !== "healthy")
     return [map.state, map.state, `${STATE_SENTENCES[map.state]} Also, no readings arrive from ${share}.`];
-  return ["degraded", "sensors silent", `The stations are healthy, but no readings arrive from ${share}.`];
+  const prefix = map.is_limited ? "Every cell of your sites has a quorum" : "The stations are healthy";
+  return ["degraded", "sensors silent", `${prefix}, but no readings arrive from ${share}.`];
 }
 
 export function HealthSummary({ resource }: { resource: Resource<Basin> }) {
@@ -78,6 +80,7 @@ export function HealthSummary({ resource }: { resource: Resource<Basin> }) {
           `, not counting ${formatCount(map.unknown_sensor_count, "sensor")} of cells that do not answer`}{" "}
         · as of <Time time={Math.floor(Date.parse(map.as_of) / 1000) * 1000} />
       </p>
+      {map.is_limited && <p class="muted">This page shows only the sites of your token.</p>}
       {map.unserved_cell_count > 0 && (
         <p class="notice">
           This page covers only <InlineList items={map.cell_health} render={({ id }) => <CellLink id={id} />} />
@@ -194,14 +197,16 @@ export function CellPanel({ id }: { id: string }) {
               ["Sensors", <InlineList items={sensors} render={(sensor) => <DeviceLink {...sensor} />} />],
             ]}
           />
-          <Table
-            label="Stations of the cell"
-            columns={["Station", "State"]}
-            rows={cell.stations.map((id) => [
-              <DeviceLink kind="station" id={id} />,
-              <StationState station={map.station_health.find((station) => station.id === id)} />,
-            ])}
-          />
+          {!map.is_limited && (
+            <Table
+              label="Stations of the cell"
+              columns={["Station", "State"]}
+              rows={cell.stations.map((id) => [
+                <DeviceLink kind="station" id={id} />,
+                <StationState station={map.station_health.find((station) => station.id === id)} />,
+              ])}
+            />
+          )}
         </>
       ) : (
         <p role="alert">This gateway serves no cell with this number.</p>

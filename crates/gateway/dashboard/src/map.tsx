@@ -116,8 +116,8 @@ export function BasinMapView({ route }: { route: Route }) {
       <h2>
         Basin{" "}
         <small>
-          {formatCount(basin.map.sensors.states.length, "sensor")},{" "}
-          {formatCount(basin.map.stations.states.length, "station")}
+          {formatCount(basin.map.sensors.states.length, "sensor")}
+          {!basin.map.is_limited && `, ${formatCount(basin.map.stations.states.length, "station")}`}
           {isSchematic && "; no coordinates, so arranged by cell"}
           {hiddenCount > 0 && `; ${formatCount(hiddenCount)} without coordinates are not drawn`}
         </small>

@@ -9,11 +9,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use futures::future::{join_all, select_ok};
-use pastnet_client::rows::{Format, RowWriter, format_timestamp};
+use pastnet_client::rows::{Format, format_timestamp};
 use pastnet_evidence::{Reading, Record, SeriesEffect, Verdict};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_replica::{
@@ -36,8 +35,8 @@ use crate::error::{ApiError, ApiResult};
 use crate::parameters::{
     Parameters, Parsed, Time, VerdictParameters, decode_cursor, encode_cursor,
 };
-use crate::state::Gateway;
 use crate::streaming::send_buffered_body;
+use crate::view::{ScopedWriter, View};
 
 /// A response has about this many readings and ranges, shared among the cells.
 const TARGET_READING_COUNT: usize = 100_000;
@@ -187,11 +186,30 @@ impl Cursor {
     }
 }
 
-/// Returns the digest of those of `sensors` whose number is below `next_number`.
-fn digest_selection(sensors: &[SensorId], next_number: u32) -> Option<[u8; 6]> {
+/// Returns the digest of those of `sensors` whose number is below `next_number`, and of the times at which
+/// they are outside the catalog's scope.
+fn digest_selection(catalog: &Catalog, sensors: &[SensorId], next_number: u32) -> Option<[u8; 6]> {
     let sensors = &sensors[..sensors.partition_point(|sensor| sensor.number() < next_number)];
-    let bytes = Vec::from_iter(sensors.iter().flat_map(|sensor| sensor.0.to_be_bytes()));
+    let mut bytes = Vec::new();
+    for sensor in sensors {
+        bytes.extend(sensor.0.to_be_bytes());
+        for hidden_ms in catalog.list_hidden_ranges(*sensor) {
+            bytes.extend(
+                [hidden_ms.start, hidden_ms.end]
+                    .map(u64::to_be_bytes)
+                    .as_flattened(),
+            );
+        }
+    }
     blake3::hash(&bytes).as_bytes().first_chunk().copied()
+}
+
+/// Returns the name of `sensor`, which may have left the catalog's scope.
+fn get_sensor_name(catalog: &Catalog, sensor: SensorId) -> &String {
+    let definition = catalog.registry.get_sensor(sensor);
+    &definition
+        .expect("the feed lists only defined sensors")
+        .name
 }
 
 fn is_rating(record: &Record) -> bool {
@@ -233,7 +251,7 @@ struct Feed<'a> {
     has_all_rows: bool,
     /// Whether the client applies [`Changes::updated`], and has every row that it selects after that.
     accepts_updates: bool,
-    writer: RowWriter<ElementChunks>,
+    writer: ScopedWriter<ElementChunks>,
     changes: Changes,
     /// See [`Cursor::lost_ranges_ms`].
     lost_ranges_ms: BTreeMap<SensorId, Range<u64>>,
@@ -265,7 +283,7 @@ impl Feed<'_> {
         };
         numbers
             .map(|number| SensorId::new(cell, number))
-            .filter(is_moved)
+            .filter(|sensor| self.selection.catalog.was_assigned(*sensor) && is_moved(sensor))
             .collect()
     }
 
@@ -321,13 +339,11 @@ impl Feed<'_> {
         cursor: &mut CellCursor,
         (max_count, may_pause): (usize, bool),
     ) -> ApiResult<Option<u64>> {
-        let (registry, from_ms) = (
-            &self.selection.catalog.registry,
-            self.selection.range_ms.start,
-        );
-        let next_sensor_number = registry.get_next_sensor_number(cell);
+        let (catalog, from_ms) = (&*self.selection.catalog, self.selection.range_ms.start);
+        let next_sensor_number = catalog.get_next_sensor_number(cell);
         let has_same_sensors = |version: &Version| {
-            version.selection_digest == digest_selection(sensors, version.next_sensor_number)
+            version.selection_digest
+                == digest_selection(catalog, sensors, version.next_sensor_number)
         };
         if let Some(copied) = cursor.copied.filter(|_| may_pause)
             && copied.mark.is_foreign()
@@ -356,7 +372,7 @@ impl Feed<'_> {
         let current = Version {
             mark,
             next_sensor_number,
-            selection_digest: digest_selection(sensors, next_sensor_number),
+            selection_digest: digest_selection(catalog, sensors, next_sensor_number),
         };
         let is_resumed = cursor.batch.is_some();
         let (mut version, resume) = cursor.batch.take().unwrap_or((current, (SensorId(0), 0)));
@@ -388,7 +404,7 @@ impl Feed<'_> {
                 from_ms
             };
             let is_moved = moved_sensors.contains(&sensor);
-            let changes = match cursor
+            let mut changes = match cursor
                 .copied
                 .filter(|copied| !is_moved && sensor.number() < copied.next_sensor_number)
             {
@@ -396,7 +412,7 @@ impl Feed<'_> {
                     let name = &self.selection.catalog.get_sensor(sensor).name;
                     // An update, like a removal, applies to every sensor with that name.
                     let accepts_taint = self.accepts_updates
-                        && registry
+                        && catalog
                             .list_named_sensors(name)
                             .into_iter()
                             .all(|other| other == sensor);
@@ -410,6 +426,26 @@ impl Feed<'_> {
                     tainted_from_ms: None,
                 },
             };
+            if sensors.binary_search(&sensor).is_ok() {
+                let hidden_ms = catalog.list_hidden_ranges(sensor);
+                for range_ms in hidden_ms.iter().filter(|it| is_moved && from_ms < it.end) {
+                    self.add_removal(sensor, &(range_ms.start.max(from_ms)..range_ms.end));
+                }
+                let parts = changes.ranges.iter().flat_map(
+                    |&ChangedRange {
+                         ref range_ms,
+                         has_removal,
+                     }| {
+                        (hidden_ms.gaps(range_ms)).map(move |range_ms| ChangedRange {
+                            range_ms,
+                            has_removal,
+                        })
+                    },
+                );
+                changes.ranges = parts.collect();
+                (changes.tainted_from_ms)
+                    .take_if(|from_ms| !catalog.has_rows_from(sensor, *from_ms));
+            }
             (self.changes.updated).extend(changes.tainted_from_ms.map(|from_ms| UpdatedRange {
                 sensor: self.selection.catalog.get_sensor(sensor).name.clone(),
                 from: format_timestamp(from_ms),
@@ -490,7 +526,12 @@ impl Feed<'_> {
         };
         let mut count = 0;
         for (&sensor, range_ms) in self.lost_ranges_ms.iter_mut().filter(is_due) {
-            let mut loaded = snapshot.load_range(create_range(sensor, range_ms), max_count - count);
+            let hidden_ms = self.selection.catalog.list_hidden_ranges(sensor);
+            let Some(part_ms) = hidden_ms.gaps(range_ms).next() else {
+                range_ms.start = range_ms.end;
+                continue;
+            };
+            let mut loaded = snapshot.load_range(create_range(sensor, &part_ms), max_count - count);
             count += loaded.readings.len();
             (loaded.readings).retain(|reading| self.verdicts.contains(reading.verdict));
             sort_for_upsert(&mut loaded.readings, self.verdicts);
@@ -511,8 +552,8 @@ impl Feed<'_> {
         let RowSelection {
             catalog, sensors, ..
         } = self.selection;
-        let name = &catalog.get_sensor(sensor).name;
-        for other in catalog.registry.list_named_sensors(name) {
+        let name = get_sensor_name(catalog, sensor);
+        for other in catalog.list_named_sensors(name) {
             if other != sensor && sensors.binary_search(&other).is_ok() {
                 let lost_ms = self.lost_ranges_ms.entry(other).or_insert(range_ms.clone());
                 *lost_ms = lost_ms.start.min(range_ms.start)..lost_ms.end.max(range_ms.end);
@@ -528,24 +569,21 @@ impl Feed<'_> {
     /// Adds the declarations of the selected sensors and of the members of `cells`, unless `cursor` has them.
     fn add_declarations(
         &mut self,
-        gateway: &Gateway,
+        view: &View,
         cells: &[Arc<Cell>],
         cursor: &mut Cursor,
     ) -> ApiResult<()> {
-        let registry = gateway.client.get_registry();
+        let catalog = view.get_catalog();
+        let (registry, selected) = (&catalog.registry, &self.selection.sensors);
         let stations = cells.iter().flat_map(|cell| registry.list_tenures(cell.id));
-        let (catalog, selected) = (&self.selection.catalog, &self.selection.sensors);
-        let candidates = match catalog.registry.len() < registry.len() {
-            true => selected,
-            false => &catalog.declared_sensors,
-        };
-        let records = (candidates
+        let records = (catalog
+            .declared_sensors
             .iter()
             .filter(|sensor| selected.binary_search(sensor).is_ok())
             .flat_map(|sensor| registry.list_sensor_declarations(*sensor)))
         .chain(stations.flat_map(|tenure| registry.list_station_declarations(tenure.station)));
         let records = BTreeMap::from_iter(records.map(|record| (record.id(), record)));
-        let declarations = describe_declarations(&registry, records.into_values());
+        let declarations = describe_declarations(&catalog, records.into_values());
         let json = serde_json::to_vec(&declarations).map_err(ApiError::internal)?;
         let digest = blake3::hash(&json).as_bytes().first_chunk().copied();
         if std::mem::replace(&mut cursor.declarations_digest, digest) != digest {
@@ -575,28 +613,27 @@ impl Feed<'_> {
 /// Applies `filter` to the records known so far, without waiting for a cell unless a name is unknown.
 /// Returns the served cells that have selected sensors, or have had them for `cursor`.
 async fn select_sensors(
-    gateway: &Gateway,
+    view: &View,
     filter: &SensorFilter,
     cursor: &Cursor,
 ) -> ApiResult<(RowSelection, Vec<Arc<Cell>>)> {
     // A copy must lose its rows when a record ends the last use of a name in the selection.
     let find_sensors = |catalog: &Catalog| filter.select_sensors(catalog, cursor.cells.is_empty());
-    let (catalog, mut sensors) = gateway.find_in_catalog(find_sensors).await?;
+    let (catalog, mut sensors) = view.find_in_catalog(find_sensors).await?;
     if !filter.has_names() && filter.cell.is_none() {
-        sensors.retain(|sensor| gateway.replica.is_served(sensor.cell()));
+        sensors.retain(|sensor| view.is_served(sensor.cell()));
     }
     // Only its own cell knows a sensor's present variables, attributes and location.
     let series = filter.create_series_filter(&catalog);
     // A name that no sensor has any more can return in any cell.
     let mut cells = match filter.has_names() && filter.find_sensors(&catalog).is_ok() {
         true => Vec::from_iter(series.sensors.iter().map(|sensor| sensor.cell())),
-        false => gateway.replica.list_cell_ids(),
+        false => view.list_cell_ids(),
     };
     cells.retain(|cell| filter.cell.is_none_or(|selected| selected.0 == cell.0));
     cells.extend(sensors.iter().map(|sensor| sensor.cell()));
-    let site_devices =
-        (filter.site.iter()).flat_map(|site| catalog.registry.list_site_devices(site));
-    let known_cells = gateway.replica.list_cell_ids().into_iter();
+    let site_devices = (filter.site.iter()).flat_map(|site| catalog.list_site_devices(site));
+    let known_cells = view.list_cell_ids().into_iter();
     let ids = BTreeSet::from_iter(
         (cells
             .into_iter()
@@ -605,7 +642,7 @@ async fn select_sensors(
     );
     let cells = ids
         .into_iter()
-        .map(|id| gateway.replica.get_cell(id))
+        .map(|id| view.get_cell(id))
         .collect::<Result<_, _>>()?;
     let selection = RowSelection {
         series,
@@ -626,10 +663,7 @@ async fn select_sensors(
     params(SensorFilter, FeedParameters, TimeZoneParameter, VerdictParameters, AllRowsParameter),
     responses((status = OK, description = "The changes of the cells that have a quorum.", body = Changes)),
 )]
-pub async fn get_changes(
-    State(gateway): State<Arc<Gateway>>,
-    mut parameters: Parameters,
-) -> ApiResult {
+pub async fn get_changes(view: View, mut parameters: Parameters) -> ApiResult {
     let (
         filter,
         FeedParameters {
@@ -646,7 +680,7 @@ pub async fn get_changes(
         .unwrap_or(VerdictSet::ALL),
         has_all_rows: parameters.take_fields::<AllRowsParameter>()?.all_rows.0,
     };
-    take_time_zone(&mut parameters, &gateway.client.get_registry())?;
+    take_time_zone(&mut parameters, &view.get_registry())?;
     parameters.reject_unknown()?;
     let mut cursor = match cursor {
         Some(text) => Cursor::parse(&text)
@@ -656,7 +690,7 @@ pub async fn get_changes(
             ..Cursor::default()
         },
     };
-    let (mut selection, mut cells) = select_sensors(&gateway, &filter, &cursor).await?;
+    let (mut selection, mut cells) = select_sensors(&view, &filter, &cursor).await?;
     join_all(cells.iter().map(|cell| cell.request_extra_poll())).await;
     let proofs =
         (cells.iter()).map(|cell| Box::pin(async { cell.wait_for_proof().await.ok_or(()) }));
@@ -665,9 +699,9 @@ pub async fn get_changes(
             "no selected cell has a quorum; retry with the same cursor",
         ));
     }
-    let permit = gateway.acquire_permit(false).await?;
-    if selection.catalog.registry.len() < gateway.client.get_registry().len() {
-        (selection, cells) = select_sensors(&gateway, &filter, &cursor).await?;
+    let permit = view.acquire_permit(false).await?;
+    if selection.catalog.registry.len() < view.get_registry().len() {
+        (selection, cells) = select_sensors(&view, &filter, &cursor).await?;
     }
     let mut feed = Feed {
         selection: &selection,
@@ -676,7 +710,7 @@ pub async fn get_changes(
         accepts_updates: changed_ranges.0
             && (options.verdicts == VerdictSet::ALL
                 || !options.verdicts.contains(Verdict::AfterCompromise)),
-        writer: options.create_writer(&selection, ElementChunks::default())?,
+        writer: options.create_writer(&view, &selection, ElementChunks::default())?,
         changes: Changes::default(),
         lost_ranges_ms: std::mem::take(&mut cursor.lost_ranges_ms),
     };
@@ -739,7 +773,7 @@ pub async fn get_changes(
                 .cells
                 .contains_key(&sensor.cell().0.to_string())
         });
-        feed.add_declarations(&gateway, &cells, &mut cursor)?;
+        feed.add_declarations(&view, &cells, &mut cursor)?;
         let needs_delay = feed.changes.has_more && !has_batch && feed.writer.row_count() == 0;
         ApiResult::Ok((feed.finish(&cursor)?, needs_delay))
     })?;

@@ -1,19 +1,19 @@
 //! The declaration log.
 
-use std::sync::Arc;
-
 use axum::Json;
-use axum::extract::State;
-use pastnet_client::get_station_name;
+
 use pastnet_client::rows::format_timestamp;
 use pastnet_evidence::{Record, RecordBody, Registry, Subject};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::attestation::create_attested_response;
+use crate::catalog::Catalog;
 use crate::error::ApiResult;
 use crate::parameters::Parameters;
-use crate::state::Gateway;
+use crate::view::View;
+
+const WITHHELD_REASON: &str = "(not shown to this token)";
 
 #[derive(Serialize, ToSchema)]
 pub struct Declaration {
@@ -47,26 +47,24 @@ struct DeclarationList {
 
 /// Declarations of compromise and their withdrawals, oldest first
 #[utoipa::path(get, path = "/api/v1/declarations", responses((status = OK, description = "The complete log of the served cells.", body = DeclarationList)))]
-pub async fn list_declarations(
-    State(gateway): State<Arc<Gateway>>,
-    parameters: Parameters,
-) -> ApiResult {
+pub async fn list_declarations(view: View, parameters: Parameters) -> ApiResult {
     parameters.reject_unknown()?;
-    let (catalog, attestation) = gateway.refresh_catalog().await?;
+    let (catalog, attestation) = view.refresh_catalog().await?;
     // The gateway does not learn of another cell's declarations and withdrawals.
     let is_served = |record: &&Record| {
         let cells = catalog.registry.list_affected_cells(record);
-        cells.is_empty() || cells.iter().any(|cell| gateway.replica.is_served(*cell))
+        let is_shown = |cell: &_| view.is_served(*cell) && catalog.cells.contains(cell);
+        cells.is_empty() && !catalog.is_limited() || cells.iter().any(is_shown)
     };
     let records = Vec::from_iter(
         (catalog.registry.list_records())
             .filter(|record| matches!(record.get_body(), RecordBody::Declaration(_)))
             .filter(is_served),
     );
-    let items = describe_declarations(&catalog.registry, records.iter().copied());
+    let items = describe_declarations(&catalog, records.iter().copied());
     let voided = (records.into_iter())
         .filter(|record| !catalog.registry.is_record_effective(record))
-        .filter_map(|record| describe_declaration(&catalog.registry, record))
+        .filter_map(|record| describe_declaration(&catalog, record))
         .collect();
     let has_quorum = attestation.has_quorum();
     Ok(create_attested_response(
@@ -81,16 +79,16 @@ pub async fn list_declarations(
 
 /// Describes the declarations among `records`, oldest first. Those of revoked operators are omitted.
 pub fn describe_declarations<'a>(
-    registry: &Registry,
+    catalog: &Catalog,
     records: impl Iterator<Item = &'a Record>,
 ) -> Vec<Declaration> {
     let mut records: Vec<&Record> = records
-        .filter(|record| registry.is_record_effective(record))
+        .filter(|record| catalog.registry.is_record_effective(record))
         .collect();
     records.sort_by_key(|record| (record.get_issued_at_ms(), record.id()));
     records
         .into_iter()
-        .filter_map(|record| describe_declaration(registry, record))
+        .filter_map(|record| describe_declaration(catalog, record))
         .collect()
 }
 
@@ -119,19 +117,38 @@ fn find_withdrawal<'a>(registry: &'a Registry, declaration: &Record) -> Option<&
         })
 }
 
-fn describe_declaration(registry: &Registry, record: &Record) -> Option<Declaration> {
-    let RecordBody::Declaration(declaration) = record.get_body() else {
+/// Returns `None` if `record` names no sensor that has rows in the catalog's scope from the compromise on.
+fn describe_declaration(catalog: &Catalog, record: &Record) -> Option<Declaration> {
+    let (registry, RecordBody::Declaration(declaration)) = (&catalog.registry, record.get_body())
+    else {
         return None;
     };
-    let (sensors, stations) = match &declaration.subject {
-        Subject::Sensors(sensors) => (
-            sensors
-                .iter()
-                .filter_map(|sensor| Some(registry.get_sensor(*sensor)?.name.clone()))
-                .collect(),
+    let (sensors, stations, is_wholly_own) = match &declaration.subject {
+        Subject::Sensors(sensors) => {
+            let own = sensors.iter().filter(|id| {
+                catalog.has_sensor(**id) && catalog.has_rows_from(**id, declaration.at_ms)
+            });
+            let names = Vec::from_iter(own.map(|id| catalog.get_sensor(*id).name.clone()));
+            if names.is_empty() && catalog.is_limited() {
+                return None;
+            }
+            let is_own = |id: &_| {
+                !catalog
+                    .list_hidden_ranges(*id)
+                    .overlaps(&(declaration.at_ms..u64::MAX))
+            };
+            (names, vec![], sensors.iter().all(is_own))
+        }
+        Subject::Station { station, .. } => (
             vec![],
+            vec![catalog.get_station_label(registry, *station)],
+            !catalog.is_limited(),
         ),
-        Subject::Station { station, .. } => (vec![], vec![get_station_name(registry, *station)]),
+    };
+    // An operator's text can name the other sites or the station.
+    let get_reason = |reason: &String| match is_wholly_own {
+        true => reason.clone(),
+        false => WITHHELD_REASON.to_owned(),
     };
     let get_signer_name = |record: &Record| {
         registry
@@ -143,7 +160,7 @@ fn describe_declaration(registry: &Registry, record: &Record) -> Option<Declarat
             return None;
         };
         Some(Withdrawal {
-            reason: withdrawal.reason.clone(),
+            reason: get_reason(&withdrawal.reason),
             withdrawn_at: format_timestamp(record.get_issued_at_ms()),
             withdrawn_by: get_signer_name(record),
         })
@@ -153,7 +170,7 @@ fn describe_declaration(registry: &Registry, record: &Record) -> Option<Declarat
         sensors,
         stations,
         compromised_at: format_timestamp(declaration.at_ms),
-        reason: declaration.reason.clone(),
+        reason: get_reason(&declaration.reason),
         declared_at: format_timestamp(record.get_issued_at_ms()),
         declared_by: get_signer_name(record),
         withdrawal,
@@ -175,8 +192,9 @@ mod tests {
         let by_operator = cell.declare_sensor(AT_MS);
         cell.withdraw_declaration(&first);
         let renewed = cell.add_fork_declaration(0..3, AT_MS, AT_MS + 90_000);
+        let catalog = Catalog::build(cell.registry.into(), Default::default());
         let is_withdrawn = |record| {
-            let declaration = describe_declaration(&cell.registry, record).unwrap();
+            let declaration = describe_declaration(&catalog, record).unwrap();
             declaration.withdrawal.is_some()
         };
         let records = [&first, &second, &by_operator, &renewed];

@@ -36,7 +36,7 @@ const PARQUET_TYPE: &str = "application/vnd.apache.parquet";
 
 #[derive(utoipa::OpenApi)]
 #[openapi(
-    info(title = "pastnet gateway", version = "1", description = "Read-only access to sensor readings and their verdicts. Unknown parameters are errors. Tokens are required only if the gateway has a `tokens_file`."),
+    info(title = "pastnet gateway", version = "1", description = "Read-only access to sensor readings and their verdicts. Unknown parameters are errors. Tokens are required once the gateway has any. A token can be limited to some sites; a path that describes stations then answers 403."),
     components(schemas(ErrorBody, FormatName, TextFormat, Row, VerdictName)),
     security((), ("bearer" = []), ("basic" = [])),
 )]

@@ -1,12 +1,9 @@
 //! One reading with the notaries that vouched for it and an explanation of its verdict.
 
-use std::sync::Arc;
-
 use axum::Json;
-use axum::extract::State;
-use pastnet_client::get_station_name;
+
 use pastnet_client::rows::{ChannelLabels, SensorSeries, format_timestamp};
-use pastnet_client::{ClientError, Page, Query};
+use pastnet_client::{ClientError, Page};
 use pastnet_evidence::{Reading, Registry, StatementKind, Verdict, get_period_start_ms};
 use pastnet_protocol::{Payload, SensorId};
 use pastnet_replica::{Attestation, RowValues, SpanEvaluator, split_claimed_value};
@@ -15,9 +12,10 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::selection::{SensorParameter, resolve_one_sensor};
 use crate::attestation::create_attested_response;
+use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, Parsed, Time, VerdictName};
-use crate::state::Gateway;
+use crate::view::View;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -99,23 +97,19 @@ struct Vouch {
     get, path = "/api/v1/evidence", params(SensorParameter, ReadingParameters),
     responses((status = OK, description = "The signatures, as a quorum of stations holds them.", body = Evidence)),
 )]
-pub async fn get_evidence(
-    State(gateway): State<Arc<Gateway>>,
-    mut parameters: Parameters,
-) -> ApiResult {
+pub async fn get_evidence(view: View, mut parameters: Parameters) -> ApiResult {
     let ReadingParameters {
         index: Parsed(index),
         timestamp: Parsed(Time(timestamp_ms)),
     } = parameters.take_fields()?;
-    let (catalog, sensor) = resolve_one_sensor(&gateway, &mut parameters).await?;
+    let (catalog, sensor) = resolve_one_sensor(&view, &mut parameters).await?;
     parameters.reject_unknown()?;
-    let _permit = gateway.acquire_permit(false).await?;
-    let mut pages = gateway.client.read(Query {
-        keep_evidence: true,
-        ..Query::new(vec![sensor], timestamp_ms, timestamp_ms + 1)
-    });
+    let _permit = view.acquire_permit(false).await?;
+    let mut pages = view.read_evidence(sensor, timestamp_ms);
     let (mut items, mut attestation) = (Vec::new(), Attestation::default());
-    while let Some(result) = pages.next().await {
+    while let Some(pages) = &mut pages
+        && let Some(result) = pages.next().await
+    {
         if let Err(ClientError::NoQuorum { .. }) = result {
             attestation.add_time(sensor.cell(), None);
             break;
@@ -126,9 +120,11 @@ pub async fn get_evidence(
             .series
             .iter()
             .flat_map(|series| &series.readings)
-            .filter(|reading| reading.index == index)
+            .filter(|reading| {
+                reading.index == index && view.contains_row(&page.registry, sensor, timestamp_ms)
+            })
         {
-            items.push(describe_reading(&page, sensor, reading)?);
+            items.push(describe_reading(&catalog, &page, sensor, reading)?);
         }
     }
     if items.is_empty() {
@@ -158,6 +154,7 @@ fn format_seconds(seconds: u32) -> String {
 }
 
 fn describe_reading(
+    catalog: &Catalog,
     page: &Page,
     sensor: SensorId,
     reading: &Reading,
@@ -196,7 +193,7 @@ fn describe_reading(
         .list_vouches(sensor, reading)
         .into_iter()
         .map(|vouch| Vouch {
-            station: get_station_name(&page.registry, vouch.station),
+            station: catalog.get_station_label(&page.registry, vouch.station),
             kind: if vouch.kind == StatementKind::Seal {
                 "seal"
             } else {

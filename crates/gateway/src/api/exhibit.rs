@@ -3,9 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
-use std::sync::Arc;
 
-use axum::extract::State;
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
@@ -27,8 +25,8 @@ use zip::{CompressionMethod, ZipWriter};
 use super::selection::{RowSelection, SensorFilter};
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, Parsed, RangeParameters};
-use crate::state::Gateway;
 use crate::streaming::stream_body;
+use crate::view::View;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -123,38 +121,33 @@ pub(super) fn take_totals_options(
     get, path = "/api/v1/records", params(RecordsParameters, SensorFilter, RangeParameters, TimeZoneParameter),
     responses((status = OK, description = "The records, with a quorum's signed as-of time.", content_type = "application/json")),
 )]
-pub async fn get_records(
-    State(gateway): State<Arc<Gateway>>,
-    mut parameters: Parameters,
-) -> ApiResult {
+pub async fn get_records(view: View, mut parameters: Parameters) -> ApiResult {
     let find_entry = |id: String| {
-        (gateway
-            .exhibits
-            .find_entry(&id)
-            .map_err(ApiError::internal)?)
-        .ok_or_else(|| ApiError::not_found(format!("exhibit {id:?} is not in this gateway's list")))
+        let entry =
+            (view.get_exhibit_stores().exhibits.find_entry(&id)).map_err(ApiError::internal)?;
+        (entry.filter(|entry| view.get_proof_client(&entry.list_sensor_ids(), &[]).is_ok()))
+            .ok_or_else(|| {
+                ApiError::not_found(format!("exhibit {id:?} is not in this gateway's list"))
+            })
     };
-    take_time_zone(&mut parameters, &gateway.client.get_registry())?;
+    take_time_zone(&mut parameters, &view.get_registry())?;
     let id = parameters.take_fields::<RecordsParameters>()?.exhibit;
     let entry = id.map(find_entry).transpose()?;
     let sensors = match &entry {
         Some(entry) => entry.list_sensor_ids(),
-        None => {
-            RowSelection::resolve(&gateway, &mut parameters)
-                .await?
-                .sensors
-        }
+        None => RowSelection::resolve(&view, &mut parameters).await?.sensors,
     };
     parameters.reject_unknown()?;
-    let client = &gateway.client;
+    let client = view.get_proof_client(&sensors, &[])?;
     let is_bulk = (entry.as_ref())
         .is_some_and(|entry| !entry.list_exposed_ranges(&client.get_registry()).is_empty());
-    let _permit = gateway.acquire_permit(is_bulk).await?;
+    let _permit = view.acquire_permit(is_bulk).await?;
     let records = match &entry {
         Some(entry) => export_listed_records(client, entry, &sensors, false).await,
         None => export_records(client, &sensors, false).await,
     }
     .map_err(convert_error)?;
+    view.get_proof_client(&sensors, &[])?;
     Ok((
         [(header::CONTENT_TYPE, "application/json")],
         records.encode(),
@@ -167,13 +160,9 @@ pub async fn get_records(
     get, path = "/api/v1/exhibit", params(SensorFilter, RangeParameters, TimeZoneParameter, ExhibitParameters, TotalsParameters),
     responses((status = OK, description = "The exhibit.", content_type = "application/zip")),
 )]
-pub async fn get_exhibit(
-    State(gateway): State<Arc<Gateway>>,
-    mut parameters: Parameters,
-    request: Parts,
-) -> ApiResult {
+pub async fn get_exhibit(view: View, mut parameters: Parameters, request: Parts) -> ApiResult {
     let sites = parameters.clone().take_all("site");
-    let selection = RowSelection::resolve(&gateway, &mut parameters).await?;
+    let selection = RowSelection::resolve(&view, &mut parameters).await?;
     let sites = selection.select_whole_sites(sites)?;
     let registry = &selection.catalog.registry;
     let ExhibitParameters {
@@ -202,22 +191,26 @@ pub async fn get_exhibit(
             "variable is not supported: an exhibit has all variables of its sensors",
         ));
     }
+    view.get_proof_client(&exhibit.sensors, &exhibit.header.sites)?;
     exhibit.validate(registry).map_err(reject_request)?;
-    let permit = selection.acquire_permit(&gateway).await?;
+    let permit = selection.acquire_permit(&view).await?;
     let response = stream_body(&request, move |body| {
         let _permit = permit;
         let temporary_directory = tempfile::tempdir()?;
         let directory = temporary_directory.path().join("exhibit");
+        let get_client = || view.get_proof_client(&exhibit.sensors, &exhibit.header.sites);
+        let stores = view.get_exhibit_stores();
         let export = export_exhibit(
-            &gateway.client,
-            (gateway.archive.as_ref()).map(|archive| TokenSource {
+            get_client()?,
+            (stores.archive.as_ref()).map(|archive| TokenSource {
                 archive,
-                is_required: gateway.has_timestamp_authority,
+                is_required: stores.has_timestamp_authority,
             }),
             &exhibit,
             &directory,
         );
         let findings = body.wait_for(export)?.map_err(convert_error)?;
+        get_client()?;
         reject_missing_proofs(&findings.list_missing_proofs())?;
         let entry = ExhibitEntry::new(
             &exhibit.header,
@@ -225,7 +218,7 @@ pub async fn get_exhibit(
             "gateway".to_owned(),
             get_wall_time_ms(),
         );
-        if let Err(error) = gateway.exhibits.add_entry(&entry, &directory) {
+        if let Err(error) = stores.exhibits.add_entry(&entry, &directory) {
             tracing::warn!(
                 "`pastnet declare` may not name this exhibit, and `pastnet replace-station` may void its signatures: {error:#}"
             );

@@ -16,6 +16,7 @@ use super::readings::get_content_type;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::Parameters;
 use crate::state::Gateway;
+use crate::view::View;
 
 const MAX_HEALTH_AGE: Duration = Duration::from_secs(5);
 
@@ -54,19 +55,15 @@ struct SilentSensorList<'a> {
     unknown_items: Vec<SilentSensor<'a>>,
 }
 
-pub(super) async fn refresh_health(gateway: &Gateway) -> Arc<Health> {
-    tokio::join!(
-        gateway.refresh_catalog(),
-        gateway.get_health(MAX_HEALTH_AGE)
-    )
-    .1
+pub(super) async fn refresh_health(view: &View) -> Arc<Health> {
+    tokio::join!(view.refresh_catalog(), view.get_health(MAX_HEALTH_AGE)).1
 }
 
 /// Health, as `pastnet status` assesses it
 #[utoipa::path(get, path = "/api/v1/health", responses((status = OK, description = "The assessment.", body = Object)))]
-pub async fn get_health(State(gateway): State<Arc<Gateway>>, parameters: Parameters) -> ApiResult {
+pub async fn get_health(view: View, parameters: Parameters) -> ApiResult {
     parameters.reject_unknown()?;
-    Ok(Json(&*refresh_health(&gateway).await).into_response())
+    Ok(Json(&*refresh_health(&view).await).into_response())
 }
 
 /// The sensors whose readings are overdue or have never arrived
@@ -74,16 +71,14 @@ pub async fn get_health(State(gateway): State<Arc<Gateway>>, parameters: Paramet
     get, path = "/api/v1/silent-sensors", params(ListParameters),
     responses((status = OK, description = "The sensors of the served cells. In CSV, `state` is `silent`, or `unknown` if the cell has no quorum.", content((SilentSensorList = "application/json"), ("text/csv")))),
 )]
-pub async fn list_silent_sensors(
-    State(gateway): State<Arc<Gateway>>,
-    mut parameters: Parameters,
-) -> ApiResult {
+pub async fn list_silent_sensors(view: View, mut parameters: Parameters) -> ApiResult {
     let ListParameters { format } = parameters.take_fields()?;
     parameters.reject_unknown()?;
-    let health = refresh_health(&gateway).await;
-    let registry = gateway.client.get_registry();
+    let health = refresh_health(&view).await;
+    let catalog = view.get_catalog();
+    let registry = &catalog.registry;
     let describe_sensor = |(id, last_reading_ms): (SensorId, Option<u64>)| {
-        let sensor = registry.get_sensor(id)?;
+        let sensor = registry.get_sensor(id).filter(|_| catalog.is_present(id))?;
         Some(SilentSensor {
             sensor: &sensor.name,
             site: &sensor.site,

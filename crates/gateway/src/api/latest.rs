@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use axum::extract::State;
 use futures::{StreamExt, TryStreamExt, stream};
-use pastnet_client::rows::{SensorSeries, SeriesFilter};
+use pastnet_client::rows::SeriesFilter;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry};
 use pastnet_protocol::SensorId;
@@ -16,9 +15,10 @@ use super::documentation::RowFiles;
 use super::readings::{FormatParameter, RowOptions, finish_rows, get_content_type};
 use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::create_attested_response;
+use crate::catalog::Catalog;
 use crate::error::ApiResult;
 use crate::parameters::Parameters;
-use crate::state::Gateway;
+use crate::view::View;
 
 /// The sensors of one cell whose latest reading is searched for at one time.
 const CONCURRENT_SEARCH_COUNT: usize = 8;
@@ -49,10 +49,7 @@ struct CellReadings {
     params(SensorFilter, FormatParameter),
     responses(RowFiles)
 )]
-pub async fn get_latest(
-    State(gateway): State<Arc<Gateway>>,
-    mut parameters: Parameters,
-) -> ApiResult {
+pub async fn get_latest(view: View, mut parameters: Parameters) -> ApiResult {
     let filter: SensorFilter = parameters.take_fields()?;
     let options = RowOptions {
         format: parameters.take_fields::<FormatParameter>()?.format.0,
@@ -60,8 +57,8 @@ pub async fn get_latest(
         has_all_rows: false,
     };
     parameters.reject_unknown()?;
-    let selection = RowSelection::from_filter(&gateway, filter, 0..u64::MAX).await?;
-    let _permit = gateway.acquire_permit(false).await?;
+    let selection = RowSelection::from_filter(&view, filter, 0..u64::MAX).await?;
+    let _permit = view.acquire_permit(false).await?;
     // A search can take longer than a proof lasts. It leaves its result in the replica, so the second
     // pass is quick.
     let mut cells = Vec::new();
@@ -70,7 +67,7 @@ pub async fn get_latest(
             .sensors
             .chunk_by(|first, second| first.cell() == second.cell());
         cells = futures::future::try_join_all(
-            sensors.map(|sensors| find_latest_readings(&gateway, &selection, sensors)),
+            sensors.map(|sensors| find_latest_readings(&view, &selection, sensors)),
         )
         .await?;
         if !cells.iter().any(|cell| cell.has_searched) {
@@ -79,7 +76,7 @@ pub async fn get_latest(
     }
     block_in_place(|| {
         let (mut writer, mut attestation) = (
-            options.create_writer(&selection, Vec::new())?,
+            options.create_writer(&view, &selection, Vec::new())?,
             selection.attestation,
         );
         for cell in cells {
@@ -99,7 +96,7 @@ pub async fn get_latest(
                 writer.write_readings(&cell.registry, sensor, &[reading])?;
             }
         }
-        let (fields, body) = finish_rows(&gateway, writer, &attestation)?;
+        let (fields, body) = finish_rows(&view, writer, &attestation)?;
         Ok(create_attested_response(
             &attestation,
             (get_content_type(options.format), fields, body),
@@ -110,11 +107,11 @@ pub async fn get_latest(
 /// Groups the variables of `sensor` that `filter` selects by the ranges in which they have rows. The
 /// groups differ after a renaming, and where a rating starts or ends.
 fn group_variables(
-    registry: &Registry,
+    catalog: &Catalog,
     filter: &SeriesFilter,
     sensor: SensorId,
 ) -> Vec<(Vec<SensorRange>, BTreeSet<String>)> {
-    let spans = filter.select_spans(&SensorSeries::new(registry, sensor));
+    let spans = catalog.select_spans(filter, sensor);
     let mut groups = Vec::<(Vec<SensorRange>, BTreeSet<String>)>::new();
     for name in BTreeSet::from_iter(spans.iter().map(|span| &span.variable.name)) {
         let own_filter = SeriesFilter {
@@ -122,7 +119,7 @@ fn group_variables(
             sensors: filter.sensors.get(&sensor).into_iter().copied().collect(),
             variables: [name.clone()].into(),
         };
-        let ranges = own_filter.list_ranges(registry, sensor, &(0..u64::MAX));
+        let ranges = catalog.list_ranges(&own_filter, sensor, &(0..u64::MAX));
         match groups.iter_mut().find(|(known, _)| *known == ranges) {
             Some((_, names)) => _ = names.insert(name.clone()),
             None => groups.push((ranges, [name.clone()].into())),
@@ -147,18 +144,17 @@ fn share_later_readings(groups: &mut [LatestReading]) {
 
 /// Returns the latest readings of `sensors`, which are of one cell.
 async fn find_latest_readings(
-    gateway: &Gateway,
+    view: &View,
     selection: &RowSelection,
     sensors: &[SensorId],
 ) -> ApiResult<CellReadings> {
-    let (cell, mut attestation) = (
-        gateway.replica.get_cell(sensors[0].cell())?,
-        Attestation::default(),
-    );
+    let (cell, mut attestation) = (view.get_cell(sensors[0].cell())?, Attestation::default());
     let snapshot = &cell.take_snapshot(&mut attestation).await;
     let (mut readings, mut searches) = (Vec::new(), Vec::new());
+    // It has at least the records of the snapshot.
+    let catalog = view.get_catalog();
     let groups = sensors.iter().flat_map(|&sensor| {
-        let groups = group_variables(&snapshot.registry, &selection.series, sensor);
+        let groups = group_variables(&catalog, &selection.series, sensor);
         groups.into_iter().map(move |group| (sensor, group))
     });
     for (sensor, (ranges, variables)) in Vec::from_iter(groups) {
@@ -196,8 +192,8 @@ async fn find_latest_readings(
                         detail: Detail::Values,
                     };
                     if reading.is_none() {
-                        reading = (scan
-                            .collect_readings(&gateway.replica, &mut attestation, has_verified_row)
+                        reading = (view
+                            .collect_readings(&scan, &mut attestation, has_verified_row)
                             .await?)
                             .pop();
                     }

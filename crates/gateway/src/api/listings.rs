@@ -1,12 +1,11 @@
 //! Sensors and stations, paged by name.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use axum::Json;
+use axum::extract::Path;
 use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
-use pastnet_client::get_station_name;
+
 use pastnet_client::rows::format_timestamp;
 use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
@@ -16,7 +15,7 @@ use super::selection::{SensorFilter, find_sensor};
 use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{PageSize, Parameters, Parsed};
-use crate::state::Gateway;
+use crate::view::View;
 
 const DEFAULT_PAGE_SIZE: usize = 1000;
 
@@ -170,14 +169,11 @@ pub struct Station {
     get, path = "/api/v1/sensors", params(SensorFilter, PageRequest),
     responses((status = OK, description = "One page.", body = Page<Sensor>)),
 )]
-pub async fn list_sensors(
-    State(gateway): State<Arc<Gateway>>,
-    mut parameters: Parameters,
-) -> ApiResult<Json<Page<Sensor>>> {
+pub async fn list_sensors(view: View, mut parameters: Parameters) -> ApiResult<Json<Page<Sensor>>> {
     let (filter, request): (SensorFilter, PageRequest) =
         (parameters.take_fields()?, parameters.take_fields()?);
     parameters.reject_unknown()?;
-    let (catalog, selected, _) = filter.resolve(&gateway).await?;
+    let (catalog, selected, _) = filter.resolve(&view).await?;
     let matching = catalog.sensors.iter().filter(|id| {
         let sensor = catalog.get_sensor(**id);
         let derived = (catalog.list_derived_spans(**id).iter()).map(|span| &span.variable);
@@ -201,14 +197,13 @@ pub async fn list_sensors(
     responses((status = OK, description = "The sensor.", body = Sensor)),
 )]
 pub async fn get_sensor(
-    State(gateway): State<Arc<Gateway>>,
+    view: View,
     name: Result<Path<String>, PathRejection>,
     parameters: Parameters,
 ) -> ApiResult<Json<Sensor>> {
     parameters.reject_unknown()?;
     let Path(name) = name.map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
-    let (catalog, sensor) =
-        (gateway.find_in_catalog(|catalog| find_sensor(catalog, &name))).await?;
+    let (catalog, sensor) = (view.find_in_catalog(|catalog| find_sensor(catalog, &name))).await?;
     Ok(Json(describe_sensor(&catalog, sensor)))
 }
 
@@ -218,12 +213,12 @@ pub async fn get_sensor(
     responses((status = OK, description = "One page.", body = Page<Station>)),
 )]
 pub async fn list_stations(
-    State(gateway): State<Arc<Gateway>>,
+    view: View,
     mut parameters: Parameters,
 ) -> ApiResult<Json<Page<Station>>> {
     let request: PageRequest = parameters.take_fields()?;
     parameters.reject_unknown()?;
-    let registry = &gateway.refresh_catalog().await?.0.registry;
+    let registry = &view.refresh_catalog().await?.0.registry;
     let mut stations: Vec<_> = (registry
         .list_stations()
         .filter(|station| request.matches(&station.name, [&station.region])))
@@ -244,7 +239,11 @@ pub async fn list_stations(
 
 fn describe_sensor(catalog: &Catalog, id: SensorId) -> Sensor {
     let (registry, sensor) = (&catalog.registry, catalog.get_sensor(id));
-    let get_name = |other: Option<SensorId>| Some(registry.get_sensor(other?)?.name.clone());
+    let get_name = |other: Option<SensorId>| {
+        other
+            .filter(|id| catalog.has_sensor(*id))
+            .map(|id| catalog.get_sensor(id).name.clone())
+    };
     let members = registry.get_members(id.cell()).unwrap_or_default();
     Sensor {
         id: sensor.name.clone(),
@@ -258,11 +257,15 @@ fn describe_sensor(catalog: &Catalog, id: SensorId) -> Sensor {
         sample_period_ms: sensor.sample_period_ms,
         installed_at: format_timestamp(sensor.installed_at_ms),
         predecessor: get_name(sensor.predecessor),
-        successor: get_name(registry.get_successor(id)),
+        successor: get_name(
+            registry
+                .get_successor(id)
+                .filter(|_| catalog.is_present(id)),
+        ),
         cell: id.cell().0.to_string(),
         notaries: (members
             .iter()
-            .map(|member| get_station_name(registry, member.station)))
+            .map(|member| catalog.get_station_label(registry, member.station)))
         .collect(),
     }
 }

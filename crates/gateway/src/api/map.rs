@@ -2,13 +2,11 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
 use axum::response::IntoResponse;
 use pastnet_client::get_station_name;
-use pastnet_client::rows::{format_timestamp, list_descriptions};
+use pastnet_client::rows::format_timestamp;
 use pastnet_evidence::{Coordinates, Registry};
 use pastnet_health::{
     CellDeclaration, CellHealth, DeploymentState, Health, StationHealth, StationState,
@@ -21,7 +19,7 @@ use super::health::refresh_health;
 use crate::catalog::Catalog;
 use crate::error::ApiResult;
 use crate::parameters::Parameters;
-use crate::state::Gateway;
+use crate::view::View;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -95,7 +93,9 @@ struct BasinMap<'a> {
     state: DeploymentState,
     root_fingerprint: String,
     time_zone: Option<&'a str>,
-    /// Changes with each registry record.
+    /// Whether the token is limited to some sites. The response then has no station.
+    is_limited: bool,
+    /// Changes with each registry record that concerns the token's sites.
     layout: String,
     /// The most severe one first.
     problems: Vec<Problem<'a>>,
@@ -117,11 +117,11 @@ struct BasinMap<'a> {
 
 /// The deployment's state, and the position and state of every station and sensor
 #[utoipa::path(get, path = "/api/v1/map", params(MapParameters), responses((status = OK, description = "The layers.", body = BasinMap)))]
-pub async fn get_map(State(gateway): State<Arc<Gateway>>, mut parameters: Parameters) -> ApiResult {
+pub async fn get_map(view: View, mut parameters: Parameters) -> ApiResult {
     let MapParameters { known_layout } = parameters.take_fields()?;
     parameters.reject_unknown()?;
-    let health = refresh_health(&gateway).await;
-    let catalog = gateway.get_catalog();
+    let health = refresh_health(&view).await;
+    let catalog = view.get_catalog();
     let registry = &catalog.registry;
     let root_fingerprint = registry.fingerprint().to_string();
     // The assessment may be older than the registry, and so have other stations.
@@ -132,7 +132,22 @@ pub async fn get_map(State(gateway): State<Arc<Gateway>>, mut parameters: Parame
         .map(|station| station.station.0)
         .collect();
     (&root_fingerprint, stations).hash(&mut hasher);
-    let layout = format!("{}-{:x}", registry.len(), hasher.finish());
+    let layout = match view.is_limited() {
+        // The number of all records would show the activity at other sites.
+        true => {
+            for sensors in
+                (catalog.sensors_by_id).chunk_by(|left, right| left.cell() == right.cell())
+            {
+                (
+                    sensors,
+                    registry.list_relevant_record_ids(sensors[0].cell(), sensors),
+                )
+                    .hash(&mut hasher);
+            }
+            format!("{:x}", hasher.finish())
+        }
+        false => format!("{}-{:x}", registry.len(), hasher.finish()),
+    };
     let needs_layout = known_layout.as_ref() != Some(&layout);
     let problems = health.problems.iter().map(|(cause, subjects)| Problem {
         description: cause.get_description(),
@@ -148,15 +163,19 @@ pub async fn get_map(State(gateway): State<Arc<Gateway>>, mut parameters: Parame
         cell_health: &health.cells,
         station_health: &health.stations,
         cell_declarations: &health.cell_declarations,
-        replacements: list_replacements(registry, &health),
-        unserved_cell_count: (registry.list_cells().into_iter())
-            .filter(|cell| !gateway.replica.is_served(*cell))
+        replacements: match view.is_limited() {
+            true => Vec::new(),
+            false => list_replacements(registry, &health),
+        },
+        is_limited: view.is_limited(),
+        unserved_cell_count: (catalog.cells.iter())
+            .filter(|cell| !view.is_served(**cell))
             .count(),
         sensor_count: health.sensor_count,
         unknown_sensor_count: health.unknown_sensor_count,
         silent_sensor_count: health.list_unreported_sensors().count(),
         stations: build_station_layer(registry, &health, needs_layout),
-        sensors: build_sensor_layer(&gateway, &catalog, &health, needs_layout),
+        sensors: build_sensor_layer(&view, &catalog, &health, needs_layout),
     };
     Ok(Json(map).into_response())
 }
@@ -208,7 +227,7 @@ fn build_station_layer<'a>(
 }
 
 fn build_sensor_layer<'a>(
-    gateway: &Gateway,
+    view: &View,
     catalog: &'a Catalog,
     health: &Health,
     needs_layout: bool,
@@ -219,11 +238,15 @@ fn build_sensor_layer<'a>(
         .filter(|cell| cell.serving_count >= cell.quorum_size)
         .map(|cell| cell.id)
         .collect();
-    let sensors = registry.list_sensors();
-    for (id, sensor) in sensors.filter(|(id, _)| gateway.replica.is_served(id.cell())) {
+    let sensors = (catalog.sensors_by_id.iter()).map(|id| (*id, catalog.get_sensor(*id)));
+    for (id, sensor) in sensors.filter(|(id, _)| view.is_served(id.cell())) {
         layer.states.push(match unreported.get(&id) {
-            _ if registry.get_compromise_time_ms(id).is_some() => MarkerState::Declared,
-            _ if registry.is_sensor_retired(id) => MarkerState::Retired,
+            _ if (registry.get_compromise_time_ms(id))
+                .is_some_and(|at_ms| catalog.has_rows_from(id, at_ms)) =>
+            {
+                MarkerState::Declared
+            }
+            _ if registry.is_sensor_retired(id) || !catalog.is_present(id) => MarkerState::Retired,
             _ if !available_cells.contains(&id.cell().0) => MarkerState::Unknown,
             Some(Some(_)) => MarkerState::Warning,
             Some(None) => MarkerState::Unheard,
@@ -232,7 +255,9 @@ fn build_sensor_layer<'a>(
         if needs_layout {
             layer.add_marker(&sensor.name, sensor.coordinates, Some(id.cell().0));
             layer.sites.push(&sensor.site);
-            let sites = list_descriptions(registry, id).map(|(_, description)| &*description.site);
+            let sites = catalog
+                .list_descriptions(id)
+                .map(|(_, description)| &*description.site);
             let former_sites = BTreeSet::from_iter(sites.filter(|site| *site != sensor.site));
             layer.former_sites.push(Vec::from_iter(former_sites));
             let attributes = sensor.attributes.iter();

@@ -25,16 +25,22 @@ use utoipa_axum::routes;
 
 use crate::state::Gateway;
 
-pub fn build_router() -> OpenApiRouter<Arc<Gateway>> {
+/// Returns the routes that describe stations, and need a token for all sites.
+pub fn build_unlimited_router() -> OpenApiRouter<Arc<Gateway>> {
+    OpenApiRouter::new()
+        .routes(routes!(listings::list_stations))
+        .routes(routes!(health::get_health))
+        .routes(routes!(health::list_audible_sensors))
+}
+
+/// Returns the routes that also serve a limited token.
+pub fn build_scoped_router() -> OpenApiRouter<()> {
     OpenApiRouter::new()
         .routes(routes!(sites::list_sites))
         .routes(routes!(listings::list_sensors))
         .routes(routes!(listings::get_sensor))
-        .routes(routes!(listings::list_stations))
         .routes(routes!(declarations::list_declarations))
-        .routes(routes!(health::get_health))
         .routes(routes!(health::list_silent_sensors))
-        .routes(routes!(health::list_audible_sensors))
         .routes(routes!(map::get_map))
         .routes(routes!(readings::get_readings))
         .routes(routes!(readings::export_day))

@@ -1,10 +1,8 @@
 //! Reduces any number of readings to a few thousand points without hiding a peak or a verdict.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
 use pastnet_client::rows::{Buckets, Extent, SensorSeries, SeriesFilter, intersect_ranges};
 use pastnet_evidence::{Hash, Reading, Verdict};
 use pastnet_protocol::Decimal;
@@ -22,7 +20,7 @@ use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
 use crate::parameters::{Parameters, RangeParameters, VerdictName};
-use crate::state::Gateway;
+use crate::view::View;
 
 const MAX_BUCKET_COUNT: usize = 1024;
 const LATEST_POINT_COUNT: usize = 10;
@@ -182,24 +180,21 @@ struct Gap {
     get, path = "/api/v1/plot", params(SensorParameter, PlotParameters, RangeParameters, TimeZoneParameter),
     responses((status = OK, description = "The points and gaps.", body = PlotBody)),
 )]
-pub async fn get_plot(
-    State(gateway): State<Arc<Gateway>>,
-    mut parameters: Parameters,
-) -> ApiResult {
+pub async fn get_plot(view: View, mut parameters: Parameters) -> ApiResult {
     let (PlotParameters { variable, site }, range_ms) =
         (parameters.take_fields()?, parameters.take_range_ms()?);
-    let (_, sensor) = resolve_one_sensor(&gateway, &mut parameters).await?;
-    take_time_zone(&mut parameters, &gateway.client.get_registry())?;
+    let (_, sensor) = resolve_one_sensor(&view, &mut parameters).await?;
+    take_time_zone(&mut parameters, &view.get_registry())?;
     parameters.reject_unknown()?;
-    let mut attestation = gateway.replica.attest_cells([sensor.cell()]).await?;
-    let catalog = gateway.get_catalog();
+    let mut attestation = view.attest_cells([sensor.cell()]).await?;
+    let catalog = view.get_catalog();
     let series = SeriesFilter {
         sites: site.iter().cloned().collect(),
         variables: variable.iter().cloned().collect(),
         ..Default::default()
     };
     let sensor_series = SensorSeries::new(&catalog.registry, sensor);
-    let mut spans = series.select_spans(&sensor_series);
+    let mut spans = catalog.select_spans(&series, sensor);
     spans.retain(|span| variable.is_some() || span.channel == 0 && span.stage.is_none());
     let mut ratings = Vec::from_iter(
         spans
@@ -232,9 +227,9 @@ pub async fn get_plot(
     };
     let definition = catalog.get_sensor(sensor);
     let is_bulk = count_expected_readings([definition], &range_ms) > limits::BULK_READING_COUNT;
-    let _permit = gateway.acquire_permit(is_bulk).await?;
-    let ranges = series.list_ranges(&catalog.registry, sensor, &range_ms);
-    let mut pages = gateway.replica.read_ranges(ranges, Detail::Values);
+    let _permit = view.acquire_permit(is_bulk).await?;
+    let ranges = catalog.list_ranges(&series, sensor, &range_ms);
+    let mut pages = view.read_ranges(ranges, Detail::Values);
     while let Some(page) = pages.read_page(&mut attestation).await? {
         block_in_place(|| {
             for reading in page.series.iter().flat_map(|series| &series.readings) {
@@ -265,7 +260,8 @@ pub async fn get_plot(
         Json(PlotBody {
             has_quorum: attestation.has_quorum(),
             variable: last_variable.as_ref().into(),
-            compromised_at_ms: gateway.client.get_registry().get_compromise_time_ms(sensor),
+            compromised_at_ms: (view.get_registry().get_compromise_time_ms(sensor))
+                .filter(|at_ms| catalog.has_rows_from(sensor, *at_ms)),
             verdict_counts: Verdict::NAMES
                 .into_iter()
                 .zip(plot.verdict_counts)

@@ -1,9 +1,7 @@
 //! Rows of readings: streamed, paged, or exported by day.
 
 use std::io::{BufWriter, Write};
-use std::sync::Arc;
 
-use axum::extract::State;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::IntoResponse;
@@ -25,8 +23,9 @@ use crate::key_cursor::{check_cursor_matches, decode_key_cursor};
 use crate::parameters::{
     PageSize, Parameters, Parsed, RangeParameters, VerdictParameters, encode_cursor,
 };
-use crate::state::{Gateway, ReadPermit};
+use crate::state::ReadPermit;
 use crate::streaming::{OMITTED_ROWS_HEADER, send_buffered_body, stream_body};
+use crate::view::{ScopedWriter, View};
 
 const DAY_MS: u64 = 86_400_000;
 /// A page is built in memory, so a larger one counts as a bulk read.
@@ -79,11 +78,12 @@ pub struct RowOptions {
 impl RowOptions {
     pub fn create_writer<W: Write + Send>(
         &self,
+        view: &View,
         selection: &RowSelection,
         output: W,
-    ) -> ApiResult<RowWriter<W>> {
+    ) -> ApiResult<ScopedWriter<W>> {
         let writer = RowWriter::new(self.format, output)?.with_all_rows(self.has_all_rows);
-        Ok(writer.with_series(selection.series.clone()))
+        Ok(view.limit_writer(writer.with_series(selection.series.clone())))
     }
 
     pub fn get_detail(&self) -> Detail {
@@ -97,8 +97,8 @@ impl RowOptions {
 
 /// Completes the file of `writer`, and returns its output and the header that counts the omitted rows.
 pub fn finish_rows<W: Write + Send>(
-    gateway: &Gateway,
-    mut writer: RowWriter<W>,
+    view: &View,
+    mut writer: ScopedWriter<W>,
     attestation: &Attestation,
 ) -> ApiResult<(HeaderMap, W)> {
     if let Some(as_of) = attestation
@@ -108,7 +108,7 @@ pub fn finish_rows<W: Write + Send>(
         writer = writer.with_metadata("pastnet.as_of", as_of);
     }
     let fields = HeaderMap::from_iter([(OMITTED_ROWS_HEADER, writer.omitted_row_count().into())]);
-    let fingerprint = gateway.client.get_registry().fingerprint().to_string();
+    let fingerprint = view.get_registry().fingerprint().to_string();
     Ok((
         fields,
         writer
@@ -144,11 +144,7 @@ pub fn get_content_type(format: Format) -> [(header::HeaderName, &'static str); 
     ),
     responses(RowFiles)
 )]
-pub async fn get_readings(
-    State(gateway): State<Arc<Gateway>>,
-    mut parameters: Parameters,
-    request: Parts,
-) -> ApiResult {
+pub async fn get_readings(view: View, mut parameters: Parameters, request: Parts) -> ApiResult {
     let original_parameters = parameters.clone();
     let filter: SensorFilter = parameters.take_fields()?;
     let options = RowOptions {
@@ -161,7 +157,7 @@ pub async fn get_readings(
     };
     let (PagingParameters { limit, cursor }, range_ms) =
         (parameters.take_fields()?, parameters.take_range_ms()?);
-    take_time_zone(&mut parameters, &gateway.client.get_registry())?;
+    take_time_zone(&mut parameters, &view.get_registry())?;
     let cursor = (cursor.as_deref().map(decode_key_cursor).transpose())
         .map_err(|error| ApiError::invalid(format!("cursor is invalid: {error}")))?;
     parameters.reject_unknown()?;
@@ -170,22 +166,22 @@ pub async fn get_readings(
             "expected at least one of sensor, site, variable, attribute, bbox and cell",
         ));
     }
-    let selection = RowSelection::from_filter(&gateway, filter, range_ms).await?;
+    let selection = RowSelection::from_filter(&view, filter, range_ms).await?;
     let content_type = get_content_type(options.format);
     let response = match limit {
         None if cursor.is_some() => return Err(ApiError::invalid("cursor requires limit")),
         None => {
-            let permit = selection.acquire_permit(&gateway).await?;
-            stream_rows(gateway, selection, options, permit, &request).await?
+            let permit = selection.acquire_permit(&view).await?;
+            stream_rows(view, selection, options, permit, &request).await?
         }
         Some(Parsed(PageSize(limit))) => {
             // An unfiltered page reads little more than `limit` readings, however long the range is.
             let permit = match options.verdicts {
-                VerdictSet::ALL => gateway.acquire_permit(limit > BULK_PAGE_SIZE).await?,
-                _ => selection.acquire_permit(&gateway).await?,
+                VerdictSet::ALL => view.acquire_permit(limit > BULK_PAGE_SIZE).await?,
+                _ => selection.acquire_permit(&view).await?,
             };
             read_limited_rows(
-                &gateway,
+                &view,
                 &selection,
                 &options,
                 (limit, cursor),
@@ -207,11 +203,7 @@ pub async fn get_readings(
     params(DayParameter, SensorFilter, AllRowsParameter),
     responses(ParquetFile)
 )]
-pub async fn export_day(
-    State(gateway): State<Arc<Gateway>>,
-    mut parameters: Parameters,
-    request: Parts,
-) -> ApiResult {
+pub async fn export_day(view: View, mut parameters: Parameters, request: Parts) -> ApiResult {
     let day =
         jiff::civil::Date::strptime("%Y-%m-%d", parameters.take_fields::<DayParameter>()?.day)
             .map_err(|error| {
@@ -229,9 +221,9 @@ pub async fn export_day(
         has_all_rows: parameters.take_fields::<AllRowsParameter>()?.all_rows.0,
     };
     parameters.reject_unknown()?;
-    let selection = RowSelection::from_filter(&gateway, filter, from_ms..from_ms + DAY_MS).await?;
-    let permit = gateway.acquire_permit(true).await?;
-    let response = stream_rows(gateway, selection, options, permit, &request).await?;
+    let selection = RowSelection::from_filter(&view, filter, from_ms..from_ms + DAY_MS).await?;
+    let permit = view.acquire_permit(true).await?;
+    let response = stream_rows(view, selection, options, permit, &request).await?;
     let disposition = [(
         header::CONTENT_DISPOSITION,
         format!("attachment; filename=\"readings-{day}{cell_suffix}.parquet\""),
@@ -242,7 +234,7 @@ pub async fn export_day(
 /// Streams the rows of `selection`. A chunk is taken only when the client has accepted the previous one,
 /// so its verdicts are fresh.
 async fn stream_rows(
-    gateway: Arc<Gateway>,
+    view: View,
     selection: RowSelection,
     options: RowOptions,
     permit: ReadPermit,
@@ -251,8 +243,8 @@ async fn stream_rows(
     stream_body(request, move |body| {
         let (_permit, mut attestation) = (permit, selection.attestation.clone());
         let ranges = (selection.sensors.iter()).flat_map(|sensor| selection.list_ranges(*sensor));
-        let mut chunks = gateway.replica.read_chunks(ranges, options.get_detail());
-        let mut writer = options.create_writer(&selection, BufWriter::new(body.clone()))?;
+        let mut chunks = view.read_chunks(ranges, options.get_detail());
+        let mut writer = options.create_writer(&view, &selection, BufWriter::new(body.clone()))?;
         while let Some(mut chunk) = body.wait_for(chunks.read_chunk(&mut attestation))?? {
             if chunk.starts_page {
                 body.report_attestation(&attestation)?;
@@ -265,7 +257,7 @@ async fn stream_rows(
             body.mark_if_sent(&mut attestation);
         }
         body.report_attestation(&attestation)?;
-        let (fields, mut output) = finish_rows(&gateway, writer, &attestation)?;
+        let (fields, mut output) = finish_rows(&view, writer, &attestation)?;
         Ok(output.flush().map(|()| fields)?)
     })
     .await
@@ -273,7 +265,7 @@ async fn stream_rows(
 
 /// Returns up to `limit` readings after `cursor`, with a `Link` header if more follow.
 async fn read_limited_rows(
-    gateway: &Gateway,
+    view: &View,
     selection: &RowSelection,
     options: &RowOptions,
     (limit, cursor): (usize, Option<(SensorId, ReadingKey)>),
@@ -281,7 +273,7 @@ async fn read_limited_rows(
     permit: ReadPermit,
 ) -> ApiResult {
     let (mut writer, mut attestation) = (
-        options.create_writer(selection, Vec::new())?,
+        options.create_writer(view, selection, Vec::new())?,
         selection.attestation.clone(),
     );
     let (mut has_more, mut remaining_count, mut last_key) = (false, limit, None);
@@ -317,8 +309,7 @@ async fn read_limited_rows(
             count: remaining_count + 1,
             detail: options.get_detail(),
         };
-        let mut readings =
-            (scan.collect_readings(&gateway.replica, &mut attestation, is_selected)).await?;
+        let mut readings = (view.collect_readings(&scan, &mut attestation, is_selected)).await?;
         check_cursor_matches(match_count)?;
         has_more = readings.len() > remaining_count;
         readings.truncate(remaining_count);
@@ -327,12 +318,12 @@ async fn read_limited_rows(
             .last()
             .map(|reading| (sensor, ReadingKey::new(reading))))
         .or(last_key);
-        writer.write_readings(&gateway.client.get_registry(), sensor, &readings)?;
+        writer.write_readings(&view.get_registry(), sensor, &readings)?;
         if has_more || !attestation.has_quorum() {
             break;
         }
     }
-    let (mut fields, body) = finish_rows(gateway, writer, &attestation)?;
+    let (mut fields, body) = finish_rows(view, writer, &attestation)?;
     if let Some(key) = last_key.filter(|_| has_more && attestation.has_quorum()) {
         let query = parameters.encode_with("cursor", &encode_cursor(&key));
         let link = format!("</api/v1/readings?{query}>; rel=\"next\"");

@@ -17,7 +17,8 @@ use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
 use crate::parameters::{Parameters, Parsed};
-use crate::state::{Gateway, ReadPermit};
+use crate::state::ReadPermit;
+use crate::view::View;
 
 /// Selects the named sensors and those of the named sites, or else all, and keeps the ones that meet
 /// every other condition.
@@ -134,7 +135,7 @@ impl SensorFilter {
         let sensors = self
             .sensor
             .iter()
-            .flat_map(|name| catalog.registry.list_named_sensors(name));
+            .flat_map(|name| catalog.list_named_sensors(name));
         SeriesFilter {
             sites: self.site.iter().cloned().collect(),
             sensors: sensors.collect(),
@@ -162,9 +163,7 @@ impl SensorFilter {
             match catalog.find_site(name) {
                 Some(index) => sensors.extend(&catalog.sites[index].sensors),
                 None if requires_names => {
-                    return Err(ApiError::not_found(
-                        catalog.registry.describe_unknown_site(name),
-                    ));
+                    return Err(ApiError::not_found(catalog.describe_unknown_site(name)));
                 }
                 None => {}
             }
@@ -192,13 +191,10 @@ impl SensorFilter {
                 "no selected sensor has the attribute {name:?}"
             )));
         }
-        if let Some(Parsed(cell)) = self.cell.filter(|cell| {
-            !catalog
-                .registry
-                .list_cells()
-                .iter()
-                .any(|known| known.0 == cell.0)
-        }) {
+        if let Some(Parsed(cell)) = self
+            .cell
+            .filter(|cell| !catalog.cells.contains(&CellId(cell.0)))
+        {
             return Err(ApiError::not_found(format!(
                 "cell {cell} is not in the registry"
             )));
@@ -212,62 +208,68 @@ impl SensorFilter {
     /// Returns the selected sensors after a fresh proof of the cells that decide which they are.
     pub async fn resolve(
         &self,
-        gateway: &Gateway,
+        view: &View,
     ) -> ApiResult<(Arc<Catalog>, Vec<SensorId>, Attestation)> {
-        let find_sensors = || gateway.find_in_catalog(|catalog| self.find_sensors(catalog));
+        let find_sensors = || view.find_in_catalog(|catalog| self.find_sensors(catalog));
         let mut attestation = match self.cell {
-            _ if self.has_names() => self.attest_named_sensors(gateway).await?,
+            _ if self.has_names() => self.attest_named_sensors(view).await?,
             Some(Parsed(cell)) => {
                 find_sensors().await?;
-                gateway.replica.attest_cells([CellId(cell)]).await?
+                view.attest_cells([CellId(cell)]).await?
             }
             None => {
-                let (_, attestation) = gateway.refresh_catalog().await?;
+                let (_, attestation) = view.refresh_catalog().await?;
                 let (catalog, mut sensors) = find_sensors().await?;
-                sensors.retain(|sensor| gateway.replica.is_served(sensor.cell()));
+                sensors.retain(|sensor| view.is_served(sensor.cell()));
                 return Ok((catalog, sensors, attestation));
             }
         };
-        attestation.merge(&attest_sites(gateway, &self.site).await?);
+        attestation.merge(&attest_sites(view, &self.site).await?);
         let (catalog, sensors) = find_sensors().await?;
         Ok((catalog, sensors, attestation))
     }
 
     /// Obtains a fresh proof of the cell of each named sensor, also of one that the other filters
     /// exclude: only its own cell knows its present variables, attributes and location.
-    async fn attest_named_sensors(&self, gateway: &Gateway) -> ApiResult<Attestation> {
+    async fn attest_named_sensors(&self, view: &View) -> ApiResult<Attestation> {
         let (mut attestation, mut attested_cells) = (Attestation::default(), BTreeSet::new());
         let find_named_sensors = |catalog: &Catalog| {
             self.find_sensors(catalog)?;
             Ok(self.create_series_filter(catalog).sensors)
         };
         loop {
-            let (_, sensors) = gateway.find_in_catalog(find_named_sensors).await?;
+            let (_, sensors) = view.find_in_catalog(find_named_sensors).await?;
             let cells = (sensors.iter().map(|sensor| sensor.cell()))
                 .filter(|cell| self.cell.is_none_or(|selected| selected.0 == cell.0));
             let cells = Vec::from_iter(cells.filter(|cell| attested_cells.insert(*cell)));
             if cells.is_empty() {
                 return Ok(attestation);
             }
-            attestation.merge(&gateway.replica.attest_cells(cells).await?);
+            attestation.merge(&view.attest_cells(cells).await?);
         }
     }
 }
 
 /// Obtains a fresh proof of every cell that has a device or a record of one of `sites`. Such a cell lists all
 /// devices of the site, but only a device's own cell knows when it was there.
-pub async fn attest_sites(gateway: &Gateway, sites: &[impl AsRef<str>]) -> ApiResult<Attestation> {
+pub async fn attest_sites(view: &View, sites: &[impl AsRef<str>]) -> ApiResult<Attestation> {
     let (mut attestation, mut attested_cells) = (Attestation::default(), BTreeSet::new());
     loop {
-        let registry = gateway.client.get_registry();
-        let devices = (sites.iter()).flat_map(|site| registry.list_site_devices(site.as_ref()));
-        let sensors = devices.flat_map(|id| registry.list_linked_homes(id).into_iter().chain([id]));
+        let catalog = view.get_catalog();
+        let devices = (sites.iter()).flat_map(|site| catalog.list_site_devices(site.as_ref()));
+        let sensors = devices.flat_map(|id| {
+            catalog
+                .registry
+                .list_linked_homes(id)
+                .into_iter()
+                .chain([id])
+        });
         let cells = sensors.map(|id| id.cell());
         let cells = Vec::from_iter(cells.filter(|cell| attested_cells.insert(*cell)));
         if cells.is_empty() {
             return Ok(attestation);
         }
-        attestation.merge(&gateway.replica.attest_cells(cells).await?);
+        attestation.merge(&view.attest_cells(cells).await?);
     }
 }
 
@@ -286,11 +288,11 @@ pub struct RowSelection {
 impl RowSelection {
     /// Applies `filter`, which may be empty.
     pub async fn from_filter(
-        gateway: &Gateway,
+        view: &View,
         filter: SensorFilter,
         range_ms: Range<u64>,
     ) -> ApiResult<Self> {
-        let (catalog, sensors, attestation) = filter.resolve(gateway).await?;
+        let (catalog, sensors, attestation) = filter.resolve(view).await?;
         Ok(Self {
             series: filter.create_series_filter(&catalog),
             catalog,
@@ -302,14 +304,14 @@ impl RowSelection {
 
     /// Takes a [`SensorFilter`] and a range for an exhibit, its records or totals. It selects at least
     /// one sensor, and not too many readings.
-    pub async fn resolve(gateway: &Gateway, parameters: &mut Parameters) -> ApiResult<Self> {
+    pub async fn resolve(view: &View, parameters: &mut Parameters) -> ApiResult<Self> {
         let filter: SensorFilter = parameters.take_fields()?;
         if !filter.has_names() {
             return Err(ApiError::invalid(
                 "expected at least one of sensor and site",
             ));
         }
-        let selection = Self::from_filter(gateway, filter, parameters.take_range_ms()?).await?;
+        let selection = Self::from_filter(view, filter, parameters.take_range_ms()?).await?;
         match (selection.sensors.len(), selection.count_expected_readings()) {
             (0, _) => Err(ApiError::not_found("no sensor meets all conditions")),
             (..=limits::MAX_SENSORS, ..=limits::MAX_EXPECTED_READINGS) => Ok(selection),
@@ -323,7 +325,7 @@ impl RowSelection {
 
     /// Returns the ranges in which `sensor` has selected rows, ascending.
     pub fn list_ranges(&self, sensor: SensorId) -> Vec<SensorRange> {
-        (self.series).list_ranges(&self.catalog.registry, sensor, &self.range_ms)
+        (self.catalog).list_ranges(&self.series, sensor, &self.range_ms)
     }
 
     /// Returns those of the named `sites` whose devices meet the other conditions. A site's total or
@@ -359,8 +361,8 @@ impl RowSelection {
     }
 
     /// Waits for a permit of the selection's size.
-    pub async fn acquire_permit(&self, gateway: &Gateway) -> ApiResult<ReadPermit> {
-        (gateway.acquire_permit(self.count_expected_readings() > limits::BULK_READING_COUNT)).await
+    pub async fn acquire_permit(&self, view: &View) -> ApiResult<ReadPermit> {
+        (view.acquire_permit(self.count_expected_readings() > limits::BULK_READING_COUNT)).await
     }
 }
 
@@ -374,16 +376,15 @@ pub struct SensorParameter {
 
 /// Takes the `sensor` parameter of an endpoint that serves exactly one sensor.
 pub async fn resolve_one_sensor(
-    gateway: &Gateway,
+    view: &View,
     parameters: &mut Parameters,
 ) -> ApiResult<(Arc<Catalog>, SensorId)> {
     let SensorParameter { sensor } = parameters.take_fields()?;
-    gateway
-        .find_in_catalog(|catalog| find_sensor(catalog, &sensor))
+    view.find_in_catalog(|catalog| find_sensor(catalog, &sensor))
         .await
 }
 
 pub fn find_sensor(catalog: &Catalog, name: &str) -> ApiResult<SensorId> {
-    (catalog.registry.find_sensor(name))
+    (catalog.find_sensor(name))
         .ok_or_else(|| ApiError::not_found(format!("sensor {name:?} is not in the registry")))
 }

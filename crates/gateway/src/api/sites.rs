@@ -1,10 +1,8 @@
 //! Sites as JSON, GeoJSON or CSV.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use pastnet_client::rows::{Format, escape_csv};
@@ -18,7 +16,7 @@ use super::selection::SensorFilter;
 use crate::catalog::{self, Catalog};
 use crate::error::ApiResult;
 use crate::parameters::Parameters;
-use crate::state::Gateway;
+use crate::view::View;
 
 /// The columns before the attributes.
 const COLUMN_NAMES: [&str; 5] = ["id", "latitude", "longitude", "sensors", "variables"];
@@ -151,15 +149,12 @@ fn format_csv(sites: &[Site]) -> String {
     get, path = "/api/v1/sites", params(SensorFilter, PageRequest, SiteParameters),
     responses((status = OK, description = "One page, a GeoJSON feature collection or a table.", content((Page<Site> = "application/json"), ("application/geo+json"), ("text/csv")))),
 )]
-pub async fn list_sites(
-    State(gateway): State<Arc<Gateway>>,
-    mut parameters: Parameters,
-) -> ApiResult {
+pub async fn list_sites(view: View, mut parameters: Parameters) -> ApiResult {
     let (filter, request): (SensorFilter, PageRequest) =
         (parameters.take_fields()?, parameters.take_fields()?);
     let SiteParameters { format } = parameters.take_fields()?;
     parameters.reject_unknown()?;
-    let (catalog, selected, _) = filter.resolve(&gateway).await?;
+    let (catalog, selected, _) = filter.resolve(&view).await?;
     let series = filter.create_series_filter(&catalog);
     let is_selected = |site: &&catalog::Site| {
         let mut sensors = (site.sensors.iter()).filter(|id| selected.binary_search(id).is_ok());

@@ -5,7 +5,6 @@ use std::io::{BufWriter, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
-use axum::extract::State;
 use axum::http::request;
 use axum::response::IntoResponse;
 use jiff::tz::TimeZone;
@@ -31,8 +30,8 @@ use super::readings::get_content_type;
 use super::selection::{RowSelection, SensorFilter};
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, Parsed, RangeParameters, VerdictParameters};
-use crate::state::Gateway;
 use crate::streaming::stream_body;
+use crate::view::View;
 
 /// The first [`TEXT_COLUMN_COUNT`] and the last are text, and the rest are numbers.
 const COLUMN_NAMES: [&str; 18] = [
@@ -92,7 +91,7 @@ type Rows = BTreeMap<u64, (Statistics, Vec<String>)>;
 
 #[derive(Clone)]
 struct Summarizer {
-    gateway: Arc<Gateway>,
+    view: View,
     selection: Arc<RowSelection>,
     interval: Interval,
     zone: TimeZone,
@@ -160,7 +159,7 @@ impl Summarizer {
         sensors: Vec<SensorId>,
         mut attestation: Attestation,
     ) -> ApiResult<(Parts, Attestation)> {
-        let cell = self.gateway.replica.get_cell(sensors[0].cell())?;
+        let cell = self.view.get_cell(sensors[0].cell())?;
         let range_ms = self.selection.range_ms.clone();
         let snapshot = cell.take_snapshot(&mut attestation).await;
         let (mut parts, mut ranges) = (Parts::new(), Vec::new());
@@ -176,13 +175,18 @@ impl Summarizer {
                 let series = SensorSeries::new(&catalog.registry, sensor);
                 let adjusted_ms = self.list_adjusted_ranges(&series);
                 if adjusted_ms.overlaps(&range_ms) {
-                    evaluators.insert(sensor, SpanEvaluator::list_all(&series));
+                    let spans = catalog.list_spans(sensor).into_iter();
+                    evaluators.insert(
+                        sensor,
+                        Vec::from_iter(spans.map(|span| SpanEvaluator::new(&series, span))),
+                    );
                 }
                 let (parts, period_ms) = (
                     parts.entry((sensor, None)).or_default(),
                     self.get_period_ms(sensor),
                 );
-                let (mut covered_ms, mut end_ms) = (RangeSet::new(), None);
+                // Time outside the scope counts as covered, so neither its rollups nor its readings are read.
+                let (mut covered_ms, mut end_ms) = (catalog.list_hidden_ranges(sensor), None);
                 for &length_ms in &lengths_ms {
                     let gaps_ms = Vec::from_iter(covered_ms.gaps(&range_ms));
                     for gap_ms in gaps_ms.iter().flat_map(|gap_ms| adjusted_ms.gaps(gap_ms)) {
@@ -216,7 +220,7 @@ impl Summarizer {
                 }));
             }
         });
-        let mut pages = self.gateway.replica.read_ranges(ranges, Detail::Values);
+        let mut pages = self.view.read_ranges(ranges, Detail::Values);
         let mut part_count = 0;
         while let Some(page) = pages.read_page(&mut attestation).await? {
             for mut series in page.series {
@@ -473,13 +477,13 @@ fn write_row(
     responses(TextFiles)
 )]
 pub async fn get_summaries(
-    State(gateway): State<Arc<Gateway>>,
+    view: View,
     mut parameters: Parameters,
     request: request::Parts,
 ) -> ApiResult {
     let format = Format::from(parameters.take_fields::<TextFormatParameter>()?.format);
     let SummaryParameters { interval, group } = parameters.take_fields()?;
-    let zone = take_time_zone(&mut parameters, &gateway.client.get_registry())?;
+    let zone = take_time_zone(&mut parameters, &view.get_registry())?;
     let verdicts = (parameters
         .take_fields::<VerdictParameters>()?
         .get_verdicts())
@@ -490,8 +494,8 @@ pub async fn get_summaries(
         group.unwrap_or_default(),
     );
     parameters.reject_unknown()?;
-    let selection = Arc::new(RowSelection::from_filter(&gateway, filter, range_ms).await?);
-    let permit = selection.acquire_permit(&gateway).await?;
+    let selection = Arc::new(RowSelection::from_filter(&view, filter, range_ms).await?);
+    let permit = selection.acquire_permit(&view).await?;
     let response = stream_body(&request, move |body| {
         let (_permit, mut attestation, mut output) = (
             permit,
@@ -500,7 +504,7 @@ pub async fn get_summaries(
         );
         let groups = group_sensors(&selection, grouping);
         let mut summarizer = Summarizer {
-            gateway,
+            view,
             selection,
             interval: interval.map_or(Interval::Milliseconds(HOUR_MS), |interval| interval.0),
             zone,

@@ -1,8 +1,5 @@
 //! The volume that passed sites.
 
-use std::sync::Arc;
-
-use axum::extract::State;
 use axum::http::StatusCode;
 use jiff::tz::TimeZone;
 use pastnet_client::Series;
@@ -27,7 +24,7 @@ use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, Parsed, RangeParameters};
-use crate::state::Gateway;
+use crate::view::View;
 
 /// The age of a proof without a lease. A total whose as-of time is older is read from the stations.
 const MAX_REPLICA_LAG_MS: u64 = 5000;
@@ -42,7 +39,7 @@ struct ExceptionsParameter {
 
 /// Takes the parameters that select sites, periods and a variable.
 pub(super) async fn take_request(
-    gateway: &Arc<Gateway>,
+    view: &View,
     parameters: &mut Parameters,
 ) -> ApiResult<(RowSelection, Vec<String>, TotalsRequest, TimeZone)> {
     let mut sites = parameters.clone().take_all("site");
@@ -53,13 +50,21 @@ pub(super) async fn take_request(
     }
     sites.sort();
     sites.dedup();
-    let selection = RowSelection::resolve(gateway, parameters).await?;
+    let selection = RowSelection::resolve(view, parameters).await?;
     let sites = selection.select_whole_sites(sites)?;
     let variable = (selection.series.variables.first().cloned())
         .ok_or_else(|| ApiError::invalid("variable is required"))?;
     let options = take_totals_options(parameters, variable)?;
     let registry = &selection.catalog.registry;
     let zone = take_time_zone(parameters, registry)?;
+    for site in sites.iter().filter(|_| view.is_limited()) {
+        let devices = registry.list_site_sensors(site).into_iter();
+        view.check_site_rows(
+            registry,
+            site,
+            devices.map(|id| (id, selection.range_ms.clone())),
+        )?;
+    }
     let request = (options.resolve(registry, &sites, selection.range_ms.clone(), &zone))
         .map_err(reject_request)?;
     Ok((selection, sites, request, zone))
@@ -85,11 +90,8 @@ pub(super) async fn take_request(
     ),
     responses(TextFiles)
 )]
-pub async fn get_totals(
-    State(gateway): State<Arc<Gateway>>,
-    mut parameters: Parameters,
-) -> ApiResult {
-    let (selection, sites, request, zone) = take_request(&gateway, &mut parameters).await?;
+pub async fn get_totals(view: View, mut parameters: Parameters) -> ApiResult {
+    let (selection, sites, request, zone) = take_request(&view, &mut parameters).await?;
     let TextFormatParameter { format } = parameters.take_fields()?;
     let ExceptionsParameter { exceptions } = parameters.take_fields()?;
     let format_totals = match (format, exceptions.is_some_and(|Parsed(value)| value)) {
@@ -99,13 +101,13 @@ pub async fn get_totals(
         (TextFormat::Jsonl, true) => format_exceptions_json_lines,
     };
     parameters.reject_unknown()?;
-    let _permit = selection.acquire_permit(&gateway).await?;
+    let _permit = selection.acquire_permit(&view).await?;
     let (mut totals, mut attestation) = (Vec::new(), selection.attestation);
     for site in &sites {
         let mut margins = ExtraMargins::default();
         totals.push(loop {
             let site_totals =
-                compute_site_totals(&gateway, site, &request, margins, &mut attestation).await?;
+                compute_site_totals(&view, site, &request, margins, &mut attestation).await?;
             if !margins.grow(&site_totals, get_wall_time_ms()) {
                 break site_totals;
             }
@@ -120,7 +122,7 @@ pub async fn get_totals(
 
 /// Returns the totals of `site` under one set of records.
 async fn compute_site_totals(
-    gateway: &Gateway,
+    view: &View,
     site: &str,
     request: &TotalsRequest,
     margins: ExtraMargins,
@@ -128,17 +130,19 @@ async fn compute_site_totals(
 ) -> ApiResult<SiteTotals> {
     let mut detail = Detail::Values;
     'attempts: for _ in 0..MAX_TOTAL_ATTEMPTS {
-        let registry = gateway.client.get_registry();
+        let registry = view.get_registry();
         let mut integrator =
             SiteIntegrator::new_checked(&registry, site, request).map_err(reject_request)?;
-        let mut pages = gateway.replica.read_ranges(
+        let mut pages = view.read_site_ranges(
+            &registry,
+            site,
             integrator
                 .list_ranges()
                 .into_iter()
                 .map(|it| margins.widen_range(it))
-                .collect::<Vec<_>>(),
+                .collect(),
             detail,
-        );
+        )?;
         while let Some(page) = pages.read_page(attestation).await? {
             if !page.has_same_records(&registry) {
                 continue 'attempts;

@@ -1,9 +1,6 @@
 //! What revocations have removed from the totals of sites.
 
-use std::sync::Arc;
-
 use axum::Json;
-use axum::extract::State;
 use pastnet_exhibit::EvidenceSource;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -14,7 +11,7 @@ use super::totals::take_request;
 use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, RangeParameters};
-use crate::state::Gateway;
+use crate::view::View;
 
 #[derive(Serialize, ToSchema)]
 struct VoidedDevice {
@@ -50,14 +47,11 @@ struct VoidedBody {
     params(SensorFilter, RangeParameters, TimeZoneParameter, TotalsParameters),
     responses((status = 200, description = "What the totals with these parameters leave out", body = VoidedBody))
 )]
-pub async fn get_voided(
-    State(gateway): State<Arc<Gateway>>,
-    mut parameters: Parameters,
-) -> ApiResult {
-    let (selection, sites, request, _) = take_request(&gateway, &mut parameters).await?;
+pub async fn get_voided(view: View, mut parameters: Parameters) -> ApiResult {
+    let (selection, sites, request, _) = take_request(&view, &mut parameters).await?;
     parameters.reject_unknown()?;
-    let _permit = selection.acquire_permit(&gateway).await?;
-    let source = EvidenceSource::Stations(&gateway.client);
+    let _permit = selection.acquire_permit(&view).await?;
+    let source = EvidenceSource::Stations(view.get_voided_client(&sites)?);
     let voided = (source.list_voided(&sites, &request).await).map_err(ApiError::internal)?;
     let devices = voided.devices.into_iter().map(|device| VoidedDevice {
         site: device.site,

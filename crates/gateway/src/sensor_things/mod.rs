@@ -7,10 +7,7 @@ mod observations;
 mod options;
 mod resolver;
 
-use std::sync::Arc;
-
 use axum::Json;
-use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::IntoResponse;
@@ -27,7 +24,7 @@ use crate::access::get_authority;
 use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::Parameters;
-use crate::state::Gateway;
+use crate::view::View;
 
 const ROOT_PATH: &str = "/sta/v1.1";
 /// Only the requirement classes that are met in full.
@@ -36,13 +33,10 @@ const CONFORMANCE: [&str; 2] = [
     "http://www.opengis.net/spec/iot_sensing/1.1/req/resource-path/resource-path-to-entities",
 ];
 
-pub fn build_router() -> OpenApiRouter<Arc<Gateway>> {
-    let (schemas, paths, _) = routes!(handle_request);
-    let documented = OpenApiRouter::new().routes((
-        schemas,
-        paths,
-        axum::routing::MethodRouter::<Arc<Gateway>>::new(),
-    ));
+pub fn build_router() -> OpenApiRouter<()> {
+    let (schemas, paths, _): (_, _, axum::routing::MethodRouter) = routes!(handle_request);
+    let documented =
+        OpenApiRouter::new().routes((schemas, paths, axum::routing::MethodRouter::<()>::new()));
     // The documented path stands for all resource paths, which one wildcard serves.
     let router = OpenApiRouter::with_openapi(documented.into_openapi());
     (["", "/", "/{*path}"].into_iter()).fold(router, |router, suffix| {
@@ -67,14 +61,10 @@ pub fn build_router() -> OpenApiRouter<Arc<Gateway>> {
     ),
     responses((status = OK, description = "One page of the collection.", body = Object)),
 )]
-async fn handle_request(
-    State(gateway): State<Arc<Gateway>>,
-    parameters: Parameters,
-    request: Parts,
-) -> ApiResult {
+async fn handle_request(view: View, parameters: Parameters, request: Parts) -> ApiResult {
     let authority = get_authority(&request.headers)
         .ok_or_else(|| ApiError::invalid("the Host header is missing"))?;
-    let root_url = format!("{}://{authority}{ROOT_PATH}", gateway.scheme);
+    let root_url = format!("{}://{authority}{ROOT_PATH}", view.get_scheme());
     let encoded_path = request.uri.path()[ROOT_PATH.len()..].trim_matches('/');
     if encoded_path.is_empty() {
         parameters.reject_unknown()?;
@@ -93,15 +83,14 @@ async fn handle_request(
         && ["Datastreams", "Observations"].contains(&segments[0].name.as_str());
     let (catalog, catalog_attestation) = match is_within_datastream {
         true => {
-            let (_, sensor) = (gateway
-                .find_in_catalog(|catalog| model::find_sensor(catalog, &segments[0])))
-            .await?;
-            let attestation = gateway.replica.attest_cells([sensor.cell()]).await?;
-            (gateway.get_catalog(), attestation)
+            let (_, sensor) =
+                (view.find_in_catalog(|catalog| model::find_sensor(catalog, &segments[0]))).await?;
+            let attestation = view.attest_cells([sensor.cell()]).await?;
+            (view.get_catalog(), attestation)
         }
-        false => gateway.refresh_catalog().await?,
+        false => view.refresh_catalog().await?,
     };
-    let mut resolver = Resolver::new(&gateway, &catalog, catalog_attestation, &root_url);
+    let mut resolver = Resolver::new(&view, &catalog, catalog_attestation, &root_url);
     let resource = resolver
         .resolve_path(&segments, parameters, &format!("{root_url}/{encoded_path}"))
         .await?;

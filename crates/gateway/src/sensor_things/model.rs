@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use pastnet_client::rows::{SensorSeries, format_timestamp, intersect_ranges, list_channel_spans};
+use pastnet_client::rows::{SensorSeries, format_timestamp, intersect_ranges};
 use pastnet_evidence::{Reading, Sensor, Variable};
 use pastnet_protocol::{Decimal, SensorId};
 use pastnet_replica::{ReadingKey, RowValues, SpanEvaluator};
@@ -217,7 +217,7 @@ impl Datastream {
     /// Parses `SENSOR:CHANNEL`, or `SENSOR:CHANNEL@END_MS` for a datastream that has an end.
     /// `CHANNEL` is `derived-VARIABLE` for a derived variable.
     fn find(catalog: &Catalog, id: &str) -> Option<Self> {
-        let sensors = [catalog.registry.find_sensor(id.rsplit_once(':')?.0)?];
+        let sensors = [catalog.find_sensor(id.rsplit_once(':')?.0)?];
         Self::list_all(catalog, &sensors)
             .find(|datastream| Entity::Datastream(*datastream).format_id(catalog) == id)
     }
@@ -230,7 +230,7 @@ impl Datastream {
     /// Returns the evaluator of this datastream, which must come from `catalog`.
     pub fn create_evaluator(self, catalog: &Catalog) -> SpanEvaluator<'_> {
         let series = SensorSeries::new(&catalog.registry, self.sensor);
-        let span = series.list_spans().into_iter().find(|span| {
+        let span = catalog.list_spans(self.sensor).into_iter().find(|span| {
             (span.channel, span.range_ms.start) == (self.channel, self.from_ms)
                 && *span.variable == *self.get_variable(catalog)
         });
@@ -297,7 +297,7 @@ impl Datastream {
         sensors: &'a [SensorId],
     ) -> impl Iterator<Item = Self> + 'a {
         sensors.iter().flat_map(|&sensor| {
-            let measured = (list_channel_spans(&catalog.registry, sensor).into_iter())
+            let measured = (catalog.list_measured_spans(sensor).into_iter())
                 .map(|span| (span.channel, span.range_ms, None));
             let derived = (catalog.list_derived_spans(sensor).iter())
                 .map(|span| (span.channel, span.range_ms.clone(), Some(span.name_digest)));
@@ -381,7 +381,7 @@ impl Entity<'static> {
                 .filter(|site| catalog.sites[*site].coordinates.is_some())
                 .map(Self::Location),
             Kind::FeatureOfInterest => catalog.find_site(id).map(Self::FeatureOfInterest),
-            Kind::Sensor => catalog.registry.find_sensor(id).map(Self::Sensor),
+            Kind::Sensor => catalog.find_sensor(id).map(Self::Sensor),
             Kind::ObservedProperty => catalog.find_variable(id).map(Self::ObservedProperty),
             Kind::Datastream => Datastream::find(catalog, id).map(Self::Datastream),
             Kind::HistoricalLocation | Kind::Observation => None,

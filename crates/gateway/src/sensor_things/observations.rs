@@ -6,7 +6,7 @@ use pastnet_client::rows::format_timestamp;
 use pastnet_evidence::{Reading, Verdict};
 use pastnet_replica::{
     Detail, LimitedScan, ReadingKey, RowValues, SpanEvaluator, count_expected_readings,
-    get_proof_rank,
+    create_range, get_proof_rank,
 };
 use serde_json::Value;
 
@@ -47,11 +47,10 @@ impl Resolver<'_> {
         if is_of_sites {
             let sites = (datastreams.iter()).filter_map(|datastream| datastream.get_site(catalog));
             let names = sites.map(|site| &catalog.sites[site].name);
-            let shared = Vec::from_iter(
-                names.filter(|name| catalog.registry.list_site_devices(name).len() > 1),
-            );
+            let shared =
+                Vec::from_iter(names.filter(|name| catalog.list_site_devices(name).len() > 1));
             self.attestation
-                .merge(&attest_sites(self.gateway, &shared).await?);
+                .merge(&attest_sites(self.view, &shared).await?);
         }
         let get_direction = |is_key: fn(&PropertyPath) -> bool| {
             let mut keys = options.sort_keys.iter();
@@ -89,10 +88,7 @@ impl Resolver<'_> {
         });
         if let Some((last, _)) = skip_token.filter(|_| !is_time_ordered) {
             // A client can alter a token, so `last` need not be in the catalog.
-            let last_rank = catalog
-                .registry
-                .get_sensor(last.sensor)
-                .map(|_| get_rank(&last));
+            let last_rank = catalog.has_sensor(last.sensor).then(|| get_rank(&last));
             datastreams.drain(
                 ..datastreams.partition_point(|datastream| Some(get_rank(datastream)) < last_rank),
             );
@@ -139,9 +135,10 @@ impl Resolver<'_> {
                 detail: get_detail(&filter),
             };
             self.work_count += 1;
-            let _permit = self.gateway.acquire_permit(false).await?;
-            let readings = scan
-                .collect_readings(&self.gateway.replica, &mut self.attestation, is_selected)
+            let _permit = self.view.acquire_permit(false).await?;
+            let readings = self
+                .view
+                .collect_readings(&scan, &mut self.attestation, is_selected)
                 .await?;
             check_cursor_matches(match_count)?;
             observations.extend(readings.into_iter().filter_map(|reading| {
@@ -206,7 +203,7 @@ impl Resolver<'_> {
             &range_ms,
         );
         let _permit = self
-            .gateway
+            .view
             .acquire_permit(expected_count > limits::BULK_READING_COUNT)
             .await?;
         let mut sensors: Vec<_> = datastreams
@@ -215,8 +212,12 @@ impl Resolver<'_> {
             .collect();
         sensors.sort_unstable();
         sensors.dedup();
-        let mut pages =
-            (self.gateway.replica).read_sensors(&sensors, &range_ms, get_detail(filter));
+        let mut pages = (self.view).read_ranges(
+            sensors
+                .iter()
+                .map(|sensor| create_range(*sensor, &range_ms)),
+            get_detail(filter),
+        );
         let mut count = 0;
         while let Some(page) = pages.read_page(&mut self.attestation).await? {
             for series in &page.series {
@@ -266,8 +267,9 @@ impl Resolver<'_> {
             }
             false
         };
-        let _permit = self.gateway.acquire_permit(false).await?;
-        scan.collect_readings(&self.gateway.replica, &mut self.attestation, visit_reading)
+        let _permit = self.view.acquire_permit(false).await?;
+        self.view
+            .collect_readings(&scan, &mut self.attestation, visit_reading)
             .await?;
         Ok(best.and_then(|reading| {
             let row = (datastream.create_evaluator(self.catalog)).evaluate_row(&reading)?;

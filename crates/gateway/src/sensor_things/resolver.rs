@@ -14,7 +14,7 @@ use super::options::{MAX_TOP, Options, Segment, SortKey};
 use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, encode_cursor};
-use crate::state::Gateway;
+use crate::view::View;
 
 /// A response ends with a next link after this many entities and reads, expansions included. Not all
 /// clients follow the next link of an expansion, so that ends only after twice as many.
@@ -32,7 +32,7 @@ pub enum Resource {
 
 /// The state of one request.
 pub struct Resolver<'a> {
-    pub gateway: &'a Gateway,
+    pub view: &'a View,
     pub catalog: &'a Catalog,
     /// The cells whose records `catalog` was brought up to date with.
     catalog_attestation: Attestation,
@@ -64,13 +64,13 @@ impl OwnedEntity {
 
 impl<'a> Resolver<'a> {
     pub fn new(
-        gateway: &'a Gateway,
+        view: &'a View,
         catalog: &'a Catalog,
         catalog_attestation: Attestation,
         root_url: &'a str,
     ) -> Self {
         Self {
-            gateway,
+            view,
             catalog,
             catalog_attestation,
             attestation: Attestation::default(),

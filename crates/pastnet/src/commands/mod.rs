@@ -40,6 +40,7 @@ mod scenario_station;
 mod sensor;
 mod station;
 mod status;
+mod token;
 mod total;
 mod up;
 mod verify;
@@ -102,6 +103,7 @@ define_commands! {
     Migrate => migrate,
     Publish => publish,
     Gateway => gateway,
+    Token => token,
     Bench => bench,
     Scenario => scenario,
     ScenarioStation => scenario_station,

@@ -11,9 +11,11 @@ mod monitoring;
 mod openapi;
 mod recovery;
 mod replica;
+mod scopes;
 mod selection;
 mod sensor_things;
 mod series_records;
+mod tokens;
 mod totals;
 mod voided;
 
@@ -143,6 +145,10 @@ fn send_request_to(address: SocketAddr, target: &str) -> Response {
         .replace(' ', "%20");
     let mut stream = TcpStream::connect(address).unwrap();
     write!(stream, "GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n").unwrap();
+    read_response(stream)
+}
+
+fn read_response(mut stream: TcpStream) -> Response {
     let mut bytes = Vec::new();
     stream.read_to_end(&mut bytes).unwrap();
     let text = String::from_utf8_lossy(&bytes);

@@ -1,0 +1,177 @@
+//! Which rows a limited token may read.
+//!
+//! A row is in a scope if its device's description at the row's timestamp is. A move or a change of an
+//! attribute therefore divides a device's rows between two scopes, and a renamed site keeps its id.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use pastnet_client::rows::list_descriptions;
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{RecordBody, Registry, Sensor};
+use pastnet_protocol::SensorId;
+use pastnet_replica::create_range;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+/// Conditions on a device's description, all of which must hold. The default has none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scope {
+    /// By stable id, the name that each site had when the token was issued. Empty for every site.
+    pub sites: BTreeMap<String, String>,
+    /// By name, the values of which the attribute must have one.
+    pub attributes: BTreeMap<String, BTreeSet<String>>,
+}
+
+impl Scope {
+    /// Returns the scope of the sites with the names `sites`, and of the `attributes` as names and values.
+    /// Fails if a condition, or all together, match no description.
+    pub fn resolve(
+        registry: &Registry,
+        sites: &[String],
+        attributes: &[(String, String)],
+    ) -> anyhow::Result<Self> {
+        let list_all =
+            || (registry.list_sensors()).flat_map(|(id, _)| list_descriptions(registry, id));
+        let mut scope = Self::default();
+        for name in sites {
+            // A name that has passed to another site means the later one.
+            let named = (registry.list_site_sensors(name).into_iter())
+                .flat_map(|id| list_descriptions(registry, id))
+                .filter(|(_, description)| description.site == *name);
+            let Some((_, latest)) = named.max_by_key(|(range_ms, _)| range_ms.end) else {
+                anyhow::bail!(registry.describe_unknown_site(name));
+            };
+            (scope.sites).insert(latest.get_site_id().to_owned(), name.clone());
+        }
+        for (name, value) in attributes {
+            anyhow::ensure!(
+                list_all().any(|(_, description)| description.attributes.get(name) == Some(value)),
+                "no sensor has the value {value:?} of the attribute {name:?}"
+            );
+            (scope.attributes.entry(name.clone()).or_default()).insert(value.clone());
+        }
+        anyhow::ensure!(
+            scope.is_unlimited() || list_all().any(|(_, description)| scope.contains(description)),
+            "no sensor meets all conditions on the site and the attributes"
+        );
+        Ok(scope)
+    }
+
+    pub fn is_unlimited(&self) -> bool {
+        self.sites.is_empty() && self.attributes.is_empty()
+    }
+
+    pub(crate) fn contains(&self, description: &Sensor) -> bool {
+        (self.sites.is_empty() || self.sites.contains_key(description.get_site_id()))
+            && self.attributes.iter().all(|(name, values)| {
+                (description.attributes.get(name)).is_some_and(|value| values.contains(value))
+            })
+    }
+
+    pub(crate) fn contains_row(&self, registry: &Registry, sensor: SensorId, time_ms: u64) -> bool {
+        self.is_unlimited()
+            || (registry.get_sensor_at(sensor, time_ms)).is_some_and(|it| self.contains(it))
+    }
+
+    /// Returns the timestamps at which the rows of `sensor` are outside the scope.
+    pub(crate) fn list_hidden_ranges(
+        &self,
+        registry: &Registry,
+        sensor: SensorId,
+    ) -> RangeSet<u64> {
+        let mut hidden_ms = RangeSet::new();
+        if !self.is_unlimited() {
+            hidden_ms.insert(0..u64::MAX);
+            let descriptions = list_descriptions(registry, sensor);
+            for (range_ms, _) in
+                descriptions.filter(|(it, own)| !it.is_empty() && self.contains(own))
+            {
+                hidden_ms.remove(range_ms);
+            }
+        }
+        hidden_ms
+    }
+
+    /// Returns the parts of `ranges` that are in the scope.
+    pub(crate) fn clip_ranges(
+        &self,
+        registry: &Registry,
+        ranges: Vec<SensorRange>,
+    ) -> Vec<SensorRange> {
+        if self.is_unlimited() {
+            return ranges;
+        }
+        let mut parts = Vec::new();
+        for range in ranges.into_iter().filter(|it| it.from_ms < it.to_ms) {
+            let hidden_ms = self.list_hidden_ranges(registry, range.sensor);
+            let range_ms = range.from_ms..range.to_ms;
+            parts.extend((hidden_ms.gaps(&range_ms)).map(|it| create_range(range.sensor, &it)));
+        }
+        parts
+    }
+
+    /// Returns whether `sensor` was at `site` and outside the scope at a timestamp in `range_ms`.
+    pub(crate) fn hides_site_rows(
+        &self,
+        registry: &Registry,
+        (site, sensor): (&str, SensorId),
+        range_ms: &Range<u64>,
+    ) -> bool {
+        list_descriptions(registry, sensor).any(|(own_ms, description)| {
+            description.site == site
+                && own_ms.start.max(range_ms.start) < own_ms.end.min(range_ms.end)
+                && !self.contains(description)
+        })
+    }
+
+    /// Returns whether a record has ever put `sensor` in the scope, even if a correction or a revocation
+    /// has undone that. A copy of the feed can have rows of such a sensor.
+    pub(crate) fn has_ever_contained(&self, registry: &Registry, sensor: SensorId) -> bool {
+        list_descriptions(registry, sensor).any(|(_, description)| self.contains(description))
+            || list_recorded_descriptions(registry, sensor)
+                .iter()
+                .any(|it| self.contains(it))
+    }
+
+    /// Returns whether the signed records that prove rows of `sensor` describe only sites of the scope. They
+    /// include its definition, all its amendments and its sites' ratings, and cannot be withheld.
+    pub(crate) fn contains_records(&self, registry: &Registry, sensor: SensorId) -> bool {
+        let contains_device = |id: SensorId| {
+            let descriptions = Vec::from_iter(list_descriptions(registry, id).map(|(_, it)| it));
+            let recorded = list_recorded_descriptions(registry, id);
+            // A correction may have given an own site another name or attribute.
+            let is_own = |other: &Sensor| {
+                self.contains(other)
+                    || (descriptions.iter()).any(|own| own.get_site_id() == other.get_site_id())
+            };
+            descriptions.iter().all(|it| self.contains(it)) && recorded.iter().all(is_own)
+        };
+        self.is_unlimited()
+            || contains_device(sensor)
+                && registry
+                    .list_site_homes(sensor)
+                    .into_iter()
+                    .all(contains_device)
+    }
+}
+
+/// Returns the definition of `sensor` and its state after each amendment, whether they apply or not.
+fn list_recorded_descriptions(registry: &Registry, sensor: SensorId) -> Vec<Sensor> {
+    let definition = (registry.get_original_sensor(sensor))
+        .or_else(|| Some(registry.get_void_definition(sensor)?.1));
+    let mut descriptions = Vec::from_iter(definition.cloned());
+    for record in registry.list_amendments(sensor) {
+        if let RecordBody::Amendment(amendment) = record.get_body()
+            && let Some(mut description) = descriptions.last().cloned()
+        {
+            let own = amendment.sensors.iter().filter(|it| it.sensor == sensor);
+            for value in own.flat_map(|amended| &amended.changes) {
+                description.replace_field(value.clone());
+            }
+            descriptions.push(description);
+        }
+    }
+    descriptions
+}

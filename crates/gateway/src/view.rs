@@ -1,0 +1,335 @@
+//! The part of the gateway that one request may see.
+//!
+//! The routes that a limited token can reach have no router state, so a [`View`] is their only access to
+//! the registry and the readings.
+
+use std::io::{self, Write};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use pastnet_client::rows::{RowWriter, SeriesFilter};
+use pastnet_client::{Client, Query};
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Reading, Registry};
+use pastnet_health::Health;
+use pastnet_protocol::{CellId, SensorId};
+use pastnet_replica::{Attestation, Cell, ChunkReader, Detail, LimitedScan, PageReader};
+
+use crate::catalog::Catalog;
+use crate::error::{ApiError, ApiResult};
+use crate::scope::Scope;
+use crate::state::{Gateway, ReadPermit};
+
+#[derive(Clone)]
+pub struct View {
+    gateway: Arc<Gateway>,
+    scope: Arc<Scope>,
+}
+
+impl<S: Sync> FromRequestParts<S> for View {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        (parts.extensions.get().cloned())
+            .ok_or_else(|| ApiError::internal("the request is not authenticated"))
+    }
+}
+
+impl View {
+    pub fn new(gateway: Arc<Gateway>, scope: Arc<Scope>) -> Self {
+        Self { gateway, scope }
+    }
+
+    pub fn is_limited(&self) -> bool {
+        !self.scope.is_unlimited()
+    }
+
+    /// Returns `http` or `https`.
+    pub fn get_scheme(&self) -> &'static str {
+        self.gateway.scheme
+    }
+
+    /// Returns the scope's catalog of the records known so far.
+    pub fn get_catalog(&self) -> Arc<Catalog> {
+        self.gateway.get_catalog().limit_to_scope(&self.scope)
+    }
+
+    /// Returns the records known so far, of all sites. Look up only what a [`Catalog`] has listed.
+    pub fn get_registry(&self) -> Arc<Registry> {
+        self.gateway.client.get_registry()
+    }
+
+    pub fn is_served(&self, cell: CellId) -> bool {
+        self.gateway.replica.is_served(cell)
+    }
+
+    /// Returns the served cells of the scope, ascending.
+    pub fn list_cell_ids(&self) -> Vec<CellId> {
+        let mut cells = self.gateway.replica.list_cell_ids();
+        if self.is_limited() {
+            let catalog = self.get_catalog();
+            cells.retain(|cell| catalog.cells.contains(cell));
+        }
+        cells
+    }
+
+    /// Returns the replica of a cell. Read from it only the ranges that a [`Catalog`] has listed.
+    pub fn get_cell(&self, cell: CellId) -> ApiResult<Arc<Cell>> {
+        Ok(self.gateway.replica.get_cell(cell)?)
+    }
+
+    pub async fn attest_cells(
+        &self,
+        cells: impl IntoIterator<Item = CellId>,
+    ) -> ApiResult<Attestation> {
+        Ok(self.gateway.replica.attest_cells(cells).await?)
+    }
+
+    /// Returns the catalog after a fresh proof of [`Self::list_cell_ids`], or its failure.
+    pub async fn refresh_catalog(&self) -> ApiResult<(Arc<Catalog>, Attestation)> {
+        loop {
+            let cells = self.list_cell_ids();
+            let attestation = self.attest_cells(cells.iter().copied()).await?;
+            let catalog = self.get_catalog();
+            if self.list_cell_ids() == cells {
+                return Ok((catalog, attestation));
+            }
+        }
+    }
+
+    /// Runs `find`, and once more on a fresh catalog if it reports `not_found`.
+    pub async fn find_in_catalog<T>(
+        &self,
+        find: impl Fn(&Catalog) -> ApiResult<T>,
+    ) -> ApiResult<(Arc<Catalog>, T)> {
+        let catalog = self.get_catalog();
+        match find(&catalog) {
+            Err(error) if error.status == StatusCode::NOT_FOUND => {}
+            result => return result.map(|found| (catalog, found)),
+        }
+        let (catalog, attestation) = self.refresh_catalog().await?;
+        match find(&catalog) {
+            Err(error) if !attestation.has_quorum() => Err(ApiError::no_quorum(format!(
+                "{}, but some cell has no quorum",
+                error.message
+            ))),
+            result => result.map(|found| (catalog, found)),
+        }
+    }
+
+    /// Returns an assessment of the scope that is at most `max_age` old.
+    pub async fn get_health(&self, max_age: Duration) -> Arc<Health> {
+        let health = self.gateway.get_health(max_age).await;
+        if !self.is_limited() {
+            return health;
+        }
+        let catalog = self.get_catalog();
+        let sensors = catalog.sensors_by_id.iter().copied();
+        let present = Vec::from_iter(sensors.filter(|id| catalog.is_present(*id)));
+        Arc::new(health.limit_to_sensors(&catalog.registry, &catalog.cells, &present))
+    }
+
+    pub async fn acquire_permit(&self, is_bulk: bool) -> ApiResult<ReadPermit> {
+        self.gateway.acquire_permit(is_bulk).await
+    }
+
+    /// Returns the parts of `ranges` that are in the scope.
+    fn clip_ranges(&self, ranges: impl IntoIterator<Item = SensorRange>) -> Vec<SensorRange> {
+        self.scope
+            .clip_ranges(&self.get_registry(), ranges.into_iter().collect())
+    }
+
+    /// Reads the parts of `ranges` that are in the scope.
+    pub fn read_ranges(
+        &self,
+        ranges: impl IntoIterator<Item = SensorRange>,
+        detail: Detail,
+    ) -> PageReader {
+        (self.gateway.replica).read_ranges(self.clip_ranges(ranges), detail)
+    }
+
+    /// Like [`Self::read_ranges`], in small chunks.
+    pub fn read_chunks(
+        &self,
+        ranges: impl IntoIterator<Item = SensorRange>,
+        detail: Detail,
+    ) -> ChunkReader {
+        (self.gateway.replica).read_chunks(self.clip_ranges(ranges), detail)
+    }
+
+    /// Runs `scan` on the readings that are in the scope.
+    pub async fn collect_readings(
+        &self,
+        scan: &LimitedScan<'_>,
+        attestation: &mut Attestation,
+        mut is_selected: impl FnMut(&Reading) -> bool,
+    ) -> ApiResult<Vec<Reading>> {
+        let hidden_ms = (self.scope).list_hidden_ranges(&self.get_registry(), scan.sensor);
+        let is_selected =
+            |reading: &Reading| !hidden_ms.contains(&reading.timestamp_ms) && is_selected(reading);
+        Ok((scan.collect_readings(&self.gateway.replica, attestation, is_selected)).await?)
+    }
+
+    /// Reads from the stations the readings of `sensor` that have `timestamp_ms`, with their signatures.
+    /// Returns `None` if they are outside the scope.
+    pub fn read_evidence(
+        &self,
+        sensor: SensorId,
+        timestamp_ms: u64,
+    ) -> Option<pastnet_client::PageStream> {
+        let query = Query {
+            keep_evidence: true,
+            ..Query::new(vec![sensor], timestamp_ms, timestamp_ms + 1)
+        };
+        (self.contains_row(&self.get_registry(), sensor, timestamp_ms))
+            .then(|| self.gateway.client.read(query))
+    }
+
+    pub fn contains_row(&self, registry: &Registry, sensor: SensorId, timestamp_ms: u64) -> bool {
+        self.scope.contains_row(registry, sensor, timestamp_ms)
+    }
+
+    /// Fails if `site` has rows outside the scope in one of `ranges`. A total without them would be wrong.
+    pub fn check_site_rows(
+        &self,
+        registry: &Registry,
+        site: &str,
+        ranges: impl IntoIterator<Item = (SensorId, Range<u64>)>,
+    ) -> ApiResult<()> {
+        let is_hidden =
+            |(sensor, range_ms)| (self.scope).hides_site_rows(registry, (site, sensor), &range_ms);
+        match self.is_limited() && ranges.into_iter().any(is_hidden) {
+            false => Ok(()),
+            true => Err(ApiError::outside_scope(format!(
+                "the result depends on rows of site {site:?} that the token does not cover; choose a range \
+                 within the site's `spans`, or ask the observatory"
+            ))),
+        }
+    }
+
+    /// Reads the `ranges` of a total of `site` whole, or fails like [`Self::check_site_rows`].
+    pub fn read_site_ranges(
+        &self,
+        registry: &Registry,
+        site: &str,
+        ranges: Vec<SensorRange>,
+        detail: Detail,
+    ) -> ApiResult<PageReader> {
+        let pairs = (ranges.iter()).map(|range| (range.sensor, range.from_ms..range.to_ms));
+        self.check_site_rows(registry, site, pairs)?;
+        Ok(self.gateway.replica.read_ranges(ranges, detail))
+    }
+
+    /// Returns the client, with which to read the signed records of `sensors` and of the devices of `sites`,
+    /// unless those describe anything outside the scope. Check again after the read, which can add records.
+    pub fn get_proof_client(&self, sensors: &[SensorId], sites: &[String]) -> ApiResult<&Client> {
+        let registry = self.get_registry();
+        let devices = sites.iter().filter(|_| self.is_limited()).flat_map(|site| {
+            let void_devices = registry.list_void_site_devices(site).into_keys();
+            registry
+                .list_site_devices(site)
+                .into_iter()
+                .chain(void_devices)
+        });
+        let mut devices = devices.chain(sensors.iter().copied());
+        let is_assigned =
+            |id: &SensorId| !self.is_limited() || self.scope.has_ever_contained(&registry, *id);
+        match sensors.iter().all(is_assigned)
+            && devices.all(|id| self.scope.contains_records(&registry, id))
+        {
+            true => Ok(&self.gateway.client),
+            false => Err(ApiError::outside_scope(
+                "a selected device has also been outside the token's scope, and its signed records would \
+                 disclose that; ask the observatory for this file",
+            )),
+        }
+    }
+
+    /// Returns the client, with which to read the voided devices and records of `sites`, unless there are some
+    /// at a site that has ever had rows outside the scope.
+    pub fn get_voided_client(&self, sites: &[String]) -> ApiResult<&Client> {
+        let registry = self.get_registry();
+        for site in sites {
+            let devices = registry.list_site_sensors(site).into_iter();
+            self.check_site_rows(&registry, site, devices.map(|id| (id, 0..u64::MAX)))
+                .or_else(|error| match has_voided_items(&registry, site) {
+                    true => Err(error),
+                    false => Ok(()),
+                })?;
+        }
+        Ok(&self.gateway.client)
+    }
+
+    /// Returns what exhibits need besides [`Self::get_proof_client`].
+    pub fn get_exhibit_stores(&self) -> &crate::state::ExhibitStores {
+        &self.gateway.exhibit_stores
+    }
+
+    /// Returns `writer`, limited to the scope.
+    pub fn limit_writer<W: Write + Send>(&self, writer: RowWriter<W>) -> ScopedWriter<W> {
+        let scope = self.scope.clone();
+        ScopedWriter { writer, scope }
+    }
+}
+
+fn has_voided_items(registry: &Registry, site: &str) -> bool {
+    let sensors = registry.list_site_sensors(site).into_iter();
+    let mut records = sensors.flat_map(|id| registry.list_series_history(id));
+    records.any(|record| !registry.is_record_effective(record))
+        || !registry.list_void_site_devices(site).is_empty()
+        || !registry.list_void_site_amendments(site).is_empty()
+}
+
+/// Writes only rows of a scope. It decides with the registry that labels the rows, so a device that moves
+/// during a response adds no row of its new site.
+pub struct ScopedWriter<W: Write + Send> {
+    writer: RowWriter<W>,
+    scope: Arc<Scope>,
+}
+
+impl<W: Write + Send> ScopedWriter<W> {
+    pub fn write_readings(
+        &mut self,
+        registry: &Registry,
+        sensor: SensorId,
+        readings: &[Reading],
+    ) -> io::Result<()> {
+        let hidden_ms = self.scope.list_hidden_ranges(registry, sensor);
+        if hidden_ms.is_empty() {
+            return self.writer.write_readings(registry, sensor, readings);
+        }
+        (readings.split(|reading| hidden_ms.contains(&reading.timestamp_ms)))
+            .filter(|readings| !readings.is_empty())
+            .try_for_each(|readings| self.writer.write_readings(registry, sensor, readings))
+    }
+
+    pub fn with_series(self, series: SeriesFilter) -> Self {
+        let writer = self.writer.with_series(series);
+        Self { writer, ..self }
+    }
+
+    pub fn with_metadata(self, key: &str, value: String) -> Self {
+        let writer = self.writer.with_metadata(key, value);
+        Self { writer, ..self }
+    }
+
+    pub fn row_count(&self) -> u64 {
+        self.writer.row_count()
+    }
+
+    pub fn omitted_row_count(&self) -> u64 {
+        self.writer.omitted_row_count()
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.writer.flush()
+    }
+
+    pub fn finish(self) -> io::Result<W> {
+        self.writer.finish()
+    }
+}
