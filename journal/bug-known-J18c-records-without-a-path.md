@@ -8,7 +8,7 @@
 - **Test.** The cases `renewed-by-longer-page` and `renewed-by-later-page`, and `tests/checks/known-bugs.sh --fixed J18c-id`.
 - **Cost.** The list does not name the signers, so the file has the evidence of the whole exhibit. Above 32 MiB it has none, and the path is needed.
 
-## A file for a site or a sensor stays open
+## A file for a site or a sensor cannot renew
 
 Such a request names no time range, and the void summaries can be of any range of the past.
 
@@ -18,4 +18,9 @@ Such a request names no time range, and the void summaries can be of any range o
 - Adding only current summaries, without excerpts, confirms nothing about rows that were unsealed in the exhibit. They are now in a leaf with later readings, and a summary has only
   that leaf's hash. It also lists the sensor's unsealed readings in the clear.
 
-The verifier's objection names the remedy, which is the exhibit's path or id.
+So the summaries must not become void. `exhibit` now hands each summary's digest and signature to a quorum, and `replace-station` asks the members that gave it a final list.
+A member refuses those of a revoked signer, so `exhibit` warns if it has lost the race. The case is `tests/checks/known-bugs.sh --fixed J18c`.
+
+- The quota is for each signer, not for each reader: most deployments have one reader key. A reader that uses it up leaves other exhibits where they were before, with a warning.
+- Successors do not copy these files. An exhibit needs `k + 1` valid summaries, and the first signers to be replaced find the most holders.
+- The signer cannot keep its own summaries: it is often dead, and it signs one for every poll.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_protocol::{CellId, StationId};
 
-use crate::read::{Summary, SummaryExcerpt};
+use crate::read::{MAX_KEPT_SUMMARIES, Summary, SummaryExcerpt, SummarySignatures};
 use crate::{Hash, Registry, Signature, SignatureVerifier, Statement, get_key_period};
 
 /// The statements that one station is proven to have signed.
@@ -74,6 +74,23 @@ impl SigningHistory {
                     (excerpt.range.sensor.cell(), digest),
                     excerpt.signature.period,
                 );
+            }
+        }
+    }
+
+    /// Like [`Self::add_summary_excerpts`], for what one member of `cell` has kept.
+    pub fn add_kept_summaries(
+        &mut self,
+        registry: &Registry,
+        (cell, signer): (CellId, StationId),
+        groups: &[SummarySignatures],
+    ) {
+        let mut verifier = SignatureVerifier::default();
+        let signed = groups.iter().flat_map(SummarySignatures::list_signatures);
+        for (digest, signature) in signed.take(MAX_KEPT_SUMMARIES) {
+            if signature.station == signer && verifier.verify(registry, &digest, &signature).is_ok()
+            {
+                self.add_root((cell, digest), signature.period);
             }
         }
     }

@@ -19,6 +19,7 @@ use pastnet_verify::{Findings, Header};
 
 use crate::records::read_record_pages;
 use crate::request::{Plan, measure_range};
+use crate::summary_store::write_back_summaries;
 use crate::{
     EvidenceSource, ExhibitRequest, ExhibitWriter, compute_archived_totals, compute_totals,
     find_archive_extent, refresh_sites,
@@ -123,7 +124,13 @@ pub async fn export_exhibit(
             .read_undefined_pages(&header.sites)
             .await,
     );
-    exporter.finish(client.get_registry(), header).await
+    let findings = exporter.finish(client.get_registry(), header).await?;
+    if let Err(error) = write_back_summaries(client, output_directory).await {
+        tracing::warn!(
+            "after a `pastnet replace-station` on another machine, this exhibit may need `pastnet records EXHIBIT`: {error:#}"
+        );
+    }
+    Ok(findings)
 }
 
 /// Like [`export_exhibit`], from `archive` alone. `registry` must include the archive's records.

@@ -1,17 +1,24 @@
-//! Keeps the summaries of the listed exhibits, so that the replacement of a signer can list them.
+//! Keeps the summaries of exhibits on the members and on this machine, so that the replacement of a signer
+//! can list them.
 //!
 //! A replacement voids its station's signatures from the last key period on, apart from those that its
-//! record lists, and no member holds the summaries that a reader got.
+//! record lists. The local copy serves an exhibit from an archive, and one that no quorum has accepted.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use pastnet_client::Client;
 use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
-use pastnet_evidence::read::SummaryExcerpt;
-use pastnet_protocol::StationId;
+use pastnet_evidence::read::{
+    Request, Response, SummaryExcerpt, SummarySignatures, is_period_exposed,
+};
+use pastnet_protocol::{CellId, StationId};
 use pastnet_verify::format::{EVIDENCE_FILE, EvidenceDecoder};
 use pastnet_verify::read_header;
 
@@ -32,12 +39,6 @@ fn parse_period(path: &Path) -> Option<u32> {
     path.file_stem()?.to_str()?.parse().ok()
 }
 
-/// A station that has signed in `latest_period` had erased the keys of earlier ones. One more period
-/// allows for a clock that is ahead.
-fn is_needed(period: u32, latest_period: u32) -> bool {
-    period.saturating_add(1) >= latest_period
-}
-
 fn collect_summaries(exhibit_directory: &Path) -> Result<BTreeMap<StationId, PeriodSummaries>> {
     let header = read_header(exhibit_directory)?;
     let evidence = BufReader::new(File::open(exhibit_directory.join(EVIDENCE_FILE))?);
@@ -52,10 +53,55 @@ fn collect_summaries(exhibit_directory: &Path) -> Result<BTreeMap<StationId, Per
             let (signature, period) = (&summary.signature, summary.signature.period);
             let periods = by_station.entry(signature.station).or_default();
             (periods.entry(period).or_default()).insert(signature.bytes, summary);
-            periods.retain(|earlier, _| is_needed(*earlier, period));
+            periods.retain(|earlier, _| is_period_exposed(*earlier, period));
         }
     }
     Ok(by_station)
+}
+
+/// Returns once a quorum of `cell` keeps `signatures`.
+async fn write_signatures(client: &Client, signatures: SummarySignatures) -> Result<()> {
+    let (registry, cell, signer) = (client.get_registry(), signatures.cell, signatures.station);
+    let (request, quorum_size) = (
+        Request::KeepSummaries(signatures),
+        registry.parameters().quorum.size(),
+    );
+    let members = registry.get_members(cell).unwrap_or_default().iter();
+    let responses =
+        FuturesUnordered::from_iter(members.map(|it| client.request(it.station, &request)));
+    let stored =
+        responses.filter(|response| std::future::ready(matches!(response, Ok(Response::Stored))));
+    let stored_count = stored.take(quorum_size).count().await;
+    ensure!(
+        stored_count == quorum_size,
+        "only {stored_count} members of cell {cell} keep the signatures of station {signer}"
+    );
+    Ok(())
+}
+
+/// Hands the signatures of the summaries in `exhibit_directory` to a quorum of their cells.
+pub(crate) async fn write_back_summaries(client: &Client, exhibit_directory: &Path) -> Result<()> {
+    let directory = exhibit_directory.to_owned();
+    let by_station = tokio::task::spawn_blocking(move || collect_summaries(&directory)).await??;
+    let fingerprint = client.get_registry().fingerprint();
+    let mut by_cell = BTreeMap::<CellId, Vec<_>>::new();
+    for summary in
+        (by_station.into_values().flat_map(BTreeMap::into_values)).flat_map(BTreeMap::into_values)
+    {
+        let digest = summary.compute_digest(&fingerprint)?;
+        (by_cell.entry(summary.range.sensor.cell()).or_default()).push((digest, summary.signature));
+    }
+    let write_cell = async |(cell, signed): (CellId, Vec<_>)| {
+        let mut result = Ok(());
+        // The others still count if one signer is being replaced.
+        for signatures in SummarySignatures::group_signatures(cell, &signed) {
+            result = result.and(write_signatures(client, signatures).await);
+        }
+        result
+    };
+    try_join_all(by_cell.into_iter().map(write_cell))
+        .await
+        .map(drop)
 }
 
 impl ExhibitList {
@@ -72,7 +118,7 @@ impl ExhibitList {
             for path in paths {
                 if parse_period(&path)
                     .zip(latest_period)
-                    .is_some_and(|(it, latest)| !is_needed(it, latest))
+                    .is_some_and(|(it, latest)| !is_period_exposed(it, latest))
                 {
                     // Another export can have removed it.
                     fs::remove_file(path).ok();

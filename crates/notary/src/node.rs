@@ -20,7 +20,7 @@ use crate::gossip::Gossip;
 use crate::keys::{KeyStore, MAX_CONFIRMATION_OFFSET_MS};
 use crate::message::{CellMessage, PeerMessage, RegistryMessage};
 use crate::notary::{Notary, refuse_request};
-use crate::read::Leases;
+use crate::read::{Leases, keep_summaries, load_summaries};
 use crate::registry_store::RegistryStore;
 use crate::relay::Relay;
 use crate::save::Route;
@@ -272,13 +272,23 @@ impl Node {
                 }
                 return Ok(rejection.map_or(Response::Stored, refuse_request));
             }
-            Request::PutSegment { .. } if self.station.disk.get_state() == DiskState::Exhausted => {
+            Request::PutSegment { .. } | Request::KeepSummaries(_)
+                if self.station.disk.get_state() == DiskState::Exhausted =>
+            {
                 return Ok(refuse_request(FULL_DISK_REASON));
             }
             Request::WriteBack { ref excerpts, .. }
                 if !store.space_limit.admit_excerpts(excerpts) =>
             {
                 return Ok(refuse_request(FULL_DISK_REASON));
+            }
+            Request::KeepSummaries(signatures) => {
+                let (data, station) = (&*self.station.data, self.station.config.station);
+                return Ok(keep_summaries(data, store.registry(), station, signatures));
+            }
+            Request::ListKeptSummaries { cell, signer } => {
+                let groups = load_summaries(&*self.station.data, cell, signer);
+                return Ok(Response::KeptSummaries(groups));
             }
             Request::ConfirmTime(confirmation) => return self.confirm_time(&confirmation),
             Request::Summary { .. }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use pastnet_deployment::{Change, ChangeBuilder};
-use pastnet_evidence::read::{Request, Response, SummaryExcerpt};
+use pastnet_evidence::read::{Request, Response, SummaryExcerpt, SummarySignatures};
 use pastnet_evidence::{Hash, Record, Registry};
 use pastnet_protocol::{CellId, StationId};
 
@@ -49,6 +49,15 @@ pub trait OperatorEnvironment {
     fn insert_records(&self, records: Vec<Record>);
     /// Returns the summaries of `station` that this machine's exhibits hold, unverified.
     fn load_exhibit_summaries(&self, _station: StationId) -> Vec<SummaryExcerpt> {
+        Vec::new()
+    }
+    /// Returns the signatures of `signer` that `member` keeps for exhibits of any machine, unverified.
+    async fn fetch_kept_summaries(
+        &self,
+        _member: StationId,
+        _cell: CellId,
+        _signer: StationId,
+    ) -> Vec<SummarySignatures> {
         Vec::new()
     }
     /// Returns [`pastnet_evidence::Lease::holder`].

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use pastnet_deployment::{
     Change, ChangeBuilder, Location, SensorIssuer, SigningHistory, StationAddresses, Succession,
     find_revocation, find_successor, list_station_cells,
@@ -188,6 +188,17 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
             .await??
         {
             succession.history.merge(history);
+        }
+        for &cell in cells {
+            let members = succession.history.list_sources(cell).into_iter();
+            let requests = members.map(|it| environment.fetch_kept_summaries(it, cell, retired));
+            for groups in join_all(requests).await {
+                (succession.history).add_kept_summaries(
+                    &environment.get_registry(),
+                    (cell, retired),
+                    &groups,
+                );
+            }
         }
         let summaries = environment.load_exhibit_summaries(retired);
         (succession.history).add_summary_excerpts(&environment.get_registry(), retired, &summaries);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use pastnet_deployment::time::{TypedTime, get_wall_time_ms};
 use pastnet_deployment::{Change, ChangeBuilder};
-use pastnet_evidence::read::{Request, Response, SummaryExcerpt};
+use pastnet_evidence::read::{Request, Response, SummaryExcerpt, SummarySignatures};
 use pastnet_evidence::{Hash, Record, RecordBody, Registry};
 use pastnet_exhibit::ExhibitList;
 use pastnet_protocol::{CellId, StationId};
@@ -146,6 +146,23 @@ impl OperatorEnvironment for Session {
         let gateway_directory = self.deployment.get_gateway_directory();
         ExhibitList::new(self.deployment.get_directory(), &gateway_directory)
             .load_summaries(station)
+    }
+
+    async fn fetch_kept_summaries(
+        &self,
+        member: StationId,
+        cell: CellId,
+        signer: StationId,
+    ) -> Vec<SummarySignatures> {
+        // A member of release 0.5.0 refuses, and the others of a quorum hold copies.
+        match self
+            .client
+            .request(member, &Request::ListKeptSummaries { cell, signer })
+            .await
+        {
+            Ok(Response::KeptSummaries(groups)) => groups,
+            _ => Vec::new(),
+        }
     }
 
     async fn send_request(&self, station: StationId, request: &Request) -> Result<Response> {

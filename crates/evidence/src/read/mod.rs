@@ -14,9 +14,10 @@ mod session;
 mod statements;
 mod status;
 mod summary;
+mod summary_signatures;
 mod wire;
 
-use pastnet_protocol::{CellId, Quorum, SensorId};
+use pastnet_protocol::{CellId, Quorum, SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
 pub use bundle::EvidenceBundle;
@@ -35,6 +36,7 @@ pub use summary::{
     FORKED, Listing, ListingRef, Summary, SummaryBody, SummaryExcerpt, is_listed_time,
     merge_listed_leaves,
 };
+pub use summary_signatures::*;
 
 use crate::{Error, Excerpt, Hash, Record, Result, Scope, Signature, Statement};
 
@@ -273,6 +275,13 @@ pub enum Request {
         cell: CellId,
         ranges_ms: Vec<std::ops::Range<u64>>,
     },
+    /// The response is [`Response::Stored`] once a replacement of the signer can list them. Release 0.5 refuses it.
+    KeepSummaries(SummarySignatures),
+    /// Release 0.5 refuses it.
+    ListKeptSummaries {
+        cell: CellId,
+        signer: StationId,
+    },
 }
 
 impl Request {
@@ -367,6 +376,7 @@ pub enum Response {
         other_ids: Vec<Hash>,
     },
     SegmentDigests(Vec<SegmentDigest>),
+    KeptSummaries(Vec<SummarySignatures>),
 }
 
 impl Response {

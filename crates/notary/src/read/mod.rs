@@ -2,6 +2,7 @@
 
 mod certificates;
 mod contradictions;
+mod kept_summaries;
 mod kept_testimony;
 mod lease;
 mod sealed_summary;
@@ -27,6 +28,7 @@ pub use self::certificates::{
 };
 pub use self::contradictions::find_certified_conflict;
 use self::contradictions::find_contradictions;
+pub use self::kept_summaries::{keep_summaries, load_summaries};
 use self::kept_testimony::read_kept_testimony;
 pub use self::kept_testimony::{attach_testimony, has_bounded_testimony};
 pub use self::lease::Leases;

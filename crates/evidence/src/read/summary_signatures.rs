@@ -1,0 +1,58 @@
+//! The signatures of an exhibit's summaries, which members keep for the replacement of their signer.
+
+use pastnet_protocol::{CellId, StationId};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteArray;
+
+use crate::{Hash, Signature};
+
+/// The most signatures in one request. The station checks them in its event loop.
+pub const MAX_REQUESTED_SUMMARIES: usize = 256;
+/// The most signatures that a member keeps of one signer in one cell, which is about 400 KB.
+pub const MAX_KEPT_SUMMARIES: usize = 4096;
+
+/// Signatures by one key of a member of `cell`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SummarySignatures {
+    pub cell: CellId,
+    pub station: StationId,
+    pub period: u32,
+    #[serde(with = "serde_bytes")]
+    pub key_proof: Vec<u8>,
+    /// Each summary's digest and signature.
+    pub entries: Vec<(Hash, ByteArray<64>)>,
+}
+
+impl SummarySignatures {
+    /// Groups each run of `signed` digests that has one key, into lists that fit a request.
+    pub fn group_signatures(cell: CellId, signed: &[(Hash, Signature)]) -> Vec<Self> {
+        let runs = signed.chunk_by(|left, right| left.1.key_proof == right.1.key_proof);
+        let create_group = |chunk: &[(Hash, Signature)]| Self {
+            cell,
+            station: chunk[0].1.station,
+            period: chunk[0].1.period,
+            key_proof: chunk[0].1.key_proof.clone(),
+            entries: Vec::from_iter((chunk.iter()).map(|(digest, it)| (*digest, it.bytes.into()))),
+        };
+        Vec::from_iter((runs.flat_map(|run| run.chunks(MAX_REQUESTED_SUMMARIES))).map(create_group))
+    }
+
+    /// Iterates over the digests, each with its signature, unverified.
+    pub fn list_signatures(&self) -> impl Iterator<Item = (Hash, Signature)> {
+        self.entries.iter().map(|(digest, bytes)| {
+            let signature = Signature {
+                station: self.station,
+                period: self.period,
+                key_proof: self.key_proof.clone(),
+                bytes: **bytes,
+            };
+            (*digest, signature)
+        })
+    }
+}
+
+/// Returns whether a replacement may have to list a signature of `period`. A station that has signed in
+/// `latest_period` had erased the keys of earlier ones. One more period allows for a clock that is ahead.
+pub fn is_period_exposed(period: u32, latest_period: u32) -> bool {
+    period.saturating_add(1) >= latest_period
+}
