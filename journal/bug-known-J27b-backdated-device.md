@@ -1,9 +1,10 @@
-# J27b: a thief's backdated device takes a site's past coverage to 0 (open)
+# J27b: a thief's backdated device takes a site's past coverage to 0
+
+[Confirmations](confirmations.md) have fixed it, with a variant of the last design below.
 
 - **Found by** an independent tester (a model instance).
 - **Symptom.** A stolen operator key defines a silent parallel meter with the installation time 0. Past totals keep their value, at coverage 0, until `key revoke` voids it.
 - **Cause.** The signer chooses the installation time.
-- **Test.** The expected failure J27b.
 
 These designs were rejected on paper, and none was built:
 

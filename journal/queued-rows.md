@@ -10,10 +10,10 @@ queues its sensors too, because their hosts can take days. The plan and the radi
 | Option | Why not |
 |---|---|
 | Queue every `add` as rows | One path, but the usual command would refresh the cells twice more and plan three times |
-| Queue stations unsigned too | Their keys are the purpose of the offline command: the bundles are exported before `publish`. So [two definitions of a cell](registry-open-limits.md) stay possible |
+| Queue stations unsigned too | Their keys are the purpose of the offline command: the bundles are exported before `publish`. A [confirmation](confirmations.md) decides between two definitions of a cell |
 | Keep the command line and the file, and run it again | The file can change or be gone, and its errors would appear days later |
 
 **Wrong guess.** I expected all signing again to go. Two online commands can still race for a number, and a cell attests a record whole. So a record that has lost one number is signed again
 without it, with equal definitions, and the displaced sensor becomes a row. Every other definition is retried byte for byte.
 
-**What remains.** An `add` that loses its quorum between its check and its write leaves a signed device. If `publish` follows much later, that time is a gap in the site's coverage.
+**What remains.** An `add` that loses its quorum between its check and its write leaves a signed device. Its service [starts at its attestation](confirmations.md).

@@ -26,8 +26,10 @@ Three other designs were worked through on paper:
 
 Under such a record, a reading with a proof from just before the raise is `late`, and one with a proof from just after it is `verified`. Exhibits hold both verdicts, so neither may change.
 A reading that has the second proof and gains the first can then stay `verified` only if the later proof is kept and preferred. Seals and listings keep the earliest, so stored data cannot support that.
-This is a proof of impossibility. After the earlier proof has replaced the later one, the stored state equals that of a reading which only ever had the earlier proof. Released exhibits call that reading `late`, and
+That is impossible for what is already stored. After the earlier proof has replaced the later one, the stored state equals that of a reading which only ever had the earlier proof. Released exhibits call that reading `late`, and
 those with only the later proof call it `verified`. Any verdict function that keeps both kinds of exhibit valid thus changes the verdict.
+It is no proof for a reading whose later proof is still stored. A new exhibit version could prefer a timely proof, since earlier versions keep their rules. Evaluation, the listings, the seals, the replica and the
+history table would all have to keep two receive times, for a record that no release since 0.4.0 signs. That was not built.
 It affects only readings that were overdue and in flight at that raise, and it upgrades none.
 
 ## What a captured station or a reader can delay (L30)
@@ -44,6 +46,8 @@ A signed date cannot change, and ignoring it would need a clock in the offline v
 records with the others. A change that a future record would override [is refused](bug-future-record-overrode-later-change.md). A withdrawal counts [from its attestation at the latest](bug-verdicts-6c-future-withdrawal-hid-clone.md).
 
 ## Two definitions of one cell or relay id
+
+[Confirmations](confirmations.md) have since closed this, with the second design below.
 
 Two machines that both hold the root key can each publish one to a different part of a partition. Both cells may then have acked readings under the same sensor ids, so either choice loses one cell's.
 Preferring the earlier definition loses the other cell instead, and refusing both loses two. The ids are in the sensors' keys and in every signature, so neither cell can be renumbered.

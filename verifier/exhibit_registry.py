@@ -49,7 +49,7 @@ from exhibit_sites import (
 
 ROOT_KINDS = {"parameters", "stations", "cells", "replacement", "recovery", "operator", "lease"}
 ROOT_KINDS |= {"revocation", "rekeys", "root_list", "delivery_limit", "migration", "record_list"}
-ROOT_KINDS |= {"value_secrets"}
+ROOT_KINDS |= {"value_secrets", "confirmation"}
 OPERATOR_KINDS = {"reader", "sensor_range", "declaration", "withdrawal", "sites", "amendment"}
 OPERATOR_KINDS |= {"end_of_service", "activation", "address_change", "time_zone", "series"}
 OPERATOR_KINDS |= {"site_series", "site_link"}
@@ -135,6 +135,8 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
     if kind == "lease" or (kind == "root_list" and value.get("survivor") is not None):
         version = 6
     if any(change["inheritance"] for change in list_changes(kind, value)):
+        version = 7
+    if kind == "confirmation":
         version = 7
     # An entry with stable ids can be withheld, so the header does not decide these versions.
     if kind in ("site_series", "site_link") or (kind in ID_KINDS and document["version"] == 7):
@@ -306,9 +308,13 @@ class Registry:
         self.n, self.q = 2 * f + self.k - 1, f + self.k
         self.retention_ms: int = parameters["witness_retention_ms"]
         self.list_signing_roots = cache(self.compute_signing_roots)
+        self.confirmed_ids = {
+            record_id for item in self.list_values("confirmation") for record_id in item["records"]
+        }
+        definitions = sorted(self.list_records("cells"), key=lambda it: it.id in self.confirmed_ids)
         self.cells = {
             item["id"]: members
-            for record in self.list_records("cells")
+            for record in definitions
             for item, members in zip(record.value, record.entries, strict=True)
         }
         self.known_ids = {*self.records, *(item.supersedes for item in self.records.values())}
@@ -620,23 +626,32 @@ class Registry:
             item in unretired and not self.is_declared(item) for item in serving
         )
 
-    def compute_versions(self, sensor: int) -> list[tuple[int, Sensor]]:
-        """Returns the descriptions of sensor, each with its first timestamp; none if undefined."""
+    def list_entries(self, sensor: int) -> list[tuple[Record, Any]]:
+        """Returns the effective records that cover sensor, each with its entry or None."""
         covering = [
             (record, record.entries[offset])
             for record in self.list_records("sensor_range")
             if 0 <= (offset := sensor - record.value["first_sensor"]) < len(record.entries)
         ]
-        entries = [(record, None if entry is WITHHELD else entry) for record, entry in covering]
+        return [(record, None if entry is WITHHELD else entry) for record, entry in covering]
+
+    def find_definition(self, sensor: int) -> JsonValue:
+        """Returns the entry that defines sensor, or None."""
+        entries = self.list_entries(sensor)
         attested_ids = {record.id for _, record in self.list_stored("sensor_range", sensor >> 20)}
         candidates: list[Any] = (
             [entry for record, entry in entries if record.is_root][-1:]
             or [entry for record, entry in entries if record.id in attested_ids]
             or [entry for _, entry in entries]
         )
-        if not candidates or any(entry is None or entry != candidates[0] for entry in candidates):
+        is_defined = candidates and all(entry == candidates[0] for entry in candidates)
+        return candidates[0] if is_defined else None
+
+    def compute_versions(self, sensor: int) -> list[tuple[int, Sensor]]:
+        """Returns the descriptions of sensor, each with its first timestamp; none if undefined."""
+        if (definition := self.find_definition(sensor)) is None:
             return []
-        original = create_sensor(candidates[0])
+        original = create_sensor(definition)
         fields: list[tuple[int, str, Any]] = []
         dated_ids = self.list_cell_dated_ids(sensor >> 20)
         amendments = sorted(self.list_stored("amendment", sensor >> 20))
@@ -660,6 +675,30 @@ class Registry:
         versions = self.list_versions(sensor)
         require(versions, f"sensor {sensor} is undefined or left out")
         return next(item for from_ms, item in reversed(versions) if from_ms <= timestamp_ms)
+
+    def find_unconfirmed_since(self, cell: int) -> int | None:
+        """Returns the time from which cell is unconfirmed, if it is."""
+        complete = [it for it in self.list_records("confirmation") if it.value["is_complete"]]
+        if not complete:
+            return 0
+        recoveries = (item for item in self.list_records("recovery") if item.value["cell"] == cell)
+        times = (item.issued_at_ms for item in recoveries)
+        return next((time_ms for time_ms in times if time_ms >= complete[-1].issued_at_ms), None)
+
+    def find_service_start(self, sensor: int) -> int:
+        cell, installed_ms = sensor >> 20, self.find_sensor(sensor).installed_at_ms
+        definition = self.find_definition(sensor)
+        records = [record for record, entry in self.list_entries(sensor) if entry == definition]
+        attested, dated_ids = self.list_attested_times(cell), self.list_cell_dated_ids(cell)
+        if not records or any(
+            item.is_root or item.id in self.confirmed_ids | (attested.keys() - dated_ids)
+            for item in records
+        ):
+            return installed_ms
+        attested_ms = min((at_ms for it in records for at_ms in attested[it.id]), default=NEVER)
+        since_ms = self.find_unconfirmed_since(cell)
+        is_unconfirmed = since_ms is not None and since_ms <= attested_ms
+        return installed_ms if is_unconfirmed else max(installed_ms, attested_ms)
 
     def compute_series(self, sensor: int) -> list[SeriesEntry]:
         """Returns the series records of sensor that are in force, in stored order."""

@@ -135,6 +135,7 @@ HEADERS: dict[str, Schema] = {
         "exempt_stations": Omissible([U16]),
     },
     "migration": {"listed_records": [Digest]},
+    "confirmation": {"records": [Digest], "is_complete": bool},
     "rekeys": {"cell": U16},
     "value_secrets": {"cell": U16},
     "reader": NAMED_KEY,

@@ -201,7 +201,7 @@ class Device:
         self.installed: Intervals = []
         self.service: Intervals = []
         if totals.version > 2:
-            self.apply_service_records(registry, site_devices)
+            self.apply_service_records(registry, site_devices, totals.version)
         self.samples: list[Sample] = []
         self.is_finished = False
         self.evidence: tuple[int, int] | None = None  # The extent of its pages.
@@ -209,7 +209,8 @@ class Device:
         self.facts = Facts(self.hold_ms, sensor)
         self.estimates: dict[str, tuple[int, int, Fraction]] = {}  # By record, in cubic metres.
         service = intersect_intervals(
-            self.service, [span[:2] for span in self.spans if span.run in self.runs]
+            [(self.installed_at_ms, end_ms) for _, end_ms in self.installed],
+            [span[:2] for span in self.spans if span.run in self.runs],
         )
         self.usable = (
             (service[0][0], min(service[-1][1], registry.compromise_times[sensor]))
@@ -271,7 +272,9 @@ class Device:
         index = bisect_right(self.spans, time_ms, key=lambda span: span.from_ms) - 1
         return self.spans[index] if index >= 0 and time_ms < self.spans[index].to_ms else None
 
-    def apply_service_records(self, registry: Registry, site_devices: list[int]) -> None:
+    def apply_service_records(
+        self, registry: Registry, site_devices: list[int], version: int
+    ) -> None:
         definitions = {item: registry.find_sensor(item) for item in site_devices}
         next_sensor: int | None = self.sensor
         for sensor in reversed(site_devices):
@@ -287,9 +290,12 @@ class Device:
         self.limits = [*ends, registry.compromise_times[self.sensor], *(end for _, end in present)]
         stored_ends = [max(times) for times in registry.list_deadlines(self.sensor)[0]]
         self.limits += stored_ends
-        successors = (item for item in definitions.values() if item.predecessor == self.sensor)
-        end_ms = select_least(stored_ends or (item.installed_at_ms for item in successors))
-        self.installed = [(definitions[self.sensor].installed_at_ms, end_ms)]
+        successors = [key for key, item in definitions.items() if item.predecessor == self.sensor]
+        start_ms, *replacements_ms = (
+            registry.find_service_start(key) if version > 5 else definitions[key].installed_at_ms
+            for key in (self.sensor, *successors[:1])
+        )
+        self.installed = [(start_ms, select_least(stored_ends or replacements_ms))]
         self.service = intersect_intervals(present, self.installed)
 
     def list_unrated_times(self, rated: list["Device"], variable: str) -> Intervals:

@@ -214,8 +214,8 @@ class VoidedDevices:
             and sensor >> 20 in self.registry.cells
         )
 
-    def may_have_definition(self, sensor: int) -> bool:
-        """Returns whether the cell of sensor exists, and no page proves sensor undefined."""
+    def may_have_definition(self, sensor: int, has_every_cell: bool) -> bool:
+        """Returns whether the cell of sensor may exist, and no page proves sensor undefined."""
         registry = self.registry
         revoked_ms = max(
             (item.issued_at_ms for item in registry.list_records("revocation")), default=0
@@ -231,9 +231,10 @@ class VoidedDevices:
             for record in registry.records.values()
             if record.kind == "sensor_range"
         )
-        return sensor >> 20 in registry.cells and (is_withheld or not is_proven)
+        may_have_cell = sensor >> 20 in registry.cells or not has_every_cell
+        return may_have_cell and (is_withheld or not is_proven)
 
-    def list_omissions(self) -> Iterator[str]:
+    def list_omissions(self, has_every_cell: bool) -> Iterator[str]:
         """Describes what the exhibit leaves out about its voided devices and amendments."""
         if self.claim.get("version", 1) < 6:
             for item in (*self.devices, *self.amendments):
@@ -244,7 +245,7 @@ class VoidedDevices:
             is_required = device.is_volume_required and index < MAX_MEASURED_DEVICE_COUNT
             is_unknown = device.name is None and index < MAX_MEASURED_DEVICE_COUNT
             if lacks_void_definition(self.registry, device.sensor) or (
-                is_unknown and self.may_have_definition(device.sensor)
+                is_unknown and self.may_have_definition(device.sensor, has_every_cell)
             ):
                 yield f"the definition of {name} is withheld; use a new exhibit"
             elif is_required and device.volume == NOT_STATED:

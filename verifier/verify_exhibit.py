@@ -824,6 +824,10 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
     exhibit.verify_totals()
     warnings.update(filter(None, (item.describe_lacking_readings() for item in exhibit.totals)))
     warnings.update(check_moved_devices(exhibit, newer, listed_ids))
+    has_every_cell = any(
+        record.value["is_complete"] and any(record.id in ids for ids in listed_ids.values())
+        for record in exhibit.registry.list_records("confirmation")
+    )
     quorums = [Quorum(page, newer) for _, pages, _ in files for page in pages]
     quorums = [quorum for quorum in quorums if quorum.is_trusted(newer)]
     if is_superseded:
@@ -876,7 +880,7 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
         print(f"Voided, and in no row or total: {device}")
     for amendment in voided.amendments:
         print(f"Voided, and without effect: {amendment}")
-    warnings.update(voided.list_omissions())
+    warnings.update(voided.list_omissions(has_every_cell))
     if exhibit.version > 5:
         exhibit.verify_report(exhibit_id, (proven_ms, declarations_ms), anchors, voided)
     elif not arguments.skip_old_report:

@@ -76,16 +76,23 @@ impl Session {
             builder.add_value_secrets(&self.deployment.load_issuer()?, &new_cells)?;
         }
         require_distinct_addresses(&builder)?;
+        if !stations.is_empty() {
+            builder.prepare_confirmation()?;
+        }
         let mut change = builder.finish();
         let mut sensors = addition.inventory.sensors;
         if self.deployment.load_radio_settings()?.is_some() {
             RadioPlan::assign_window_lengths(&mut sensors);
         }
         let mut rows = self.deployment.load_queued_rows()?;
+        let is_signed = !self.is_offline && stations.is_empty() && rows.is_empty();
         let mut planned = None;
         if !rows.is_empty() || !sensors.is_empty() {
             let mut builder = self.start_row_change(change.registry.clone())?;
             builder.close_cells(&addition.unreachable_cells);
+            if is_signed {
+                builder.close_cells(&change.registry.list_unconfirmed_cells());
+            }
             builder.add_rows(&rows)?;
             builder.add_sensors(&sensors)?;
             planned = Some(builder.finish());
@@ -94,9 +101,7 @@ impl Session {
         self.check_radio_plan(plan)?;
         let report = PlanReport::new(&plan.registry, &plan.coverage);
         match planned {
-            Some(planned) if !self.is_offline && stations.is_empty() && rows.is_empty() => {
-                change = planned
-            }
+            Some(planned) if is_signed => change = planned,
             Some(_) => {
                 rows.extend(sensors.into_iter().map(QueuedRow::from));
                 change.queued_rows = Some(rows);

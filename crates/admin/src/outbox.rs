@@ -9,7 +9,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use pastnet_client::Client;
 use pastnet_deployment::{
-    Change, SignedSensors, UnpublishedChange, list_defined_sensors, list_new_cells,
+    Change, SignedSensors, UnpublishedChange, is_topology_record, list_defined_sensors,
+    list_new_cells,
 };
 use pastnet_evidence::{Device, Record, RecordBody, Registry, Scope, Station, Subject};
 use pastnet_protocol::{CellId, SensorId, StationId};
@@ -75,14 +76,6 @@ pub(crate) fn list_stations<'a>(
 fn list_addition_records(changes: &[UnpublishedChange]) -> Vec<Record> {
     let additions = changes.iter().filter(|change| change.adds_sensors());
     Vec::from_iter(additions.flat_map(|change| change.records.clone()))
-}
-
-/// Returns whether `record` defines stations or cells.
-pub(crate) fn is_topology_record(record: &Record) -> bool {
-    matches!(
-        record.get_body(),
-        RecordBody::Stations(_) | RecordBody::Cells(_)
-    )
 }
 
 /// Returns whether a definition in `registry` gives the id of `station` its signing root.

@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use pastnet_deployment::{UnpublishedChange, list_defined_sensors, list_new_cells};
-use pastnet_evidence::{Record, RecordBody, Registry};
+use pastnet_deployment::{
+    UnpublishedChange, is_topology_record, list_defined_sensors, list_new_cells,
+};
+use pastnet_evidence::{Record, RecordBody, Registry, Scope};
 use pastnet_protocol::CellId;
 use pastnet_supervisor::start_services;
 
 use crate::Session;
-use crate::outbox::{has_station, is_topology_record, list_stations};
+use crate::outbox::{has_station, list_stations};
 use crate::series::list_changed_sites;
 
 /// How long to wait for a new local station to catch up. It continues in the background.
@@ -21,6 +23,24 @@ fn list_attesting_cells(registry: &Registry, records: &[Record]) -> Vec<CellId> 
     let records_to_attest = (records.iter()).filter(|record| record.get_body().needs_stored_time());
     let cells = records_to_attest.flat_map(|record| registry.list_affected_cells(record));
     cells.chain(list_new_cells(records)).collect()
+}
+
+/// Returns whether `registry` has another definition of a cell that `records` define. If they define
+/// none, returns whether it gives other keys to one of their stations.
+fn has_other_definition(registry: &Registry, records: &[Record]) -> bool {
+    let others = (registry.list_scope_records(Scope::Global))
+        .filter(|record| is_topology_record(record) && !records.contains(record));
+    let (others, cells) = (
+        Vec::from_iter(others.cloned()),
+        BTreeSet::from_iter(list_new_cells(records)),
+    );
+    match cells.is_empty() {
+        false => list_new_cells(&others).any(|cell| cells.contains(&cell)),
+        true => list_stations(&others).any(|other| {
+            list_stations(records)
+                .any(|it| it.id == other.id && it.signing_root != other.signing_root)
+        }),
+    }
 }
 
 impl Session {
@@ -75,14 +95,16 @@ impl Session {
                 let is_own = (change.records.iter())
                     .any(|record| self.committed_records.borrow().contains(&record.id()));
                 let is_required = is_own || change.records.iter().any(&is_required);
-                match self.write_change(&change, is_own) {
-                    Ok(()) => {
+                let result = self.write_change(&change, is_own);
+                match result.and_then(|()| self.release_confirmation(&change)) {
+                    Ok(is_contested) => {
                         let registry = self.get_registry();
                         if is_required {
                             cells.extend(list_attesting_cells(&registry, &change.records));
                         }
                         let stations = list_stations(&change.records);
-                        let stations = stations.filter(|station| !has_station(&registry, station));
+                        let stations = stations
+                            .filter(|station| is_contested || !has_station(&registry, station));
                         displaced_names.extend(stations.map(|station| station.name.clone()));
                         let has_new_cell = list_new_cells(&change.records).next().is_some();
                         change.remove()?;
@@ -113,8 +135,9 @@ impl Session {
         );
         ensure!(
             displaced_names.is_empty(),
-            "another machine has used the ids of the stations {displaced_names:?}, so they cannot \
-             connect; add them again under other names, and destroy any bundle of theirs"
+            "another machine has used the ids of the stations {displaced_names:?} or of their cell; add \
+             those that `pastnet status` lacks again under other names, and destroy any bundle of \
+             theirs. A cell that both machines defined gets sensors after `pastnet migrate`"
         );
         ensure!(
             failures.is_empty(),
@@ -153,6 +176,26 @@ impl Session {
             "the new sensors are not attested"
         );
         self.write_records(others)
+    }
+
+    /// Publishes the confirmation of `change`, whose records a quorum of every cell holds. Returns true
+    /// instead if another machine has defined one of its cells, or without cells one of its stations.
+    fn release_confirmation(&self, change: &UnpublishedChange) -> Result<bool> {
+        let Some(confirmation) = &change.confirmation else {
+            return Ok(false);
+        };
+        // Every machine writes to the first cell, and two of its quorums share an honest member.
+        self.refresh_all_cells(&self.get_registry().list_cells()[..1])?;
+        let registry = self.get_registry();
+        if registry.get_record(&confirmation.id()).is_none()
+            && has_other_definition(&registry, &change.records)
+        {
+            return Ok(true);
+        }
+        self.write_records([confirmation])?;
+        self.deployment
+            .save_records(std::slice::from_ref(confirmation))?;
+        Ok(false)
     }
 
     /// Fails if another definition has displaced a sensor of `records`, or contradicts it.

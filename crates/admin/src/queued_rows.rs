@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use pastnet_deployment::{
-    Change, ChangeBuilder, QUEUED_ROWS_FILE, QueuedRow, list_defined_sensors,
+    Change, ChangeBuilder, QUEUED_ROWS_FILE, QueuedRow, is_topology_record, list_defined_sensors,
 };
 use pastnet_evidence::Registry;
+use pastnet_protocol::CellId;
 
 use crate::Session;
-use crate::outbox::is_topology_record;
 
 impl Session {
     /// Starts a change to `registry` that defines sensors. A root-signed definition would displace any
@@ -20,8 +20,10 @@ impl Session {
     }
 
     /// Returns the change that defines `rows` and empties the queue, and the number of skipped rows.
-    fn sign_rows(&self, rows: &[QueuedRow]) -> Result<(Change, usize)> {
+    /// No row joins one of `closed_cells`.
+    fn sign_rows(&self, rows: &[QueuedRow], closed_cells: &[CellId]) -> Result<(Change, usize)> {
         let mut builder = self.start_row_change(Registry::clone(&self.get_registry()))?;
+        builder.close_cells(closed_cells);
         let path = self.deployment.get_directory().join(QUEUED_ROWS_FILE);
         let describe_failure = || {
             format!(
@@ -42,7 +44,7 @@ impl Session {
         let rows = self.deployment.load_queued_rows()?;
         Ok(match rows.is_empty() {
             true => self.get_registry(),
-            false => Arc::new(self.sign_rows(&rows)?.0.registry),
+            false => Arc::new(self.sign_rows(&rows, &[])?.0.registry),
         })
     }
 
@@ -69,7 +71,7 @@ impl Session {
             "the queued sensors wait until the queued stations are published"
         );
         self.try_refresh_all_cells();
-        let (plan, _) = self.sign_rows(&rows)?;
+        let (plan, _) = self.sign_rows(&rows, &self.get_registry().list_unconfirmed_cells())?;
         let sensors = plan.records.iter().flat_map(list_defined_sensors);
         let sites = BTreeSet::from_iter(sensors.map(|(_, sensor)| &sensor.site));
         let devices = sites
@@ -78,7 +80,8 @@ impl Session {
         let cells = BTreeSet::from_iter(devices.map(|device| device.cell()));
         (self.refresh_all_cells(&Vec::from_iter(cells)))
             .context("the queued sensors are not signed yet")?;
-        let (change, skipped_count) = self.sign_rows(&rows)?;
+        let (change, skipped_count) =
+            self.sign_rows(&rows, &self.get_registry().list_unconfirmed_cells())?;
         self.commit_change(change)?;
         if skipped_count > 0 {
             tracing::warn!("{skipped_count} queued sensors are skipped, because their ids exist");

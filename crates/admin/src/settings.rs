@@ -76,13 +76,14 @@ impl Session {
         )
     }
 
-    /// Reissues the unsalted definitions, ends the rules of release 0.2 and migrates the sites. Returns the
+    /// Reissues the unsalted definitions, ends the rules of release 0.2, confirms the definitions and migrates the sites. Returns the
     /// number of the first, the records that the second exempts, and the outcome of the third. The caller
     /// refreshes all scopes first. Needs the root key, and the authority key for the cells that lack value secrets.
     pub fn migrate_registry(&self) -> Result<(usize, Vec<Record>, SiteMigrationReport)> {
         let mut builder = self.start_change(self.deployment.load_root_key()?)?;
         let count = builder.migrate_definitions()?;
         let exempt_records = builder.migrate_rules()?;
+        builder.confirm_definitions()?;
         let (mut cells, registry) = (builder.get_registry().list_cells(), builder.get_registry());
         cells.retain(|cell| registry.list_value_secrets(*cell).next().is_none());
         if !cells.is_empty() {

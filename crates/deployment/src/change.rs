@@ -100,7 +100,7 @@ impl ChangeBuilder {
 
     /// Assigns no new sensor to one of `cells`.
     pub fn close_cells(&mut self, cells: &[CellId]) {
-        self.closed_cells = cells.to_vec();
+        self.closed_cells.extend(cells);
     }
 
     /// Returns the registry including the records added so far.

@@ -8,6 +8,7 @@ use pastnet_evidence::{Record, Registry, encode_records};
 use pastnet_storage::{FileSystem, OsFileSystem, copy_directory};
 
 use crate::change::Change;
+use crate::confirmation::is_topology_record;
 use crate::deployment::{
     CONFIG_FILE, COVERAGE_FILE, Deployment, assign_local_addresses, write_stations,
 };
@@ -143,9 +144,11 @@ impl DeploymentEditor {
         let mut discarded = Vec::new();
         for (change, remaining) in revisions {
             let name = change.path.file_name().unwrap_or_default().display();
+            let confirmation =
+                (change.confirmation.iter()).filter(|_| remaining.iter().any(is_topology_record));
             staging.replace_file(
                 &format!("{OUTBOX_DIRECTORY}/{name}"),
-                &encode_records(*remaining),
+                &encode_records(remaining.iter().chain(confirmation)),
             )?;
             discarded.extend(change.records.iter().filter(|record| {
                 !remaining.contains(record) && published.get_record(&record.id()).is_none()

@@ -5,6 +5,7 @@
 
 mod addresses;
 mod change;
+mod confirmation;
 mod coverage;
 mod deployment;
 mod editor;
@@ -32,6 +33,7 @@ mod transaction;
 
 pub use addresses::allocate_gateway_address;
 pub use change::{Change, ChangeBuilder};
+pub use confirmation::is_topology_record;
 pub use coverage::Coverage;
 pub use deployment::Deployment;
 pub use editor::DeploymentEditor;

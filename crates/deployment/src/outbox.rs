@@ -18,6 +18,9 @@ pub(crate) const OUTBOX_DIRECTORY: &str = "outbox";
 /// The records of one change.
 pub struct UnpublishedChange {
     pub records: Vec<Record>,
+    /// The confirmation of a provisional change's stations and cells. It may leave this machine only once a
+    /// quorum holds them, and then shows no other definition of their ids. Of two machines, at most one gets that far.
+    pub confirmation: Option<Record>,
     pub(crate) path: PathBuf,
     registry_path: PathBuf,
 }
@@ -80,13 +83,18 @@ impl Deployment {
                 Err(_) if !path.exists() => continue,
                 result => result?,
             };
-            let records = decode_records(&bytes)
+            let mut records = decode_records(&bytes)
                 .with_context(|| format!("cannot parse {}", path.display()))?;
+            let is_provisional = is_change_provisional(&records);
+            let confirmation = records.pop_if(|it| {
+                is_provisional && matches!(it.get_body(), RecordBody::Confirmation(_))
+            });
             // An interrupted revision of the outbox can leave an empty file.
             if !records.is_empty() {
                 let registry_path = self.get_directory().join(REGISTRY_FILE);
                 changes.push(UnpublishedChange {
                     records,
+                    confirmation,
                     path,
                     registry_path,
                 });

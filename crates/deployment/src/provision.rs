@@ -37,10 +37,17 @@ pub fn provision(
     provision_with_placement(spec, rng, None, now_ms)
 }
 
-/// Like [`provision`], with keys from the operating system and the same plan for the same `spec`.
+/// Like [`provision`], with keys from the operating system, the same plan for the same `spec`, and
+/// confirmed definitions.
 pub(crate) fn provision_reproducibly(spec: &DeploymentSpec, now_ms: u64) -> Result<Provisioned> {
     let placement_rng = create_placement_rng(&spec.stations);
-    provision_with_placement(spec, &mut OsRng.unwrap_err(), Some(placement_rng), now_ms)
+    let mut provisioned =
+        provision_with_placement(spec, &mut OsRng.unwrap_err(), Some(placement_rng), now_ms)?;
+    let key = provisioned.root_key.clone();
+    let mut builder = ChangeBuilder::new(provisioned.registry, Coverage::default(), key, now_ms);
+    builder.confirm_definitions()?;
+    provisioned.registry = builder.finish().registry;
+    Ok(provisioned)
 }
 
 /// Returns the generator that groups `stations` into cells, so that a dry run shows the real plan.

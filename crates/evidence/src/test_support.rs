@@ -370,6 +370,18 @@ impl TestCell {
         self.insert_record(self.sign_attestation(0..5, record, at_ms))
     }
 
+    /// Adds a complete confirmation of the definition of [`CELL`] and of `definitions`, as `migrate` does.
+    pub fn confirm_definitions(&mut self, definitions: &[&Record]) -> Record {
+        let records = definitions
+            .iter()
+            .copied()
+            .chain(self.registry.get_cell_definition(CELL));
+        self.add_root_record(RecordBody::Confirmation(Confirmation {
+            records: records.map(Record::id).collect(),
+            is_complete: true,
+        }))
+    }
+
     /// Ends the rules of release 0.2, except for `listed`.
     pub fn migrate_registry(&mut self, listed: &[&Record]) -> Record {
         self.add_root_record(RecordBody::Migration(Migration {

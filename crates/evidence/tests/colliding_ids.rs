@@ -197,9 +197,14 @@ fn assert_seal_outlasts_a_new_cell(id: CellId) {
         REPLACED_AT_MS,
         [RecordBody::Cells(vec![Cell { id, stations }])],
     );
-    let mut registry = TEST_CELL.registry.clone();
-    registry.insert_all(records).unwrap();
-    let results = verify_excerpts(&registry, &mut Default::default(), vec![seal.clone()]);
+    let confirmation = TEST_CELL.clone().confirm_definitions(&[]);
+    for registry in list_registries(&[records, vec![confirmation]].concat(), SENSOR) {
+        assert_seal_is_verified(&registry, seal.clone());
+    }
+}
+
+fn assert_seal_is_verified(registry: &Registry, seal: Excerpt) {
+    let results = verify_excerpts(registry, &mut Default::default(), vec![seal.clone()]);
     let excerpts = Vec::from_iter(results.iter().flatten());
     let listing = create_listing(&[], &[seal]);
     let listings = Vec::from_iter((2..7).map(StationId).map(|station| SlotListing {
@@ -209,7 +214,7 @@ fn assert_seal_outlasts_a_new_cell(id: CellId) {
         listing: &listing,
     }));
     let range = read::SensorRange::new(SENSOR, 0, u64::MAX);
-    let readings = evaluate_sensor(&registry, range, &listings, &excerpts).readings;
+    let readings = evaluate_sensor(registry, range, &listings, &excerpts).readings;
     assert_eq!(
         Vec::from_iter(readings.iter().map(|reading| reading.verdict)),
         [Verdict::Verified],
@@ -222,9 +227,24 @@ fn seal_outlasts_a_cell_with_another_id() {
     assert_seal_outlasts_a_new_cell(CellId(2));
 }
 
-/// An expected failure: of two definitions of a cell, the later applies.
 #[test]
-#[should_panic(expected = "the later definition displaced the cell")]
 fn seal_outlasts_a_second_definition_of_its_cell() {
     assert_seal_outlasts_a_new_cell(CELL);
+}
+
+#[test]
+fn confirmed_relay_outlasts_a_second_definition_of_its_id() {
+    let mut records = sign_change(REPLACED_AT_MS, [define_successor(&OTHER_CELL)]);
+    let confirmation = RecordBody::Confirmation(Confirmation {
+        records: vec![records[0].id()],
+        is_complete: false,
+    });
+    records.extend(sign_change(REPLACED_AT_MS, [confirmation]));
+    records.extend(sign_change(
+        REPLACED_AT_MS + 1,
+        [define_successor(&TEST_CELL)],
+    ));
+    for registry in list_registries(&records, SENSOR).iter().skip(1).step_by(2) {
+        assert!(is_selected(registry, &OTHER_CELL));
+    }
 }

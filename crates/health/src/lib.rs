@@ -230,7 +230,9 @@ impl Cause {
             }
             Self::ReplacedSensorInService => "Replaced sensors whose new readings still verify",
             Self::RecordUnpublished => "Records that do not apply yet",
-            Self::RecordUnmigrated => "Records under the rules of an earlier release",
+            Self::RecordUnmigrated => {
+                "Records that await `pastnet migrate`, after an upgrade or a recovery"
+            }
         }
     }
 }

@@ -59,7 +59,12 @@ impl Health {
         for id in BTreeSet::from_iter(unattested.map(Record::id)) {
             self.add_problem(Cause::RecordUnpublished, &hex::encode(&id[..6]));
         }
-        if !registry.is_migrated() {
+        let is_unconfirmed = (self.cells.iter()).any(|cell| {
+            registry
+                .find_unconfirmed_since_ms(CellId(cell.id))
+                .is_some()
+        });
+        if !registry.is_migrated() || is_unconfirmed {
             self.add_problem(Cause::RecordUnmigrated, "registry");
         }
         for record in registry.list_unmigrated_records() {

@@ -20,9 +20,15 @@ fn create_registry() -> Registry {
             metrics: build_address(300),
         });
     }
-    provision(&spec, &mut rand::rng(), NOW_MS - 3_600_000)
-        .unwrap()
-        .registry
+    let it = provision(&spec, &mut rand::rng(), NOW_MS - 3_600_000).unwrap();
+    let mut builder = pastnet_deployment::ChangeBuilder::new(
+        it.registry,
+        it.coverage,
+        it.root_key,
+        NOW_MS - 3_600_000,
+    );
+    builder.confirm_definitions().unwrap();
+    builder.finish().registry
 }
 
 /// Assesses seven healthy reports after `edit`, which returns false for an unreachable station.

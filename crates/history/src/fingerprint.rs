@@ -64,6 +64,13 @@ fn list_influences(registry: &Registry, sensor: SensorId, first_ms: u64) -> Vec<
             serde_json::json!((from_ms, description)),
         );
     }
+    let installed_ms = registry
+        .get_sensor(sensor)
+        .map_or(0, |it| it.installed_at_ms);
+    let start_ms = registry.get_service_start_ms(sensor);
+    if installed_ms < start_ms {
+        add(false, installed_ms..start_ms, start_ms.into());
+    }
     if let Some(time_ms) = registry.get_compromise_time_ms(sensor) {
         add(true, time_ms..u64::MAX, time_ms.into());
     }

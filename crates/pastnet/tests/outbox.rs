@@ -15,6 +15,10 @@ use pastnet_protocol::{CellId, SensorId};
 
 const FAST_PARAMETERS: [&str; 4] = ["--sample-period", "200ms", "--testimony-interval", "500ms"];
 
+fn split_words(line: &str) -> Vec<&str> {
+    line.split(' ').collect()
+}
+
 fn add_sensors(machine: &Cluster, names: &[&str], options: &[&str]) {
     let rows = names.iter().map(|name| format!("{name},{name},200ms\n"));
     let table = format!("id,site,sample period\n{}", String::from_iter(rows));
@@ -290,7 +294,6 @@ fn queued_sensor_gets_the_present_device_list_of_its_site() {
 #[test]
 fn repetition_completes_an_addition_that_another_machine_began() {
     let office = Cluster::start(7, 1, &FAST_PARAMETERS);
-    let split_words = |line: &'static str| Vec::from_iter(line.split(' '));
     office.run_ok(&split_words(
         "annotate --site site-0 --variable value --from now --to 2099-01-01T00:00:00Z --exclude --reason ice --yes",
     ));
@@ -393,4 +396,74 @@ fn signed_device_is_retried_byte_for_byte() {
     let definitions = (registry.list_records())
         .filter(|record| list_defined_sensors(record).any(|(id, _)| id == SensorId(1)));
     assert_eq!(Vec::from_iter(definitions), [&definition]);
+    let start_ms = registry.get_service_start_ms(SensorId(1));
+    assert!((installed_at_ms + 3_500_000..u64::MAX).contains(&start_ms));
+}
+
+#[test]
+fn later_definition_from_a_bundle_does_not_displace_a_published_cell() {
+    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let laptop = office.create_second_machine();
+    office.run_ok(&split_words("add --stations 7 --sensors 2"));
+    let published = fetch_registry(&office);
+    assert!(published.list_cell_sensors(CellId(1)).count() > 0);
+    let history = office.run_fleet("1s");
+    laptop.run_ok(&split_words("add --stations 7 --offline"));
+    let mut queued = list_queued_records(&laptop);
+    queued.retain(pastnet_deployment::is_topology_record);
+    let is_confirmation = |record: &Record| matches!(record.get_body(), RecordBody::Confirmation(it) if !it.is_complete);
+    assert!(
+        !laptop
+            .open_deployment()
+            .load_registry()
+            .unwrap()
+            .list_records()
+            .any(is_confirmation)
+    );
+    put_records(&office, CellId(0), &queued);
+
+    let registry = fetch_registry(&office);
+    assert!(
+        queued
+            .iter()
+            .all(|record| registry.get_record(&record.id()).is_some())
+    );
+    assert_eq!(
+        registry.get_cell_definition(CellId(1)),
+        published.get_cell_definition(CellId(1))
+    );
+    assert!(registry.list_stations().eq(published.list_stations()));
+    let error = laptop.run_failing(&["publish"]);
+    assert!(
+        error.contains("another machine has used the ids"),
+        "{error}"
+    );
+    assert_eq!(
+        fetch_registry(&office)
+            .list_records()
+            .filter(|it| is_confirmation(it))
+            .count(),
+        1
+    );
+    office.assert_all_verified(&history);
+}
+
+#[test]
+fn cell_gets_sensors_only_once_it_is_confirmed() {
+    let office = Cluster::start(7, 2, &FAST_PARAMETERS);
+    office.run_ok(&split_words("add --stations 7 --offline"));
+    put_records(&office, CellId(0), &list_queued_records(&office));
+    office.start_stations();
+    let laptop = office.create_second_machine();
+    assert_eq!(
+        fetch_registry(&laptop).list_unconfirmed_cells(),
+        [CellId(1)]
+    );
+    add_sensors(&laptop, &["spring"], &[]);
+    laptop.run_ok(&["migrate"]);
+    add_sensors(&laptop, &["well"], &[]);
+    let registry = fetch_registry(&laptop);
+    let cells = ["spring", "well"].map(|name| registry.find_sensor(name).unwrap().cell());
+    assert_eq!(cells, [CellId(0), CellId(1)]);
+    office.run_ok(&["publish"]);
 }

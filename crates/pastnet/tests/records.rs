@@ -38,6 +38,7 @@ fn convert_to_version_1(cluster: &Cluster) {
             RecordBody::DeliveryLimit(_)
             | RecordBody::Activation(_)
             | RecordBody::Migration(_)
+            | RecordBody::Confirmation(_)
             | RecordBody::ValueSecrets(_) => {
                 return None;
             }

@@ -93,16 +93,16 @@ fn list_stored_ends_ms(registry: &Registry, id: SensorId) -> impl Iterator<Item 
         })
 }
 
-/// Returns the time from a device's installation to its end of service or its replacement.
-fn find_installed_ms(
+/// Returns the time from the start of a device's service to its end or its replacement.
+fn find_service_ms(
     registry: &Registry,
-    (id, sensor): (SensorId, &Sensor),
+    id: SensorId,
     site_devices: &[(SensorId, &Sensor)],
 ) -> Range<u64> {
     let successor = (site_devices.iter()).find(|(_, device)| device.predecessor == Some(id));
     let end_ms = (list_stored_ends_ms(registry, id).min())
-        .or(successor.map(|(_, successor)| successor.installed_at_ms));
-    sensor.installed_at_ms..end_ms.unwrap_or(u64::MAX)
+        .or(successor.map(|(id, _)| registry.get_service_start_ms(*id)));
+    registry.get_service_start_ms(id)..end_ms.unwrap_or(u64::MAX)
 }
 
 /// When and from which channel a device has the variable at the site, and in which unit.
@@ -145,7 +145,7 @@ pub(super) struct Device {
     pub needed_ms: Range<u64>,
     /// `needed_ms`, and for a counter the later readings on which its totals usually depend.
     pub used_ms: Range<u64>,
-    /// The extent of `service_ms`, until the device's compromise.
+    /// The extent of `service_ms`, but from the device's installation and until its compromise.
     pub usable_ms: Range<u64>,
     /// The device that it replaces, and whether it is stated to read the same register.
     pub continued_id: Option<SensorId>,
@@ -417,10 +417,10 @@ impl Device {
                 let spans = SeriesFilter::new(site, &variable.name).select_spans(&series);
                 collect_ranges(spans.into_iter().map(|span| span.range_ms))
             };
-            let installed_ms = find_installed_ms(registry, (id, sensor), site_devices);
+            let service_ms = find_service_ms(registry, id, site_devices);
             for span in &self.spans {
                 let stage_ms = span.stage.as_ref().map(find_channel_ms).unwrap_or_default();
-                let shared_ms = collect_ranges([intersect_ranges(&span.range_ms, &installed_ms)]);
+                let shared_ms = collect_ranges([intersect_ranges(&span.range_ms, &service_ms)]);
                 let lacking_ms = subtract_ranges(&stage_ms, &find_channel_ms(&span.variable));
                 unrated_ms.extend(&(&lacking_ms & &shared_ms) & &parallel_ms);
             }
@@ -454,11 +454,11 @@ impl Device {
         hold_limits_ms.extend(list_stored_ends_ms(registry, self.id));
         hold_limits_ms.sort_unstable();
 
-        let installed_ms = find_installed_ms(registry, (self.id, sensor), site_devices);
-        self.service_ms = collect_ranges(
-            (present_ms.iter()).map(|range_ms| intersect_ranges(range_ms, &installed_ms)),
-        );
-        if let Some((first_ms, last_ms)) = self.service_ms.first().zip(self.service_ms.last()) {
+        let service_ms = find_service_ms(registry, self.id, site_devices);
+        let installed_ms =
+            &present_ms & &collect_ranges(Some(sensor.installed_at_ms..service_ms.end));
+        self.service_ms = &present_ms & &collect_ranges([service_ms]);
+        if let Some((first_ms, last_ms)) = installed_ms.first().zip(installed_ms.last()) {
             self.usable_ms = first_ms.start
                 ..last_ms
                     .end

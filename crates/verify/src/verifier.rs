@@ -281,12 +281,8 @@ impl Exhibit {
         findings.voided_amendments = (header.sites.iter())
             .flat_map(|site| list_voided_amendments(registry, site))
             .collect();
-        findings.missing_evidence.extend(list_voided_omissions(
-            registry,
-            header,
-            &findings.voided_devices,
-            &findings.voided_amendments,
-        ));
+        let omissions = list_voided_omissions(registry, header, &findings);
+        findings.missing_evidence.extend(omissions);
         findings.derived_row_count = row_count.saturating_sub(findings.count_rows());
         for ((mut integrator, recalculation), site) in integrators.into_iter().zip(&header.sites) {
             let cut_range = |range| self.cut_range(range, site);

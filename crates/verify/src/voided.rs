@@ -16,7 +16,7 @@ use crate::format::EvidencePage;
 use crate::page_check::{evaluate_page, has_trusted_summaries};
 use crate::records_file::list_as_of_times;
 use crate::series_records::get_effect_name;
-use crate::{CERTIFICATION_DELAY_MS, Header};
+use crate::{CERTIFICATION_DELAY_MS, Findings, Header};
 
 /// A stolen key can add any number of devices. Those beyond this count are named without a volume.
 const MAX_MEASURED_DEVICE_COUNT: usize = 256;
@@ -256,14 +256,14 @@ pub(crate) fn check_voided_devices(
     Ok(devices)
 }
 
-/// Describes what the exhibit with `header` leaves out about its voided `devices` and `amendments`, as far
+/// Describes what the exhibit with `header` leaves out about the voided devices and amendments of `findings`, as far
 /// as no stolen key can keep a maker from including it.
 pub(crate) fn list_voided_omissions(
     registry: &Registry,
     header: &Header,
-    devices: &[VoidedDevice],
-    amendments: &[VoidedRecord],
+    findings: &Findings,
 ) -> Vec<String> {
+    let (devices, amendments) = (&findings.voided_devices, &findings.voided_amendments);
     if header.version < 6 {
         let items = (devices.iter().map(ToString::to_string))
             .chain(amendments.iter().map(ToString::to_string));
@@ -300,12 +300,16 @@ pub(crate) fn list_voided_omissions(
                 .get(&id)
                 .is_some_and(|as_of_ms| Some(*as_of_ms) >= revoked_ms)
     };
+    let has_every_cell = LazyCell::new(|| {
+        (registry.list_complete_confirmations().iter())
+            .any(|record| (findings.listed_record_ids.iter()).any(|(_, id)| *id == record.id()))
+    });
     let mut omissions = Vec::new();
     for (index, device) in devices.iter().enumerate() {
         let id = device.id.0;
         let may_have_definition = device.name.is_none()
             && index < MAX_MEASURED_DEVICE_COUNT
-            && registry.has_cell_definition(device.id)
+            && (registry.has_cell_definition(device.id) || !*has_every_cell)
             && !is_proven_undefined(device.id);
         if may_have_definition || registry.lacks_void_definition(device.id) {
             omissions.push(format!(

@@ -52,6 +52,7 @@ pub enum RecordBody {
     Migration(Migration),
     RecordList(RecordList),
     Lease(Lease),
+    Confirmation(Confirmation),
     /// Only a cell makes one.
     #[serde(skip_deserializing)]
     Attestation(Attestation),
@@ -152,6 +153,16 @@ pub struct Migration {
     /// The activations and the cells' declarations that stay effective.
     #[serde(with = "hex_list")]
     pub listed_records: Vec<Hash>,
+}
+
+/// States that definitions are the deployment's own. One of a cell or a relay then outranks all others of its
+/// id, and one of a sensor is in service from the installation time that it states.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmation {
+    #[serde(with = "hex_list")]
+    pub records: Vec<Hash>,
+    /// Whether every other sensor that lacks an attestation by now has no keys yet.
+    pub is_complete: bool,
 }
 
 /// Its signer's statement that every affected cell had stored `record` by `at_ms`. In a registry
@@ -433,6 +444,7 @@ impl RecordBody {
             Self::Migration(_) => "migration",
             Self::RecordList(_) => "record_list",
             Self::Lease(_) => "lease",
+            Self::Confirmation(_) => "confirmation",
             Self::Attestation(_) => "attestation",
         }
     }
@@ -442,7 +454,7 @@ impl RecordBody {
         match self {
             _ if (self.get_slot_changes().iter()).any(|change| change.inheritance.is_some()) => 7,
             Self::SiteSeries(_) | Self::SiteLink(_) => 7,
-            Self::ValueSecrets(_) => 7,
+            Self::ValueSecrets(_) | Self::Confirmation(_) => 7,
             Self::Rekeys(rekeys)
                 if rekeys
                     .messages

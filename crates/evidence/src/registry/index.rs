@@ -11,6 +11,8 @@ use crate::{Device, Hash, Record, RecordBody, Subject};
 pub(super) enum Topic {
     /// The kinds that can affect every verdict.
     Common,
+    CompleteConfirmation,
+    Cells,
     TimeZone,
     DeliveryLimit,
     Operator([u8; 32]),
@@ -33,6 +35,7 @@ pub(super) enum Topic {
     /// Migrations, replacements and recoveries.
     Listing(Hash),
     Successor(Hash),
+    Confirmation(Hash),
 }
 
 impl Topic {
@@ -43,6 +46,8 @@ impl Topic {
     fn get_group_index(self) -> usize {
         match self {
             Self::Common
+            | Self::CompleteConfirmation
+            | Self::Cells
             | Self::TimeZone
             | Self::DeliveryLimit
             | Self::Operator(_)
@@ -56,7 +61,11 @@ impl Topic {
             | Self::SiteLink(_)
             | Self::Adoption(_)
             | Self::SiteList(_) => 1,
-            Self::Withdrawal(_) | Self::StoredTime(_) | Self::Listing(_) | Self::Successor(_) => 2,
+            Self::Withdrawal(_)
+            | Self::StoredTime(_)
+            | Self::Listing(_)
+            | Self::Successor(_)
+            | Self::Confirmation(_) => 2,
         }
     }
 }
@@ -72,12 +81,17 @@ pub(super) fn is_common(body: &RecordBody) -> bool {
             | Revocation(_)
             | RecordList(_)
             | Migration(_)
+            | Confirmation(crate::Confirmation {
+                is_complete: true,
+                ..
+            })
     )
 }
 
 fn list_topics(record: &Record) -> Vec<Topic> {
     let body = record.get_body();
     let mut topics = match body {
+        RecordBody::Cells(_) => vec![Topic::Cells],
         RecordBody::TimeZone(_) => vec![Topic::TimeZone],
         RecordBody::DeliveryLimit(_) => vec![Topic::DeliveryLimit],
         RecordBody::Operator(operator) => vec![Topic::Operator(operator.key)],
@@ -122,6 +136,20 @@ fn list_topics(record: &Record) -> Vec<Topic> {
         RecordBody::Activation(activation) => vec![Topic::StoredTime(activation.record)],
         RecordBody::Attestation(attestation) => {
             Vec::from_iter(attestation.records.iter().copied().map(Topic::StoredTime))
+        }
+        RecordBody::Confirmation(confirmation) => {
+            let topics = confirmation
+                .records
+                .iter()
+                .copied()
+                .map(Topic::Confirmation);
+            Vec::from_iter(
+                topics.chain(
+                    confirmation
+                        .is_complete
+                        .then_some(Topic::CompleteConfirmation),
+                ),
+            )
         }
         _ => Vec::from_iter(body.list_listed_records().copied().map(Topic::Listing)),
     };

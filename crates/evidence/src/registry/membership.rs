@@ -71,6 +71,8 @@ pub struct TestimonyScope {
 pub(super) struct Membership {
     /// In ascending order of precedence.
     pub(super) records: Vec<Record>,
+    /// The one of `records` that names the first members.
+    pub(super) definition: Option<Record>,
     pub(super) members: Vec<Member>,
     pub(super) tenures: Vec<Tenure>,
     /// For each of `tenures`, the issue time of the record that started it.
@@ -78,12 +80,18 @@ pub(super) struct Membership {
 }
 
 impl Membership {
-    pub(super) fn derive(cell: CellId, mut records: Vec<Record>) -> Self {
+    pub(super) fn derive(
+        cell: CellId,
+        mut records: Vec<Record>,
+        is_confirmed: impl Fn(&Record) -> bool,
+    ) -> Self {
         records.sort_by_key(Record::get_precedence);
         let mut membership = Self::default();
-        let definition = (records.iter().rev())
-            .find_map(|record| Some((record, find_cell_stations(record, cell)?)));
+        let definition = (records.iter())
+            .filter_map(|record| Some((record, find_cell_stations(record, cell)?)))
+            .max_by_key(|(record, _)| is_confirmed(record));
         if let Some((record, stations)) = definition {
+            membership.definition = Some(record.clone());
             for (slot, &station) in stations.iter().enumerate() {
                 let member = Member {
                     station,

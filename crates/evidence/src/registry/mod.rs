@@ -2,11 +2,12 @@
 //! order in which the records arrived. The only exception is [`Registry::list_fallback_addresses`].
 //!
 //! [`Registry`] has its methods here and in `authority`, `revocations`, `addresses`, `rekeys`,
-//! `stations` and `sensors`. The other modules each hold one type of derived state.
+//! `confirmations`, `stations` and `sensors`. The other modules each hold one type of derived state.
 
 mod acknowledgement;
 mod addresses;
 mod authority;
+mod confirmations;
 mod disclosure;
 mod endorsed_record;
 mod index;
@@ -211,6 +212,7 @@ impl Registry {
             RecordBody::Replacement(replacement) => self.apply_membership(replacement.cell, record),
             RecordBody::RootList(list) => self.apply_membership(list.cell, record),
             RecordBody::Recovery(recovery) => self.apply_membership(recovery.cell, record),
+            RecordBody::Confirmation(confirmation) => self.apply_confirmation(confirmation),
             RecordBody::Sensors(batch) => self.apply_sensors(batch.first_sensor.cell(), record),
             RecordBody::Attestation(attestation) => {
                 self.apply_attested_sensors(&attestation.records)
@@ -225,6 +227,7 @@ impl Registry {
                 | RecordBody::RootList(_)
                 | RecordBody::Recovery(_)
                 | RecordBody::Migration(_)
+                | RecordBody::Confirmation(_)
         ) {
             self.rebuild_sensor_tables(|registry, record| {
                 (registry.index.get_latest(Topic::StoredTime(record.id()))).is_some()
@@ -319,11 +322,18 @@ impl Registry {
                 .iter()
                 .map(Record::id),
         );
+        // A verifier can then tell a device of a cell that does not exist from one whose cell is left out.
+        if self.index.get_latest(Topic::CompleteConfirmation).is_some() {
+            ids.extend(self.index.list_records(Topic::Cells).iter().map(Record::id));
+        }
         let membership_records = self
             .memberships
             .get(&cell)
             .map(|membership| &membership.records);
-        ids.extend(membership_records.into_iter().flatten().map(Record::id));
+        for id in membership_records.into_iter().flatten().map(Record::id) {
+            let confirmations = self.index.list_records(Topic::Confirmation(id)).iter();
+            ids.extend(confirmations.map(Record::id).chain([id]));
+        }
         let stations = self.list_tenures(cell).iter().map(|tenure| tenure.station);
         let station_records =
             (stations.clone()).flat_map(|station| self.stations.list_records(station));

@@ -73,6 +73,17 @@ impl SensorTable {
         })
     }
 
+    /// Iterates over the records, effective or not, whose entry equals the definition of `number`.
+    pub fn list_equal_records(&self, number: usize) -> impl Iterator<Item = &Record> {
+        let definition = self.get_sensor(number);
+        (0..).zip(&self.records).filter_map(move |(index, record)| {
+            (definition.is_some()
+                && get_batch(record).get_numbers().contains(&number)
+                && self.get_entry(index, number) == definition)
+                .then_some(record)
+        })
+    }
+
     /// Returns one more than the highest defined number.
     pub fn get_defined_count(&self) -> u32 {
         self.definitions.len() as u32

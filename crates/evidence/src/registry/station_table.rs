@@ -83,14 +83,24 @@ impl StationTable {
     /// Selects among the definitions of the colliding id `station`. `slot_times_ms` has the issue
     /// times of the records that give it a slot, in order of preference. One change defines a station
     /// and its slot at one time, so the latest definition with the root of that change applies.
-    pub fn select_definition(&mut self, station: StationId, slot_times_ms: &[u64]) {
+    /// Of an id without a slot, the latest one with the root of the first confirmed definition does.
+    pub fn select_definition(
+        &mut self,
+        station: StationId,
+        slot_times_ms: &[u64],
+        is_confirmed: impl Fn(&Record) -> bool,
+    ) {
         let candidates = &self.candidates[&station];
         let holders = slot_times_ms.iter().flat_map(|time_ms| {
             (candidates.iter()).filter(|candidate| candidate.record.get_issued_at_ms() == *time_ms)
         });
         let holders = Vec::from_iter(holders.cloned());
+        let preferred = match slot_times_ms {
+            [] => candidates.iter().find(|it| is_confirmed(&it.record)),
+            _ => holders.first(),
+        };
         let selected = candidates.iter().rfind(|candidate| {
-            (holders.first()).is_none_or(|holder| holder.get_root() == candidate.get_root())
+            preferred.is_none_or(|preferred| preferred.get_root() == candidate.get_root())
         });
         self.definitions
             .extend(selected.map(|definition| (station, definition.clone())));

@@ -29,7 +29,10 @@ impl Registry {
                 .flat_map(|(cell, membership)| membership.list_slot_times(*cell, station));
             let times_ms = BTreeSet::from_iter(times).into_iter();
             let times_ms = Vec::from_iter(times_ms.map(|(_, time_ms)| time_ms));
-            self.stations.select_definition(station, &times_ms);
+            let index = &self.index;
+            (self.stations).select_definition(station, &times_ms, |record| {
+                index.get_latest(Topic::Confirmation(record.id())).is_some()
+            });
             self.update_addresses(station);
         }
     }
@@ -130,10 +133,30 @@ impl Registry {
     }
 
     pub(super) fn apply_membership(&mut self, cell: CellId, record: &Record) {
-        let membership = self.memberships.entry(cell).or_default();
-        let records = membership.records.iter().chain([record]).cloned().collect();
-        *membership = Arc::new(Membership::derive(cell, records));
+        self.derive_membership(cell, Some(record));
         self.resolve_station_collisions();
+    }
+
+    /// Derives the members of `cell` again, from its records and `new_record`.
+    pub(super) fn derive_membership(&mut self, cell: CellId, new_record: Option<&Record>) {
+        let records = self
+            .memberships
+            .get(&cell)
+            .into_iter()
+            .flat_map(|it| &it.records);
+        let records = records.chain(new_record).cloned().collect();
+        let membership = Membership::derive(cell, records, |it| self.is_record_confirmed(&it.id()));
+        self.memberships.insert(cell, Arc::new(membership));
+    }
+
+    /// Returns the record with the definition of `cell` that applies.
+    pub fn get_cell_definition(&self, cell: CellId) -> Option<&Record> {
+        self.memberships.get(&cell)?.definition.as_ref()
+    }
+
+    /// Returns the record with the definition of `station` that applies.
+    pub fn get_station_definition(&self, station: StationId) -> Option<&Record> {
+        self.stations.get_record(station)
     }
 
     fn get_membership(&self, cell: CellId) -> Option<&Membership> {

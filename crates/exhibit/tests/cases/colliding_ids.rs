@@ -12,6 +12,28 @@ use super::cell_records::read_header;
 pub fn add_cases(cases: &mut CaseWriter<'_>) {
     add_station_cases(cases);
     add_sensor_cases(cases);
+    add_cell_cases(cases);
+}
+
+/// A later record gives the cell other members.
+fn add_cell_cases(cases: &mut CaseWriter<'_>) {
+    for (name, expected) in [
+        ("second-definition-of-confirmed-cell", (0, "72 verified")),
+        ("omitted-confirmation-of-cell", (1, "")),
+    ] {
+        cases.add_case(name, expected, |directory, mut history| {
+            history.cell.confirm_definitions(&[]);
+            let stations = (2..9).map(StationId).collect();
+            (history.cell).add_root_record(RecordBody::Cells(vec![Cell { id: CELL, stations }]));
+            history.write(directory);
+            if name == "omitted-confirmation-of-cell" {
+                edit_lines(directory, "registry.txt", |lines| {
+                    lines.retain(|line| !line.contains(r#""confirmation":"#))
+                });
+            }
+            None
+        });
+    }
 }
 
 /// Station 0 signs every seal and summary. A later record gives its id to a station with other keys.

@@ -23,6 +23,7 @@ pub mod random_series;
 mod random_totals;
 mod recovery;
 pub mod renewed;
+mod service_start;
 mod site_records;
 pub mod sites;
 mod tampered;
@@ -158,6 +159,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     site_records::add_cases(&mut writer);
     renewed::add_cases(&mut writer);
     voided::add_cases(&mut writer);
+    service_start::add_cases(&mut writer);
     writer.add_case(
         "dispute",
         (0, "12 unverifiable (conflict)"),

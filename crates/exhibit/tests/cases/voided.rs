@@ -5,10 +5,10 @@ use std::path::Path;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{
-    Amendment, FieldValue, RecordBody, Revocation, Sensor, SensorAmendment, SensorBatch,
-    SeriesEffect, Site, SiteList,
+    Amendment, Cell, FieldValue, RecordBody, Revocation, Sensor, SensorAmendment, SensorBatch,
+    SeriesEffect, Site, SiteList, encode_records,
 };
-use pastnet_protocol::SensorId;
+use pastnet_protocol::{CellId, SensorId, StationId};
 use pastnet_verify::format::EvidencePage;
 use pastnet_verify::{Findings, Header};
 
@@ -159,6 +159,45 @@ fn write_with_undefined_device(
     try_write_exhibit(directory, &gauge.cell, header, vec![gauge.create_page()]).unwrap()
 }
 
+/// The void list names a device of another cell, which the exhibit does not define.
+fn add_unknown_cell_cases(cases: &mut CaseWriter<'_>) {
+    const WITHHELD: (u8, &str) = (3, "is withheld; use a new exhibit");
+    let id = CellId(CELL.0 + 1);
+    for (name, expected) in [
+        ("void-device-of-no-cell", (0, "without a definition")),
+        ("void-device-of-omitted-cell", (1, "registry")),
+        ("void-device-without-confirmation", WITHHELD),
+        ("void-device-with-unlisted-confirmation", WITHHELD),
+    ] {
+        cases.add_case(name, expected, |directory, mut history| {
+            let mut confirmed = history.cell.clone();
+            let confirmation = confirmed.confirm_definitions(&[]);
+            if expected != WITHHELD {
+                history.cell = confirmed;
+            }
+            if name == "void-device-of-omitted-cell" {
+                let stations = (2..9).map(StationId).collect();
+                (history.cell).add_root_record(RecordBody::Cells(vec![Cell { id, stations }]));
+            }
+            let root = history.cell.registry.fingerprint();
+            write_with_undefined_device(directory, history, SensorId::new(id, 0), None);
+            if name == "void-device-of-omitted-cell" {
+                let header = format!(r#""cells":[{{"id":{}}}]"#, id.0);
+                edit_lines(directory, "registry.txt", |lines| {
+                    lines.retain(|line| !line.contains(&header))
+                });
+            } else if name == "void-device-with-unlisted-confirmation" {
+                let text = String::from_utf8(encode_records([&confirmation])).unwrap();
+                edit_lines(directory, "registry.txt", |lines| {
+                    lines.push(text.trim_end().to_owned())
+                });
+                rederive_exhibit(directory, root).unwrap();
+            }
+            None
+        });
+    }
+}
+
 pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
     for (name, expected, is_list_retained, page) in [
         ("voided-meter", STATED, true, Some((0, END_MS))),
@@ -241,6 +280,7 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
             None
         });
     }
+    add_unknown_cell_cases(cases);
     let mut add_tampered = |name, expected, tamper: &dyn Fn(&Path)| {
         cases.add_case(name, (1, expected), |directory, history| {
             let gauge = create_gauge(history, true);
@@ -277,13 +317,12 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
     );
 }
 
-/// An expected failure: a maker who omits the definition of the device's cell obtains this exhibit.
+/// A maker who omits the definition of the device's cell obtains this exhibit.
 #[test]
-#[should_panic(expected = "the exhibit is accepted")]
 fn exhibit_without_the_cell_of_a_device_in_a_void_list_is_not_accepted() {
     let (directory, device) = (
         tempfile::tempdir().unwrap(),
-        SensorId::new(pastnet_protocol::CellId(CELL.0 + 1), 0),
+        SensorId::new(CellId(CELL.0 + 1), 0),
     );
     let findings = write_with_undefined_device(directory.path(), History::new(1), device, None);
     assert!(!findings.is_conclusive(), "the exhibit is accepted");

@@ -343,6 +343,9 @@ pub(super) fn describe_record(registry: &Registry, record: &Record) -> String {
             format_timestamp(attestation.at_ms),
             attestation.cell
         ),
+        RecordBody::Confirmation(confirmation) => {
+            format!("confirms {} definition(s)", confirmation.records.len())
+        }
         RecordBody::Migration(migration) => {
             format!("keeps {} record(s)", migration.listed_records.len())
         }

@@ -117,7 +117,7 @@ pub struct Findings {
     #[serde(skip)]
     pub(crate) incompleteness: BTreeSet<Incompleteness>,
     #[serde(skip)]
-    listed_record_ids: ListedIds,
+    pub(crate) listed_record_ids: ListedIds,
     /// The ranges whose signatures the newer records void, and that they do not renew.
     #[serde(skip)]
     pub voided_ranges: Vec<SensorRange>,

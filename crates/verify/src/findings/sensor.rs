@@ -68,6 +68,9 @@ pub struct SensorFindings {
     pub site: String,
     pub range_sites: Vec<String>,
     pub installed_at_ms: u64,
+    /// See [`Registry::get_service_start_ms`].
+    #[serde(skip)]
+    pub service_start_ms: u64,
     /// When the sensor was replaced or retired.
     pub ended_at_ms: Option<u64>,
     pub from_ms: u64,
@@ -129,7 +132,7 @@ impl<'a> SensorAccumulator<'a> {
         let id = range.sensor;
         let definition = (registry.get_sensor(id))
             .with_context(|| format!("the registry does not define sensor {}", id.0))?;
-        let successor = (registry.get_successor(id)).and_then(|id| registry.get_sensor(id));
+        let replaced_ms = (registry.get_successor(id)).map(|id| registry.get_service_start_ms(id));
         let mut range_sites = Vec::from_iter(
             list_descriptions(registry, id)
                 .filter(|(range_ms, _)| {
@@ -144,8 +147,9 @@ impl<'a> SensorAccumulator<'a> {
             site: definition.site.clone(),
             range_sites,
             installed_at_ms: definition.installed_at_ms,
+            service_start_ms: registry.get_service_start_ms(id),
             ended_at_ms: (registry.get_end_of_service_ms(id))
-                .or(successor.map(|successor| successor.installed_at_ms)),
+                .or(replaced_ms.filter(|time_ms| *time_ms < u64::MAX)),
             from_ms: range.from_ms,
             to_ms: range.to_ms,
             complete_until_ms: range.to_ms,
@@ -390,7 +394,7 @@ pub(super) fn finish_sensors(
         devices.push(Device {
             id: findings.id,
             definition: accumulator.definition,
-            service_ms: findings.installed_at_ms..findings.ended_at_ms.unwrap_or(u64::MAX),
+            service_ms: findings.service_start_ms..findings.ended_at_ms.unwrap_or(u64::MAX),
             gaps: accumulator.gaps.finish(u64::MAX),
             exhibit_version,
         });

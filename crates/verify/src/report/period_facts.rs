@@ -37,7 +37,7 @@ pub(super) struct DescriptionFacts<'a> {
 }
 
 fn get_service_ms(sensor: &SensorFindings) -> Range<u64> {
-    sensor.installed_at_ms..sensor.ended_at_ms.unwrap_or(u64::MAX)
+    sensor.service_start_ms..sensor.ended_at_ms.unwrap_or(u64::MAX)
 }
 
 fn measure_ms(set_ms: &RangeSet<u64>) -> u64 {
