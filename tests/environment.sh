@@ -21,16 +21,23 @@ require_conda_package() {
         micromamba create --yes --quiet --prefix "$1" -c conda-forge "$2"' - "$prefix" "$1"
 }
 
+# Sets RUST_SOURCE_DIRECTORY, unless it is set, to the source of the compiler's standard library.
+require_rust_source() {
+    RUST_SOURCE_DIRECTORY=${RUST_SOURCE_DIRECTORY:-$(rustc --print sysroot)/lib/rustlib/src/rust/library}
+    [ -d "$RUST_SOURCE_DIRECTORY" ] && return
+    local version
+    version=$(rustc --version | cut -d ' ' -f 2)
+    require_conda_package "rust-src=$version"
+    RUST_SOURCE_DIRECTORY=$TOOLS_DIRECTORY/rust-src-$version/lib/rustlib/src/rust/library
+}
+
 # Sets STANDARD_LIBRARY_OPTION to what cargo needs for the target $1. Without a prebuilt standard
 # library, it builds the crates $2 from the compiler's source package.
 require_rust_target() {
     STANDARD_LIBRARY_OPTION=
     [ -d "$(rustc --print target-libdir --target "$1")" ] && return
-    local version
-    version=$(rustc --version | cut -d ' ' -f 2)
-    require_conda_package "rust-src=$version"
-    export RUSTC_BOOTSTRAP=1
-    export __CARGO_TESTS_ONLY_SRC_ROOT=$TOOLS_DIRECTORY/rust-src-$version/lib/rustlib/src/rust/library
+    require_rust_source
+    export RUSTC_BOOTSTRAP=1 __CARGO_TESTS_ONLY_SRC_ROOT=$RUST_SOURCE_DIRECTORY
     STANDARD_LIBRARY_OPTION=-Zbuild-std=$2
 }
 

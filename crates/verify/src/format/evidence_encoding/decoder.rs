@@ -118,12 +118,17 @@ impl<'a> PageParser<'a> {
             .with_context(|| format!("{field} is truncated, too large or not in its shortest form"))
     }
 
+    /// Saturates, so that a target with 32 bits gives the same errors as one with 64.
+    fn read_count(&mut self, field: &str) -> Result<usize> {
+        Ok(usize::try_from(self.read_number::<u64>(field)?).unwrap_or(usize::MAX))
+    }
+
     fn read_slice(&mut self, length: usize, field: &str) -> Result<&'a [u8]> {
         (self.reader.read_bytes(length).ok()).with_context(|| format!("{field} is truncated"))
     }
 
     fn read_byte_string(&mut self, field: &str) -> Result<Vec<u8>> {
-        let length = self.read_number(field)?;
+        let length = self.read_count(field)?;
         Ok(self.read_slice(length, field)?.to_vec())
     }
 
@@ -137,7 +142,7 @@ impl<'a> PageParser<'a> {
         field: &str,
         mut read_item: impl FnMut(&mut Self) -> Result<T>,
     ) -> Result<Vec<T>> {
-        let count: usize = self.read_number(field)?;
+        let count = self.read_count(field)?;
         self.add_expanded_size(count.saturating_mul(ITEM_BYTES))?;
         (0..count).map(|_| read_item(self)).collect()
     }
@@ -148,7 +153,7 @@ impl<'a> PageParser<'a> {
             self.read_number("leaf_index")?,
             self.read_number("leaf_count")?,
         );
-        let length = self.read_number("proof")?;
+        let length = self.read_count("proof")?;
         Ok((
             leaf_index,
             leaf_count,
@@ -168,9 +173,9 @@ impl<'a> PageParser<'a> {
 
     fn read_digests(&mut self, base: &[Hash], field: &str) -> Result<Vec<Hash>> {
         let mut digests = Vec::new();
-        while let length @ 1.. = self.read_number::<usize>(field)? {
+        while let length @ 1.. = self.read_count(field)? {
             self.add_expanded_size(length.saturating_mul(size_of::<Hash>()))?;
-            digests.extend_from_slice(match self.read_number::<usize>(field)? {
+            digests.extend_from_slice(match self.read_count(field)? {
                 0 => self.read_hashes(length, field)?,
                 start => (base.get(start - 1..).and_then(|rest| rest.get(..length))).with_context(
                     || {
