@@ -13,6 +13,7 @@ mod summary_store;
 mod totals;
 mod voided;
 mod writer;
+mod zip_file;
 
 pub use archive_extent::{ArchiveExtent, find_archive_extent};
 pub use archived_history::ArchivedHistory;
@@ -28,3 +29,4 @@ pub use totals::{
 };
 pub use voided::{EvidenceSource, Voided};
 pub use writer::ExhibitWriter;
+pub use zip_file::write_zip;

@@ -1,9 +1,5 @@
 //! An exhibit as a ZIP file, and the current records for one.
 
-use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
-use std::path::Path;
-
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
@@ -13,14 +9,12 @@ use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Registry;
 use pastnet_exhibit::{
     ExhibitEntry, ExhibitRequest, TokenSource, TotalsOptions, UnmigratedRegistry, export_exhibit,
-    export_listed_records, export_records, resolve_time_zone,
+    export_listed_records, export_records, resolve_time_zone, write_zip,
 };
 use pastnet_verify::Header;
 use pastnet_verify::totals::{Interval, OverlappingMeters, TotalKind, VolumeUnit};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use zip::write::SimpleFileOptions;
-use zip::{CompressionMethod, ZipWriter};
 
 use super::selection::{RowSelection, SensorFilter};
 use crate::error::{ApiError, ApiResult};
@@ -247,24 +241,6 @@ fn reject_missing_proofs(objections: &[String]) -> ApiResult<()> {
         objections.join("; ")
     );
     Err(ApiError::new(StatusCode::CONFLICT, "unproven", message))
-}
-
-/// Writes the files of `directory` under `exhibit/`.
-fn write_zip(directory: &Path, output: impl Write) -> io::Result<()> {
-    let mut zip = ZipWriter::new_stream(BufWriter::new(output));
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        let options = SimpleFileOptions::default()
-            .compression_method(CompressionMethod::Deflated)
-            .compression_level(Some(1))
-            .large_file(entry.metadata()?.len() >= u64::from(u32::MAX));
-        zip.start_file(
-            format!("exhibit/{}", entry.file_name().to_string_lossy()),
-            options,
-        )?;
-        io::copy(&mut File::open(entry.path())?, &mut zip)?;
-    }
-    zip.finish()?.flush()
 }
 
 #[cfg(test)]
