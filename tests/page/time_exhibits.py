@@ -1,6 +1,6 @@
 """Times the verifier page on exhibits, from the click to the verdict.
 
-Usage: VERIFIER_PAGE=FILE python3 tests/page/benchmark.py FINGERPRINT ZIP...
+Usage: VERIFIER_PAGE=FILE python3 tests/page/time_exhibits.py FINGERPRINT ZIP...
 """
 
 import sys
