@@ -344,6 +344,7 @@ fn demo_runs_and_removes_its_directory() {
     let cluster = Cluster::create_empty();
     let output = cluster
         .build_command(&["demo"])
+        .current_dir(cluster.get_path(""))
         .env("TMPDIR", cluster.get_path(""))
         .output()
         .unwrap();

@@ -7,7 +7,8 @@ use crate::demo::run_demo;
 /// Run a small real cluster, steal a sensor, and watch the forgeries fail
 ///
 /// Starts seven stations in a temporary directory, streams real gauge data, kills two stations,
-/// forges readings with a stolen sensor's keys, declares the theft, and cleans up.
+/// forges readings with a stolen sensor's keys, declares the theft, and cleans up. It leaves an
+/// exhibit for the verifier in the working directory, or else in the temporary one.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

@@ -2,6 +2,7 @@
 //! read, and it fails if one is not as the text says.
 
 mod cluster;
+mod exhibit;
 mod gauge;
 mod output;
 pub mod theft;
@@ -45,6 +46,8 @@ pub fn run_demo(keep_running: bool) -> Result<()> {
     let theft = demo.show_theft()?;
     demo.show_declaration(&theft)?;
     demo.show_clone_detection()?;
+    let program = (std::env::args().next()).unwrap_or_else(|| "pastnet".to_owned());
+    exhibit::show_exhibit(&demo.cluster, demo.sensors[0].0, &program)?;
     let Demo {
         mut cluster, fleet, ..
     } = demo;
@@ -52,9 +55,6 @@ pub fn run_demo(keep_running: bool) -> Result<()> {
     if keep_running {
         cluster.keep_running()?;
         let deployment = &cluster.connection.deployment;
-        let program = std::env::args()
-            .next()
-            .unwrap_or_else(|| "pastnet".to_owned());
         print_heading("The cluster is still running");
         print_text(&format!("Dashboard: {}\n", get_gateway_url(deployment)));
         print_text(&format!(
