@@ -3,7 +3,9 @@
 import json
 import os
 import random
+import re
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -82,3 +84,10 @@ def test_count_above_32_bits(page: Page, tmp_path: Path) -> None:
     (exhibit / "evidence.bin").write_bytes(magic + bytes([2, 0, 0, 0, len(record)]) + record)
     assert check_agreement(page, Inputs(exhibit, case["root"])) == "Rejected"
     assert "expanded size" in page.inner_text("#conclusion")
+
+
+def test_demo_exhibit_is_accepted(page: Page, tmp_path: Path) -> None:
+    output = subprocess.check_output([os.environ["PASTNET"], "demo"], cwd=tmp_path, text=True)
+    [(name, fingerprint)] = re.findall(r"verify (\S+\.zip) --root (\w{64})", output)
+    assert check_agreement(page, Inputs(tmp_path / name, fingerprint)) == "Accepted"
+    assert "after_compromise" in page.inner_text("#findings")

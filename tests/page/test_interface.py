@@ -29,7 +29,7 @@ expect.set_options(timeout=TIMEOUT_MS)
 def check_view(page: Page, name: str) -> None:
     """Fails on an accessibility problem or a horizontal scroll bar. Saves a screenshot."""
     if directory := os.environ.get("SCREENSHOT_DIRECTORY"):
-        page.screenshot(path=Path(directory) / f"verifier-{name}.png", full_page=True)
+        page.screenshot(path=Path(directory) / f"verifier-{name}.png")
     page.evaluate(AXE_SCRIPT.read_text())
     violations = page.evaluate(
         "async () => (await axe.run({preload: false, iframes: false})).violations"
@@ -102,7 +102,9 @@ def test_report_is_the_verified_file(page: Page) -> None:
     with zipfile.ZipFile(ACCEPTED.exhibit) as archive:
         [expected] = [archive.read(it) for it in archive.namelist() if it.endswith("report.html")]
     assert page.get_attribute("#report", "srcdoc") == expected.decode()
+    page.locator("#report").scroll_into_view_if_needed()
     expect(page.frame_locator("#report").locator("h1")).to_be_visible()
+    check_view(page, "report")
     with page.expect_download() as download:
         page.click("#report-link")
     assert download.value.path().read_bytes() == expected
@@ -140,26 +142,44 @@ def test_changed_input_removes_the_result(page: Page, name: str) -> None:
 
 @pytest.mark.parametrize("name", ["fingerprint", "exhibit", "stop"])
 def test_result_of_an_abandoned_check_is_ignored(page: Page, name: str) -> None:
-    # Delays each message of the worker until the test delivers it.
+    # Delays the outcome until the test delivers it.
     page.evaluate("""() => {
-        window.deliveries = [];
         Object.defineProperty(Worker.prototype, "onmessage", { set(handle) {
             this.addEventListener("message", (event) => {
-                window.hasOutcome = event.data.type === "outcome";
-                deliveries.push(() => handle(event));
+                if (event.data.type === "outcome") window.deliverOutcome = () => handle(event);
+                else handle(event);
             });
         } });
     }""")
     fill_form(page, ACCEPTED)
     page.click("#check")
-    page.wait_for_function("() => window.hasOutcome")
-    page.evaluate("deliveries.slice(0, -1).forEach((deliver) => deliver())")
+    page.wait_for_function("() => !!window.deliverOutcome")
     assert page.inner_text("#progress-percent") == "100%"
     check_view(page, "progress")
     CHANGES.get(name, lambda page: page.click("#cancel"))(page)
-    page.evaluate("deliveries.forEach((deliver) => deliver())")
+    page.evaluate("deliverOutcome()")
     assert page.inner_html("#result") == ""
     assert page.is_hidden("#progress")
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_shards_only_fill_a_cache(page: Page, is_lost: bool) -> None:
+    cases_directory = Path(os.environ["CASES_DIRECTORY"])
+    page.evaluate(
+        """(isLost) => {
+        Object.defineProperty(navigator, "hardwareConcurrency", { value: 2 });
+        const postMessage = Worker.prototype.postMessage;
+        Worker.prototype.postMessage = function (request) {
+            window.lengths = request.cacheKeys.map((bytes) => bytes.length);
+            postMessage.call(this, isLost && request.shard ? { ...request, module: 0 } : request);
+        };
+    }""",
+        is_lost,
+    )
+    inputs = Inputs(cases_directory / "counter-with-faults", FINGERPRINT)
+    assert check_in_page(page, inputs).verdict == "Accepted"
+    lengths = page.evaluate("lengths")
+    assert len(lengths) == (0 if is_lost else 2) and (is_lost or sum(lengths) > 0)
 
 
 def test_trap_gives_no_verdict(page: Page) -> None:

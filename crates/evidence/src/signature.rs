@@ -144,6 +144,8 @@ pub struct SignatureVerifier {
     valid_checks: HashSet<Hash>,
     /// Replaces `valid_checks` if present.
     shared_checks: Option<Arc<RwLock<HashSet<Hash>>>>,
+    /// Cache keys that are never evicted.
+    earlier_checks: Option<Arc<HashSet<Hash>>>,
 }
 
 impl SignatureVerifier {
@@ -153,6 +155,30 @@ impl SignatureVerifier {
             shared_checks: Some(Arc::default()),
             ..Self::default()
         }
+    }
+
+    /// Makes the verifier skip the Ed25519 verifications of `cache_keys`, which must be from
+    /// [`Self::add_cache_keys`].
+    pub fn with_cache_keys(self, cache_keys: Arc<HashSet<Hash>>) -> Self {
+        Self {
+            earlier_checks: Some(cache_keys),
+            ..self
+        }
+    }
+
+    /// Does the Ed25519 verifications of `signature`, and adds the key of each valid one to `cache_keys`.
+    /// Returns whether all are valid. That says nothing about the signer, which needs [`Self::verify`].
+    pub fn add_cache_keys(
+        digest: &Hash,
+        signature: &Signature,
+        cache_keys: &mut HashSet<Hash>,
+    ) -> bool {
+        parse_key_proof(digest, signature).is_some_and(|(_, checks)| {
+            checks.iter().all(|check| {
+                let key = check.get_cache_key();
+                cache_keys.contains(&key) || check.is_valid() && cache_keys.insert(key)
+            })
+        })
     }
 
     /// Checks that `signature.station` signed `digest` with its key of `signature.period`.
@@ -221,6 +247,9 @@ impl SignatureVerifier {
     }
 
     fn is_cached(&self, cache_key: &Hash) -> bool {
+        if (self.earlier_checks.as_ref()).is_some_and(|checks| checks.contains(cache_key)) {
+            return true;
+        }
         match &self.shared_checks {
             Some(checks) => {
                 (checks.read().unwrap_or_else(PoisonError::into_inner)).contains(cache_key)

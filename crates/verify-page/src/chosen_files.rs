@@ -1,10 +1,12 @@
 //! The user's files as a file system, read by slices.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsString;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use pastnet_evidence::{Hash, SignatureVerifier};
 use pastnet_verify::file_system::{FileSystem, SeekableFile};
 use serde::Deserialize;
 
@@ -48,11 +50,15 @@ pub struct ChosenFiles {
     readers: BTreeMap<PathBuf, FileReader>,
     /// The names of the entries of each directory.
     directories: BTreeMap<PathBuf, BTreeSet<OsString>>,
+    cache_keys: Arc<HashSet<Hash>>,
 }
 
 impl ChosenFiles {
-    pub fn new(files: Vec<ChosenFile>) -> Self {
-        let mut chosen = Self::default();
+    pub fn new(files: Vec<ChosenFile>, cache_keys: HashSet<Hash>) -> Self {
+        let mut chosen = Self {
+            cache_keys: Arc::new(cache_keys),
+            ..Self::default()
+        };
         for (file_index, ChosenFile { path, size }) in files.into_iter().enumerate() {
             for (parent, name) in
                 (path.ancestors()).filter_map(|it| it.parent().zip(it.file_name()))
@@ -93,6 +99,10 @@ impl FileSystem for ChosenFiles {
 
     fn is_directory(&self, path: &Path) -> bool {
         self.directories.contains_key(path)
+    }
+
+    fn create_signature_verifier(&self) -> SignatureVerifier {
+        SignatureVerifier::with_shared_cache().with_cache_keys(self.cache_keys.clone())
     }
 }
 

@@ -7,9 +7,10 @@ mod chosen_files;
 mod host;
 
 use clap::{Args, FromArgMatches};
+use pastnet_verify::SignatureShard;
 use pastnet_verify::command::{Arguments, compute_outcome};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::chosen_files::{ChosenFile, ChosenFiles};
 
@@ -18,36 +19,47 @@ struct Request {
     /// The arguments of `pastnet-verify`, without the program's name.
     arguments: Vec<String>,
     files: Vec<ChosenFile>,
+    /// If present, the response is its cache keys, and nothing else is checked.
+    shard: Option<SignatureShard>,
 }
 
-fn compute_response(request: &[u8]) -> Result<Value, Box<dyn std::error::Error>> {
+fn serve_request(
+    request: &[u8],
+    cache_keys_length: usize,
+) -> Result<(), Box<dyn std::error::Error>> {
     let request: Request = serde_json::from_slice(request)?;
+    let cache_keys = host::receive_cache_keys(cache_keys_length);
+    // An instance serves one request.
+    let files = Box::leak(Box::new(ChosenFiles::new(request.files, cache_keys)));
+    if let Some(shard) = request.shard {
+        host::send_cache_keys(shard.compute_cache_keys(files));
+        return Ok(());
+    }
     let command =
         Arguments::augment_args(clap::Command::new("pastnet-verify").no_binary_name(true));
     let arguments = Arguments::from_arg_matches(&command.try_get_matches_from(request.arguments)?)?;
-    // An instance serves one request.
-    let files = Box::leak(Box::new(ChosenFiles::new(request.files)));
     let outcome = compute_outcome(files, arguments);
-    Ok(json!({
+    host::send_response(&json!({
         "type": "outcome",
         "exitCode": outcome.exit_code,
         "findings": outcome.findings.map(|findings| findings.to_string()),
         "conclusion": outcome.conclusion,
         "report": outcome.report,
-    }))
+    }));
+    Ok(())
 }
 
 fn send_failure(cause: &dyn std::fmt::Display) {
     host::send_response(&json!({ "type": "failure", "cause": cause.to_string() }));
 }
 
-/// Reads a request of `request_length` bytes from the host, and sends it one response.
+/// Reads a request of `request_length` bytes and cache keys of `cache_keys_length` bytes from the host,
+/// and sends it one response.
 #[allow(unsafe_code, reason = "the module has no other symbol of this name")]
 #[unsafe(no_mangle)]
-pub extern "C" fn handle_request(request_length: usize) {
+pub extern "C" fn handle_request(request_length: usize, cache_keys_length: usize) {
     std::panic::set_hook(Box::new(|panic| send_failure(panic)));
-    match compute_response(&host::receive_request(request_length)) {
-        Ok(response) => host::send_response(&response),
-        Err(error) => send_failure(&error),
+    if let Err(error) = serve_request(&host::receive_request(request_length), cache_keys_length) {
+        send_failure(&error);
     }
 }

@@ -1,7 +1,7 @@
 // Turns the form into the arguments of `pastnet-verify`.
 
 import { getElement } from "./elements";
-import type { ChosenFile, Request } from "./messages";
+import type { ChosenFile, Inputs } from "./messages";
 
 const FINGERPRINT_LENGTH = 64;
 /** The inputs whose id is the name of an option that takes a file or a directory. */
@@ -36,7 +36,7 @@ function readFingerprint(): string {
 }
 
 /** Throws an `InputError` if an input is missing or malformed. */
-export function readInputs(): Omit<Request, "module"> {
+export function readInputs(): Inputs {
   const files: ChosenFile[] = [];
   // Returns the path of the chosen file or directory. Each has its own parent, since their names can be equal.
   const addFiles = (inputId: string, parent: string): string | undefined => {
@@ -50,12 +50,13 @@ export function readInputs(): Omit<Request, "module"> {
   };
   const exhibitPath = addFiles("exhibit", "exhibit") ?? addFiles("exhibit-directory", "exhibit");
   if (!exhibitPath) throw new InputError("exhibit", "Choose the exhibit's ZIP file.");
-  const options = [`--root=${readFingerprint()}`];
+  const fingerprint = readFingerprint();
+  const options = [`--root=${fingerprint}`];
   const site = getElement<HTMLInputElement>("site").value.trim();
   if (site) options.push(`--site=${site}`);
   for (const name of FILE_OPTIONS) {
     const path = addFiles(name, name);
     if (path) options.push(`--${name}=${path}`);
   }
-  return { arguments: [exhibitPath, ...options], files };
+  return { arguments: [exhibitPath, ...options], files, exhibitPath, fingerprint };
 }

@@ -8,11 +8,19 @@ export interface ChosenFile {
   isOfExhibit: boolean;
 }
 
-export interface Request {
-  module: Uint8Array<ArrayBuffer>;
+export interface Inputs {
   /** The arguments of `pastnet-verify`. */
   arguments: string[];
   files: ChosenFile[];
+  exhibitPath: string;
+  fingerprint: string;
+}
+
+export interface Request extends Inputs {
+  module: WebAssembly.Module;
+  /** The part of the signatures to verify in advance. The response is then their cache keys. */
+  shard?: { index: number; count: number };
+  cacheKeys: Uint8Array[];
 }
 
 export interface Outcome {
@@ -23,4 +31,8 @@ export interface Outcome {
   report: string | null;
 }
 
-export type Response = Outcome | { type: "progress"; fraction: number } | { type: "failure"; cause: string };
+export type Response =
+  | Outcome
+  | { type: "progress"; fraction: number }
+  | { type: "cacheKeys"; bytes: Uint8Array }
+  | { type: "failure"; cause: string };

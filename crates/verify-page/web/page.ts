@@ -1,20 +1,12 @@
-// Starts a worker for each check, and discards its result as soon as an input changes.
+// Starts a check, and discards its result as soon as an input changes.
 
+import { runCheck } from "./check";
 import { getElement } from "./elements";
 import { InputError, readInputs } from "./inputs";
-import type { Request, Response } from "./messages";
 import { clearResult, showFailure, showOutcome } from "./result";
 
 const form = getElement<HTMLFormElement>("form");
-const workerUrl = URL.createObjectURL(new Blob([getElement("worker-source").textContent], { type: "text/javascript" }));
-let activeWorker: Worker | undefined;
-
-function decodeModule(): Uint8Array<ArrayBuffer> {
-  const text = atob(getElement("module-base64").textContent);
-  const bytes = new Uint8Array(text.length);
-  for (let index = 0; index < text.length; index++) bytes[index] = text.charCodeAt(index);
-  return bytes;
-}
+let activeCheck: AbortController | undefined;
 
 function showProgress(fraction: number): void {
   getElement("progress").hidden = false;
@@ -23,37 +15,27 @@ function showProgress(fraction: number): void {
 }
 
 function resetCheck(): void {
-  activeWorker?.terminate();
-  activeWorker = undefined;
+  activeCheck?.abort();
   getElement("progress").hidden = true;
   for (const element of form.querySelectorAll(".error")) element.textContent = "";
   for (const input of form.querySelectorAll("[aria-invalid]")) input.removeAttribute("aria-invalid");
   clearResult();
 }
 
-function startCheck(): void {
-  const request: Request = { ...readInputs(), module: decodeModule() };
-  const worker = new Worker(workerUrl);
-  const handleResponse = (response: Response): void => {
-    if (worker !== activeWorker) return;
-    if (response.type === "progress") return showProgress(response.fraction);
-    resetCheck();
-    if (response.type === "outcome") showOutcome(response, request.arguments);
-    else showFailure(response.cause);
-  };
-  activeWorker = worker;
-  worker.onmessage = (event: MessageEvent<Response>) => handleResponse(event.data);
-  worker.onerror = (event) => handleResponse({ type: "failure", cause: event.message ?? "the worker did not start" });
-  worker.postMessage(request);
-  showProgress(0);
-}
-
-form.addEventListener("submit", (event) => {
+form.addEventListener("submit", async (event) => {
   event.preventDefault();
   resetCheck();
+  const { signal } = (activeCheck = new AbortController());
   try {
-    startCheck();
+    const inputs = readInputs();
+    showProgress(0);
+    const outcome = await runCheck(inputs, signal, showProgress);
+    signal.throwIfAborted();
+    resetCheck();
+    showOutcome(outcome, inputs.arguments);
   } catch (error) {
+    if (signal.aborted && error === signal.reason) return;
+    resetCheck();
     if (!(error instanceof InputError)) return showFailure(String(error));
     getElement(`${error.inputId}-error`).textContent = error.message;
     getElement(error.inputId).setAttribute("aria-invalid", "true");

@@ -59,7 +59,8 @@ class SliceReader {
 async function runVerifier(request: Request): Promise<void> {
   const reader = new SliceReader(request.files);
   const files = request.files.map(({ path, file }) => ({ path, size: file.size }));
-  const requestBytes = new TextEncoder().encode(JSON.stringify({ arguments: request.arguments, files }));
+  const shard = request.shard && { ...request.shard, path: request.exhibitPath, fingerprint: request.fingerprint };
+  const requestBytes = new TextEncoder().encode(JSON.stringify({ arguments: request.arguments, files, shard }));
   // Pointers arrive as signed numbers, and the memory's buffer changes when it grows.
   const getMemory = (pointer: number, length: number): Uint8Array =>
     new Uint8Array((instance.exports.memory as WebAssembly.Memory).buffer, pointer >>> 0, length >>> 0);
@@ -72,19 +73,27 @@ async function runVerifier(request: Request): Promise<void> {
         return -1;
       }
     },
+    read_cache_keys: (pointer: number) => {
+      for (const bytes of request.cacheKeys) {
+        getMemory(pointer, bytes.length).set(bytes);
+        pointer += bytes.length;
+      }
+    },
+    write_cache_keys: (pointer: number, length: number) =>
+      sendResponse({ type: "cacheKeys", bytes: getMemory(pointer, length).slice() }),
     write_response: (pointer: number, length: number) =>
       sendResponse(JSON.parse(new TextDecoder().decode(getMemory(pointer, length)))),
   };
-  const module = await WebAssembly.compile(request.module);
   // The ZIP library links wasm-bindgen for encryption, which leaves imports that the verifier never calls.
   const imports: WebAssembly.Imports = {};
-  for (const entry of WebAssembly.Module.imports(module)) {
+  for (const entry of WebAssembly.Module.imports(request.module)) {
     (imports[entry.module] ??= {})[entry.name] = () => {
       throw new Error(`the module called ${entry.name}, which the page does not provide`);
     };
   }
-  const instance = await WebAssembly.instantiate(module, { ...imports, host });
-  (instance.exports.handle_request as (length: number) => void)(requestBytes.length);
+  const instance = await WebAssembly.instantiate(request.module, { ...imports, host });
+  const cacheKeysLength = request.cacheKeys.reduce((sum, bytes) => sum + bytes.length, 0);
+  (instance.exports.handle_request as (...lengths: number[]) => void)(requestBytes.length, cacheKeysLength);
 }
 
 self.onmessage = (event: MessageEvent<Request>) =>

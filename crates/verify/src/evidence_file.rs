@@ -70,7 +70,7 @@ pub(crate) fn check_pages(
     );
     let (name, verifier) = (
         get_evidence_file(header.version),
-        &SignatureVerifier::with_shared_cache(),
+        &files.file_system.create_signature_verifier(),
     );
     let check_batch = |pages: UncheckedBatch| -> CheckedBatch {
         let mut verifier = verifier.clone();

@@ -5,6 +5,8 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek};
 use std::path::Path;
 
+use pastnet_evidence::SignatureVerifier;
+
 pub trait SeekableFile: Read + Seek {}
 
 impl<T: Read + Seek> SeekableFile for T {}
@@ -24,6 +26,11 @@ pub trait FileSystem: Sync {
     fn has_entry(&self, path: &Path) -> bool;
 
     fn is_directory(&self, path: &Path) -> bool;
+
+    /// Returns the verifier of the evidence's signatures, whose cache [`crate::SignatureShard`] can fill.
+    fn create_signature_verifier(&self) -> SignatureVerifier {
+        SignatureVerifier::with_shared_cache()
+    }
 }
 
 /// The files of the operating system.

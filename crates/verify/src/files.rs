@@ -38,7 +38,7 @@ enum Location {
 /// An exhibit's files. It keeps the hash of each file as it was read, so the bytes that the
 /// manifest is compared with are those that were checked.
 pub(crate) struct ExhibitFiles {
-    file_system: &'static dyn FileSystem,
+    pub file_system: &'static dyn FileSystem,
     location: Location,
     hashes: Mutex<BTreeMap<&'static str, Hash>>,
 }

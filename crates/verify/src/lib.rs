@@ -30,6 +30,7 @@ mod report;
 mod requirements;
 mod row_stream;
 mod series_records;
+mod signature_shard;
 mod site_homes;
 mod stretches;
 mod total_changes;
@@ -52,6 +53,7 @@ pub use pastnet_totals::{self as totals, UtcOffsets, list_devices};
 pub use record_status::{InactiveCause, RecordStatus};
 pub use records_file::RecordsFile;
 pub use requirements::Requirements;
+pub use signature_shard::SignatureShard;
 pub use stretches::Stretch;
 pub use total_changes::{LabelChange, TotalChange};
 pub use verifier::{
