@@ -102,6 +102,10 @@ tests:
       - { series: 'up{job="pastnet-gateway",instance="a"}', values: 1x70 0x10 }
       - { series: 'pastnet_gateway_last_archive_pass_timestamp_seconds{instance="a"}', values: 0x70 }
       - { series: 'pastnet_gateway_last_archive_pass_timestamp_seconds{instance="b"}', values: 0+60x70 }
+      - { series: 'pastnet_gateway_log_up_to_date_timestamp_seconds{instance="a"}', values: 0+60x55 3300x15 }
+      - { series: 'pastnet_gateway_log_up_to_date_timestamp_seconds{instance="b"}', values: 0+60x70 }
+      - { series: 'pastnet_gateway_last_cosignature_timestamp_seconds{cosigner="failing"}', values: 0x70 }
+      - { series: 'pastnet_gateway_last_cosignature_timestamp_seconds{cosigner="working"}', values: 0+60x70 }
       - { series: 'pastnet_gateway_unanchored_seals{authority="failing"}', values: 1+1x70 }
       - { series: 'pastnet_gateway_unanchored_seals{authority="working"}', values: 0x70 }
     alert_rule_test:
@@ -112,6 +116,18 @@ tests:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations:
               summary: "Gateway a completes no archive pass; check its log."
+      - eval_time: 70m
+        alertname: PastnetLogBehind
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations:
+              summary: "Gateway a has not logged and cosigned its archive; `pastnet status` has the cause."
+      - eval_time: 70m
+        alertname: PastnetCosignerFailing
+        exp_alerts:
+          - exp_labels: { severity: warning, cosigner: failing }
+            exp_annotations:
+              summary: "failing has not cosigned the public log for an hour."
       - eval_time: 70m
         alertname: PastnetAnchoringStalled
         exp_alerts:

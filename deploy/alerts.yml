@@ -153,6 +153,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Gateway {{ $labels.instance }} completes no archive pass; check its log."
+      - alert: PastnetLogBehind
+        expr: time() - pastnet_gateway_log_up_to_date_timestamp_seconds > 300
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Gateway {{ $labels.instance }} has not logged and cosigned its archive; `pastnet status` has the cause."
+      - alert: PastnetCosignerFailing
+        expr: time() - pastnet_gateway_last_cosignature_timestamp_seconds > 300
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.cosigner }} has not cosigned the public log for an hour."
       - alert: PastnetAnchoringStalled
         expr: pastnet_gateway_unanchored_seals > 0
         for: 1h

@@ -1,5 +1,5 @@
 //! The background task that copies the registry and the segments to the archive, timestamps the
-//! seals and stores a checkpoint after each.
+//! seals, stores a checkpoint after each, and keeps the public log.
 //!
 //! A pass compares what the stations list with what the archive holds, so it needs no state of its
 //! own and continues correctly after a crash or alongside another gateway.
@@ -8,6 +8,8 @@ mod anchoring;
 mod audit;
 mod checkpoints;
 mod history;
+mod log_key;
+mod logging;
 mod month_checkpoints;
 mod month_tasks;
 mod months;
@@ -33,6 +35,7 @@ use pastnet_client::Client;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{Registry, Scope};
 use pastnet_health::ArchiveProgress;
+use pastnet_log_io::CosignerClient;
 use pastnet_protocol::CellId;
 use pastnet_replica::Replica;
 use prometheus::{GaugeVec, IntCounterVec, IntGaugeVec};
@@ -41,6 +44,8 @@ use tokio::time::sleep;
 
 pub use crate::anchoring::{Authority, TimestampTransport};
 use crate::audit::AuditQueue;
+pub use crate::log_key::load_log_key;
+use crate::logging::LogQueue;
 use crate::month_tasks::SharedSignals;
 use crate::records::RecordProof;
 use crate::skipped_indices::SkippedIndexTracker;
@@ -62,6 +67,10 @@ pub struct ArchiveMetrics {
     /// It has no labels, and no sample if the archive is disabled.
     pub last_archive_pass_seconds: GaugeVec,
     pub unanchored_seals: IntGaugeVec,
+    /// These two have no labels either.
+    pub log_entries: IntGaugeVec,
+    pub log_up_to_date_seconds: GaugeVec,
+    pub last_cosignature_seconds: GaugeVec,
 }
 
 pub struct Archiver {
@@ -83,6 +92,7 @@ pub struct Archiver {
     /// When the deployment was created.
     created_ms: u64,
     month_signals: SharedSignals,
+    log_queue: Mutex<LogQueue>,
     /// Held while a pack is in memory.
     pack_permit: tokio::sync::Mutex<()>,
 }
@@ -103,6 +113,7 @@ impl Archiver {
         metrics: ArchiveMetrics,
         archive: Archive,
         authorities: Vec<Authority>,
+        cosigners: Vec<CosignerClient>,
         directory: PathBuf,
     ) -> Self {
         let progress = Mutex::new(ArchiveProgress::load(&directory));
@@ -120,11 +131,12 @@ impl Archiver {
             records_audited_ms: Default::default(),
             history_from_ms: Default::default(),
             month_signals: Default::default(),
+            log_queue: LogQueue::new(cosigners),
             pack_permit: Default::default(),
         }
     }
 
-    /// Runs the passes, and beside them the work on closed months and on the history table.
+    /// Runs the passes, and beside them the work on closed months, the history table and the public log.
     pub async fn run_forever(self) {
         let archiver = Arc::new(self);
         let (shared, mut tasks) = (archiver.clone(), tokio::task::JoinSet::new());
@@ -132,6 +144,8 @@ impl Archiver {
             sleep(MIN_PASS_INTERVAL).await;
             shared.run_month_tasks_forever().await
         });
+        let shared = archiver.clone();
+        tasks.spawn(async move { shared.run_log_forever().await });
         tokio::select! {
             () = archiver.run_passes() => {}
             () = archiver.write_history_forever() => {}
@@ -218,6 +232,7 @@ impl Archiver {
 
     /// Compares all time with the stations again.
     fn handle_loss(&self, cells: &mut BTreeMap<CellId, CellProgress>) {
+        self.queue_log_repair();
         for (cell, progress) in cells {
             progress.last_full_pass_ms = 0;
             self.update_signals(*cell, |signals| signals.has_loss = true);
@@ -289,6 +304,7 @@ impl Archiver {
             (0..self.archive.save_registry(&registry).await?)
                 .for_each(|_| self.count_object("record"));
             *saved_record_count = registry.len();
+            self.queue_log_records(&registry);
         }
         Ok(())
     }
@@ -324,18 +340,23 @@ impl Archiver {
             .inc();
     }
 
-    /// Updates the file that `pastnet status` reads. It is informational, so it is not synced.
+    /// Updates the file that `pastnet status` reads.
     fn update_progress(&self, update: impl FnOnce(&mut ArchiveProgress)) {
         let mut progress = self
             .progress
             .lock()
             .expect("no panic occurs under this lock");
         update(&mut progress);
+        self.save_progress_file(ArchiveProgress::FILE_NAME, serde_json::to_vec(&*progress));
+    }
+
+    /// Replaces the file `name`. It is informational, so it is not synced.
+    fn save_progress_file(&self, name: &str, json: serde_json::Result<Vec<u8>>) {
         let write_file = || -> Result<()> {
             std::fs::create_dir_all(&self.directory)?;
             let file = tempfile::NamedTempFile::new_in(&self.directory)?;
-            serde_json::to_writer(&file, &*progress)?;
-            file.persist(self.directory.join(ArchiveProgress::FILE_NAME))?;
+            std::fs::write(&file, json?)?;
+            file.persist(self.directory.join(name))?;
             Ok(())
         };
         self.report_step("progress", None, write_file());

@@ -49,7 +49,9 @@ impl Archiver {
         }
         let quorum = registry.parameters().quorum;
         let mut lost_ids = Vec::new();
-        for id in self.archive.list_segments(cell, range_ms.clone()).await? {
+        let archived_ids = self.archive.list_segments(cell, range_ms.clone()).await?;
+        self.queue_log_seals(cell, archived_ids.iter().copied());
+        for id in archived_ids {
             // With an honest holder, the members repair each other.
             if holders.get(&id).map_or(0, Vec::len) <= usize::from(quorum.k) {
                 lost_ids.push(id);
@@ -74,6 +76,7 @@ impl Archiver {
             };
             self.archive.save_segment(cell, &segment).await?;
             self.count_object("segment");
+            self.queue_log_seals(cell, [id]);
             if id.first_ms < closed_until_ms {
                 self.update_signals(cell, |signals| {
                     signals
@@ -202,6 +205,7 @@ impl Archiver {
         );
         self.archive.save_segment(cell, &segment).await?;
         self.count_object("segment");
+        self.queue_log_seals(cell, [id]);
         self.report_archive_change(id.first_ms);
         Ok(segment)
     }

@@ -6,10 +6,15 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use pastnet_log::{KeyKind, VerifierKey};
+use pastnet_log_io::{CosignerClient, HttpTransport};
 use serde::Deserialize;
 
 /// The name of the configuration file in the gateway directory.
 pub const CONFIG_FILE_NAME: &str = "gateway.toml";
+
+/// Keeps a tree head within the signatures that its readers accept.
+const MAX_COSIGNER_COUNT: usize = 32;
 
 /// The gateway's settings. Relative paths in the file start at the file's directory.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -34,6 +39,18 @@ pub struct Config {
     pub archive: Option<String>,
     #[serde(default)]
     pub timestamp_authorities: Vec<TimestampAuthority>,
+    #[serde(default)]
+    pub cosigners: Vec<Cosigner>,
+}
+
+/// A server of the `tlog-witness` protocol that cosigns the public log.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cosigner {
+    /// Its verifier key, `NAME+ID+BASE64`.
+    pub key: String,
+    /// Without `/add-checkpoint`.
+    pub url: String,
 }
 
 /// An RFC 3161 server that timestamps the seals.
@@ -94,6 +111,36 @@ impl Config {
             .filter(|location| *location != Self::NO_ARCHIVE)
     }
 
+    /// Returns the keys of `cosigners`. Fails if one is malformed or repeated.
+    pub fn list_cosigner_keys(&self) -> Result<Vec<VerifierKey>> {
+        let (mut keys, count) = (Vec::<VerifierKey>::new(), self.cosigners.len());
+        ensure!(
+            count <= MAX_COSIGNER_COUNT,
+            "there are {count} cosigners; the limit is {MAX_COSIGNER_COUNT}"
+        );
+        for (number, cosigner) in (1..).zip(&self.cosigners) {
+            let key = VerifierKey::parse(cosigner.key.trim(), KeyKind::Cosigner)
+                .with_context(|| format!("cannot load cosigner {number}"))?;
+            let name = key.get_name();
+            ensure!(
+                !(keys.iter()).any(|other| other.is_duplicate(&key) || other.get_name() == name),
+                "the name or key of cosigner {name:?} is repeated"
+            );
+            keys.push(key);
+        }
+        Ok(keys)
+    }
+
+    pub(crate) fn create_cosigner_clients(&self) -> Result<Vec<CosignerClient>> {
+        let create_client = |(key, cosigner): (VerifierKey, &Cosigner)| {
+            let transport = HttpTransport::new(&cosigner.url)
+                .with_context(|| format!("cannot load cosigner {:?}", key.get_name()))?;
+            Ok(CosignerClient::new(key, Box::new(transport)))
+        };
+        let keys = self.list_cosigner_keys()?.into_iter();
+        keys.zip(&self.cosigners).map(create_client).collect()
+    }
+
     /// Refuses settings that contradict each other or would expose the data on `address`.
     pub(crate) fn validate(&self, address: SocketAddr, has_issued_tokens: bool) -> Result<()> {
         ensure!(
@@ -108,6 +155,10 @@ impl Config {
         ensure!(
             self.timestamp_authorities.is_empty() || self.get_archive_location().is_some(),
             "timestamp_authorities need an archive to store their tokens"
+        );
+        ensure!(
+            self.cosigners.is_empty() || self.get_archive_location().is_some(),
+            "cosigners need an archive to store the log"
         );
         for origin in self.cors_origins.iter().filter(|origin| *origin != "*") {
             ensure!(

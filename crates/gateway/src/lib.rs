@@ -18,6 +18,7 @@ mod metrics;
 mod open_response;
 mod parameters;
 mod peer;
+mod public_log;
 mod scope;
 mod sensor_things;
 mod server;
@@ -30,5 +31,5 @@ mod write_timeout;
 
 pub use config::{CONFIG_FILE_NAME, Config};
 pub use scope::Scope;
-pub use server::{format_openapi_document, get_gateway_url, run_gateway};
+pub use server::{format_openapi_document, get_gateway_url, open_archive, run_gateway};
 pub use tokens::{IssuedToken, TokenFile};

@@ -111,6 +111,24 @@ impl Default for Metrics {
                     "Archived seals that await a timestamp token, by authority.",
                     &["authority"],
                 ),
+                log_entries: add_gauge(
+                    &registry,
+                    "log_entries",
+                    "The size of the public log.",
+                    &[],
+                ),
+                log_up_to_date_seconds: add_gauge(
+                    &registry,
+                    "log_up_to_date_timestamp_seconds",
+                    "When all that was archived was last logged, and cosigned by a majority.",
+                    &[],
+                ),
+                last_cosignature_seconds: add_gauge(
+                    &registry,
+                    "last_cosignature_timestamp_seconds",
+                    "When a cosigner last signed the log's tree head; 0 if it never has.",
+                    &["cosigner"],
+                ),
             },
             registry,
         }

@@ -119,6 +119,7 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
         .iter()
         .map(load_authority)
         .collect::<Result<_>>()?;
+    let cosigners = config.create_cosigner_clients()?;
     let archiver = archive.map(|archive| {
         Archiver::new(
             gateway.client.clone(),
@@ -126,6 +127,7 @@ pub async fn run_gateway(deployment: &Deployment, config: &Config) -> Result<()>
             gateway.metrics.archive.clone(),
             archive,
             authorities,
+            cosigners,
             deployment.get_gateway_directory(),
         )
     });
@@ -191,7 +193,8 @@ pub fn get_gateway_url(deployment: &Deployment) -> String {
     format!("{scheme}://{address}")
 }
 
-fn open_archive(location: &str, deployment: &Deployment) -> Result<Archive> {
+/// Opens the archive at `location`, and creates it if it is a missing directory.
+pub fn open_archive(location: &str, deployment: &Deployment) -> Result<Archive> {
     if !location.contains("://") {
         std::fs::create_dir_all(location)
             .with_context(|| format!("cannot create the archive directory {location}"))?;
@@ -248,6 +251,7 @@ pub fn format_openapi_document() -> Result<String> {
 fn build_documented_routes() -> (Router<Arc<Gateway>>, utoipa::openapi::OpenApi) {
     let scoped: OpenApiRouter<()> = (api::build_scoped_router())
         .merge(sensor_things::build_router())
+        .merge(crate::public_log::build_router())
         .routes(routes!(get_liveness));
     let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .merge(api::build_unlimited_router())

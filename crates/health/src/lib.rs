@@ -6,6 +6,7 @@
 mod assessment;
 mod collection;
 mod limited;
+mod public_log;
 mod setup;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ pub use assessment::{Observation, assess_cells, assess_health};
 pub use collection::{collect_cell_health, collect_health, sample_verdicts};
 use pastnet_evidence::CompromiseCause;
 use pastnet_protocol::{CellId, SensorId, StationId};
+pub use public_log::{CosignerProgress, LogProgress};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -187,6 +189,8 @@ pub enum Cause {
     RadioPowerChanged,
     KeyOnline,
     AnchorMissing,
+    LogOverdue,
+    CosignerFailing,
     DeliveryLimitMissing,
     ReplacedSensorInService,
     RecordUnpublished,
@@ -225,6 +229,8 @@ impl Cause {
             Self::RadioPowerChanged => "Stations whose concentrator lacks the transmit power",
             Self::KeyOnline => "Keys on this machine that belong offline",
             Self::AnchorMissing => "No timestamp authority has anchored the recent seals",
+            Self::LogOverdue => "Gateways whose public log is over 5 minutes behind",
+            Self::CosignerFailing => "Cosigners without a recent signature",
             Self::DeliveryLimitMissing => {
                 "Settings without which a stolen sensor can backdate readings"
             }

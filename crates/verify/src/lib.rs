@@ -57,7 +57,7 @@ pub use signature_shard::SignatureShard;
 pub use stretches::Stretch;
 pub use total_changes::{LabelChange, TotalChange};
 pub use verifier::{
-    VerifyOptions, read_header, render_details, verify_exhibit, write_derived_files,
+    VerifyOptions, read_header, read_registry, render_details, verify_exhibit, write_derived_files,
     write_derived_files_with,
 };
 pub use voided::{

@@ -79,6 +79,11 @@ pub fn read_header(path: &Path) -> Result<Header> {
     parse_header(&ExhibitFiles::open(&LocalFileSystem, path)?)
 }
 
+/// Returns the records of the exhibit at `path`, after checking their signatures but not its evidence.
+pub fn read_registry(path: &Path, fingerprint: RootFingerprint) -> Result<Registry> {
+    Ok(Exhibit::open(&LocalFileSystem, path, fingerprint)?.registry)
+}
+
 impl Exhibit {
     fn open(
         file_system: &'static dyn FileSystem,

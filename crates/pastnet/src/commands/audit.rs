@@ -11,37 +11,54 @@ use pastnet_deployment::Deployment;
 use pastnet_evidence::RootFingerprint;
 use pastnet_history::audit_archive;
 
+use super::audit_log;
 use crate::arguments::DeploymentArgument;
 
 const EXAMPLES: &str = "\
 Examples:
+  pastnet audit --log https://gateway.example/log --policy policy.txt --exhibit july.zip --mirror log
   pastnet audit --archive deployment/gateway/archive
   pastnet audit --archive s3://basin/archive --root FINGERPRINT
 
+A gateway serves its log to the token in PASTNET_TOKEN. See docs/public-log.md.
+
 The exit code is 0 only if all holds. After a rebuild it is 1, and a second audit checks the result.";
 
-/// Check an archive and its history table against the seals, and rebuild what is wrong in the table
+/// Check the public log, or an archive and its history table
 ///
-/// It contacts no station, needs no key, and can run while gateways write.
+/// --archive checks against the seals, and rebuilds what is wrong in the table. Either audit contacts no station, needs no key, and can run while gateways write.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
     #[command(flatten)]
     deployment: DeploymentArgument,
-    /// A directory or s3://BUCKET/PREFIX
+    /// The public log: a directory, s3://BUCKET/PREFIX or an HTTP URL, with the file `checkpoint` in it
+    #[arg(
+        long,
+        value_name = "LOCATION",
+        required_unless_present = "archive",
+        conflicts_with = "archive"
+    )]
+    log: Option<String>,
+    /// The archive: a directory or s3://BUCKET/PREFIX
     #[arg(long, value_name = "LOCATION")]
-    archive: String,
-    /// Root fingerprint of the archive, so that no deployment directory is needed
+    archive: Option<String>,
+    /// Root fingerprint of the archive, so that no deployment directory is needed, or that the log must be of
     #[arg(long, value_name = "FINGERPRINT")]
     root: Option<RootFingerprint>,
+    #[command(flatten)]
+    log_options: audit_log::Options,
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    if let Some(location) = &arguments.log {
+        return audit_log::run(location, arguments.root, &arguments.log_options);
+    }
     let root = match arguments.root {
         Some(root) => root,
         None => Deployment::open(&arguments.deployment.directory)?.get_root_fingerprint(),
     };
-    run_archive_audit(&arguments.archive, root)
+    run_archive_audit(&arguments.archive.unwrap_or_default(), root)
 }
 
 fn run_archive_audit(location: &str, root: RootFingerprint) -> Result<ExitCode> {

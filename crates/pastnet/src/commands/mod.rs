@@ -6,10 +6,12 @@ use std::process::ExitCode;
 mod add;
 mod annotate;
 mod audit;
+mod audit_log;
 mod bench;
 mod completions;
 mod configure;
 mod confirm_time;
+mod cosigning;
 mod declare;
 mod demo;
 mod down;
@@ -96,6 +98,7 @@ define_commands! {
     Risk => risk,
     Restore => restore,
     Audit => audit,
+    Cosigning => cosigning,
     MoveStation => move_station,
     ExportStation => export_station,
     Key => key,

@@ -13,8 +13,8 @@ use pastnet_deployment::time::format_duration;
 use pastnet_evidence::{DeliveryLimit, Registry};
 use pastnet_gateway::get_gateway_url;
 use pastnet_health::{
-    ArchiveProgress, Cause, CellHealth, DeploymentState, Health, SilentSensor, StationHealth,
-    StationState, collect_health, sample_verdicts,
+    ArchiveProgress, Cause, CellHealth, DeploymentState, Health, LogProgress, SilentSensor,
+    StationHealth, StationState, collect_health, sample_verdicts,
 };
 use pastnet_supervisor::{Service, raise_descriptor_limit};
 use serde::Serialize;
@@ -65,6 +65,8 @@ struct StatusReport<'a> {
     sampled_verdicts: BTreeMap<&'static str, u64>,
     #[serde(flatten)]
     archive: ArchiveProgress,
+    /// `None` unless this machine's gateway has had an archive.
+    public_log: Option<LogProgress>,
 }
 
 #[derive(Serialize)]
@@ -86,12 +88,20 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         )
     });
     health.assess_machine(&deployment, &client.get_registry());
+    let gateway_directory = deployment.get_gateway_directory();
+    let gateway_pid = Service::for_gateway(&deployment).find_pid()?;
+    let has_archive = (pastnet_gateway::Config::load(&gateway_directory))
+        .is_ok_and(|config| config.get_archive_location().is_some());
+    let public_log = LogProgress::load(&gateway_directory).filter(|_| has_archive);
+    if let Some(progress) = public_log.as_ref().filter(|_| gateway_pid.is_some()) {
+        health.assess_log(progress);
+    }
     let report = StatusReport {
         state: health.state,
         as_of_ms: health.as_of_ms,
         root_fingerprint: deployment.get_root_fingerprint().to_string(),
         gateway_url: get_gateway_url(&deployment),
-        gateway_pid: Service::for_gateway(&deployment).find_pid()?,
+        gateway_pid,
         problems: &health.problems,
         remedies: list_remedies(&arguments.deployment, &health),
         stations: list_stations(&deployment, &health)?,
@@ -102,7 +112,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         off_schedule_sensors: &health.off_schedule_sensors,
         silent_sensors_by_relay: count_by_relay(&deployment, &client.get_registry(), &health),
         sampled_verdicts,
-        archive: ArchiveProgress::load(&deployment.get_gateway_directory()),
+        archive: ArchiveProgress::load(&gateway_directory),
+        public_log,
     };
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
@@ -313,6 +324,10 @@ fn format_report(report: &StatusReport<'_>) -> String {
             format_age(cells.clone().filter_map(|cell| cell.last_seal_ms).max()),
         ),
         ("Last anchor", format_age(report.archive.last_anchor_ms)),
+        (
+            "Public log",
+            format_log(report.public_log.as_ref(), format_age),
+        ),
     ];
     let mut text: String = lines
         .iter()
@@ -340,6 +355,35 @@ fn format_report(report: &StatusReport<'_>) -> String {
         report.off_schedule_sensors,
     );
     text + &format_list("Relays with silent sensors", &relays)
+}
+
+/// Returns the log's size and lag, and on further lines what fails.
+fn format_log(
+    progress: Option<&LogProgress>,
+    format_age: impl Fn(Option<u64>) -> String,
+) -> String {
+    let Some(progress) = progress else {
+        return "none".to_owned();
+    };
+    let cosigned = match progress.cosigners.len() {
+        0 => "no cosigner".to_owned(),
+        _ => format!("{} cosigned", progress.cosigned_entry_count),
+    };
+    let (size, age) = (
+        progress.entry_count,
+        format_age(Some(progress.up_to_date_ms)),
+    );
+    let mut text = format!("{size} entries, {cosigned}, up to date {age}");
+    text.extend(progress.error.iter().map(|error| format!("\n  {error}")));
+    for (name, cosigner) in &progress.cosigners {
+        text.extend(
+            cosigner
+                .error
+                .iter()
+                .map(|error| format!("\n  {name}: {error}")),
+        );
+    }
+    text
 }
 
 /// Returns the days until the first disk is full, with its station and the date.

@@ -78,6 +78,7 @@ fn list_targets(path: &str) -> Vec<String> {
         "silent-sensors" => add_queries(&["", "format=csv"]),
         "audible-sensors" => add_queries(&["station=mast-0"]),
         "declarations" | "map" | "stations" | "health" | "/metrics" | "/healthz" => add_queries(&[""]),
+        "/log/checkpoint" => Vec::from_iter(["checkpoint", "key", "../log-salter"].map(|file| format!("/log/{file}"))),
         "/sta/v1.1/{entitySet}" => Vec::from_iter(
             [
                 "",

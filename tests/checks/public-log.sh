@@ -1,0 +1,6 @@
+#!/usr/bin/env bash
+# Tests the public log and its audit with four `litewitness` processes, in a directory and on a local S3 server.
+source "$(dirname "$0")/../gateway/environment.sh"
+require_conda_package seaweedfs
+require_litewitness
+pytest --numprocesses $((($(nproc) + 7) / 8)) --maxschedchunk 1 test_public_log.py "$@"
