@@ -1,4 +1,4 @@
-"""Real `litewitness` processes. A check first calls `require_litewitness` of tests/environment.sh."""
+"""Real `litewitness` processes, for a check that has called `require_litewitness`."""
 
 import os
 import socket
@@ -51,8 +51,12 @@ class Cosigner:
         wait_until(f"{self.name} listens", self.is_listening)
 
     def start_process(self, *command: str) -> None:
+        # Debian's build defaults to the router of Go 1.21, which matches none of its routes.
+        environment = {**os.environ, "GODEBUG": "httpmuxgo121=0"}
         with (self.directory / "output.log").open("a") as log:
-            process = subprocess.Popen(command, cwd=self.directory, stdout=log, stderr=log)
+            process = subprocess.Popen(
+                command, cwd=self.directory, env=environment, stdout=log, stderr=log
+            )
         self.processes.append(process)
 
     def is_listening(self) -> bool:

@@ -57,7 +57,10 @@ def wait_until_logged(cluster: Cluster) -> int:
         keys = list_logged_keys(log)
         assert len(keys) == len(set(keys))
         records = {path.name[:64] for path in log.parent.glob("registry/*.record")}
-        seals = [*log.parent.glob("*/segments/*/*.seal"), *log.parent.glob("*/segments/*/*.unsigned")]
+        seals = [
+            *log.parent.glob("*/segments/*/*.seal"),
+            *log.parent.glob("*/segments/*/*.unsigned"),
+        ]
         progress = get_progress(cluster)
         return (
             {key[1:].hex() for key in keys if key[0] == 3} == records
@@ -134,7 +137,9 @@ def test_a_district_follows_the_log_of_an_upgraded_archive_over_http(tmp_path: P
                 re.search(rb"sensor-\d|station-\d|Secret", path.read_bytes()) for path in files
             )
             headers = {"Authorization": f"Bearer {token}"}
-            assert requests.get(f"{url}/tile/..%2F..%2Flog-salter", headers=headers).status_code == 404
+            assert (
+                requests.get(f"{url}/tile/..%2F..%2Flog-salter", headers=headers).status_code == 404
+            )
 
             stop_gateway(cluster)
             policy = tmp_path / "policy.txt"
@@ -194,7 +199,9 @@ def test_a_restored_gateway_waits_for_a_districts_mirror(tmp_path: Path) -> None
         wait_until_logged(cluster)
         stop_gateway(cluster)
         backup, log = tmp_path / "backup", find_log(cluster)
-        shutil.copytree(cluster.gateway_directory, backup, ignore=shutil.ignore_patterns("replica*"))
+        shutil.copytree(
+            cluster.gateway_directory, backup, ignore=shutil.ignore_patterns("replica*")
+        )
         backup_size = len(list_logged_keys(Path(log)))
         cluster.run_command("up")
         run_fleet(cluster)
@@ -207,7 +214,10 @@ def test_a_restored_gateway_waits_for_a_districts_mirror(tmp_path: Path) -> None
         shutil.copytree(backup / "archive", cluster.gateway_directory / "archive")
         assert "ROLLBACK" in try_audit(cluster, log).stderr
         cluster.run_command("up")
-        wait_until("nothing is unsealed", lambda: cluster.get_status()["cells"][0]["unsealed_readings"] == 0)
+        wait_until(
+            "nothing is unsealed",
+            lambda: cluster.get_status()["cells"][0]["unsealed_readings"] == 0,
+        )
         wait_until("the log is back", lambda: try_audit(cluster, log).returncode == 0)
 
         def is_mirrored() -> bool:
@@ -233,7 +243,9 @@ def test_a_restored_gateway_waits_for_a_districts_mirror(tmp_path: Path) -> None
         shutil.copytree(tmp_path / "mirror", log, dirs_exist_ok=True)
         cluster.run_command("up")
         wait_until_logged(cluster)
-        wait_until("the audit has new entries", lambda: ", 0 of them" not in run_audit(cluster, log))
+        wait_until(
+            "the audit has new entries", lambda: ", 0 of them" not in run_audit(cluster, log)
+        )
         assert not any(it["error"] for it in get_progress(cluster)["cosigners"].values())
 
 
@@ -241,7 +253,10 @@ def test_a_restored_gateway_waits_for_a_districts_mirror(tmp_path: Path) -> None
 def run_second_gateway(cluster: Cluster, directory: Path) -> Iterator[Cluster]:
     """Runs a gateway with the keys and settings of `cluster`, and a directory of its own."""
     second = Cluster(directory)
-    second.environment = {**cluster.environment, "PASTNET_DEPLOYMENT": str(directory / "deployment")}
+    second.environment = {
+        **cluster.environment,
+        "PASTNET_DEPLOYMENT": str(directory / "deployment"),
+    }
     second.gateway_directory.mkdir(parents=True)
     for name in ["deployment.toml", "registry", "reader.key", "gateway/gateway.toml"]:
         shutil.copy(cluster.directory / "deployment" / name, directory / "deployment" / name)
@@ -267,7 +282,9 @@ def test_two_gateways_share_a_log_on_s3_while_one_crashes(
             log = find_log(cluster)
             wait_until("the log has started", lambda: try_audit(cluster, log).returncode == 0)
             with run_second_gateway(cluster, tmp_path / "second") as second:
-                wait_until("the key is missed", lambda: "copy that file" in str(get_progress(second)))
+                wait_until(
+                    "the key is missed", lambda: "copy that file" in str(get_progress(second))
+                )
                 shutil.copy(cluster.gateway_directory / "log.key", second.gateway_directory / "new")
                 (second.gateway_directory / "new").rename(second.gateway_directory / "log.key")
                 for _ in range(3):

@@ -104,6 +104,11 @@ impl Gateway {
             let is_served = |cell| self.replica.is_served(cell);
             let mut health = collect_cell_health(&self.client, is_served, STATION_TIMEOUT).await;
             block_in_place(|| health.assess_machine(&self.deployment, &self.client.get_registry()));
+            let progress =
+                pastnet_health::LogProgress::load(&self.deployment.get_gateway_directory());
+            if let Some(progress) = progress.filter(|_| self.exhibit_stores.archive.is_some()) {
+                health.assess_log(&progress);
+            }
             Arc::new(health)
         };
         self.health.get_or_compute(max_age, collect).await

@@ -48,7 +48,7 @@ impl Tip {
 pub struct Cosigning {
     /// The names of those that cosigned.
     pub cosigners: Vec<String>,
-    /// The names of the others, with the causes.
+    /// The names of the others, ascending, with the causes.
     pub failures: Vec<(String, String)>,
     refusal_count: usize,
 }
@@ -61,6 +61,7 @@ impl Cosigning {
             Err(error) => {
                 self.refusal_count += usize::from(error.is::<Refusal>());
                 self.failures.push((name, format!("{error:#}")));
+                self.failures.sort();
             }
         }
     }
