@@ -62,16 +62,16 @@ require_dashboard_packages() {
         '[ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --silent --no-audit --no-fund')
 }
 
-# Puts litewitness and witnessctl on the path. Debian 12 lacks their package, so that of Debian 13 is unpacked.
+# Puts litewitness and witnessctl on the path. It unpacks their package of Debian 14, which also runs on
+# Debian 12. The litewitness in Debian 13's litetlog 0.4.3 fails every request.
 require_litewitness() {
     require_debian_packages ssh-agent openssh-client
-    export PATH=$PATH:$TOOLS_DIRECTORY/litetlog/usr/bin
-    command -v litewitness > /dev/null && return
+    export PATH=$TOOLS_DIRECTORY/torchwood/usr/bin:$PATH
     run_installer bash -ec '[ -d "$1" ] && exit
         mkdir -p "$1.download/lists/partial" && cd "$1.download"
-        echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] http://deb.debian.org/debian trixie main" > sources.list
+        echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] http://deb.debian.org/debian forky main" > sources.list
         options=(-qq -o "Dir::Etc::SourceList=$PWD/sources.list" -o Dir::Etc::SourceParts=- -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD")
         apt-get "${options[@]}" update
-        apt-get "${options[@]}" download litetlog
-        dpkg-deb --extract litetlog_*.deb package && mv package "$1" && rm -r "$1.download"' - "$TOOLS_DIRECTORY/litetlog"
+        apt-get "${options[@]}" download torchwood
+        dpkg-deb --extract torchwood_*.deb package && mv package "$1" && rm -r "$1.download"' - "$TOOLS_DIRECTORY/torchwood"
 }

@@ -51,12 +51,8 @@ class Cosigner:
         wait_until(f"{self.name} listens", self.is_listening)
 
     def start_process(self, *command: str) -> None:
-        # Debian's build defaults to the router of Go 1.21, which matches none of its routes.
-        environment = {**os.environ, "GODEBUG": "httpmuxgo121=0"}
         with (self.directory / "output.log").open("a") as log:
-            process = subprocess.Popen(
-                command, cwd=self.directory, env=environment, stdout=log, stderr=log
-            )
+            process = subprocess.Popen(command, cwd=self.directory, stdout=log, stderr=log)
         self.processes.append(process)
 
     def is_listening(self) -> bool:
