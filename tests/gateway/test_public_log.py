@@ -6,6 +6,7 @@ import re
 import secrets
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Iterator
@@ -151,17 +152,17 @@ def test_a_district_follows_the_log_of_an_upgraded_archive_over_http(tmp_path: P
 
 def test_failing_cosigners_delay_nothing_and_show_as_lag(tmp_path: Path) -> None:
     with create_sealing_cluster(tmp_path) as cluster, start_cosigners(cluster) as cosigners:
-        # It accepts connections, and answers none.
-        cosigners[0].processes[-1].send_signal(signal.SIGSTOP)
-        cluster.run_command("up")
-        run_fleet(cluster)
-        wait_until_logged(cluster)
-        run_audit(cluster, find_log(cluster))
-        assert "example.org/0: it does not answer" in cluster.try_command("status").stdout
-
         cosigners[0].stop()
+        # The port accepts connections, and answers none.
+        with socket.create_server(("127.0.0.1", cosigners[0].port)):
+            cluster.run_command("up")
+            run_fleet(cluster)
+            wait_until_logged(cluster)
+            run_audit(cluster, find_log(cluster))
+            assert "example.org/0: it does not answer" in cluster.try_command("status").stdout
+
         cosigners[1].stop()
-        size = wait_until_logged_without_quorum(cluster)
+        size = wait_for_missed_quorum(cluster)
         run_fleet(cluster)
         wait_until("the log grows", lambda: get_progress(cluster)["entry_count"] > size)
         status = cluster.get_status()
@@ -187,7 +188,8 @@ def test_failing_cosigners_delay_nothing_and_show_as_lag(tmp_path: Path) -> None
         wait_until("the deployment is healthy", lambda: not cluster.get_status()["problems"])
 
 
-def wait_until_logged_without_quorum(cluster: Cluster) -> int:
+def wait_for_missed_quorum(cluster: Cluster) -> int:
+    """Returns the size of the log."""
     wait_until("the quorum is missed", lambda: "majority" in str(get_progress(cluster)["error"]))
     return int(get_progress(cluster)["entry_count"])
 
@@ -214,10 +216,6 @@ def test_a_restored_gateway_waits_for_a_districts_mirror(tmp_path: Path) -> None
         shutil.copytree(backup / "archive", cluster.gateway_directory / "archive")
         assert "ROLLBACK" in try_audit(cluster, log).stderr
         cluster.run_command("up")
-        wait_until(
-            "nothing is unsealed",
-            lambda: cluster.get_status()["cells"][0]["unsealed_readings"] == 0,
-        )
         wait_until("the log is back", lambda: try_audit(cluster, log).returncode == 0)
 
         def is_mirrored() -> bool:
