@@ -3,4 +3,4 @@
 source "$(dirname "$0")/../gateway/environment.sh"
 require_conda_package seaweedfs
 require_litewitness
-pytest --numprocesses $((($(nproc) + 7) / 8)) --maxschedchunk 1 test_public_log.py "$@"
+HISTORY_BUILDER=${HISTORY_BUILDER:-$(build_example build_history)} pytest --numprocesses $((($(nproc) + 7) / 8)) --maxschedchunk 1 test_public_log.py "$@"

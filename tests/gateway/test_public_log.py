@@ -83,6 +83,15 @@ def stop_gateway(cluster: Cluster) -> None:
     wait_until("the gateway has stopped", lambda: cluster.get_status()["gateway_pid"] is None)
 
 
+def remove_log(cluster: Cluster) -> None:
+    """Leaves the archive as earlier releases wrote it."""
+    log = Path(find_log(cluster))
+    shutil.rmtree(log)
+    (log.parent / "log-salter").unlink()
+    shutil.rmtree(cluster.gateway_directory / "log-mirror")
+    (cluster.gateway_directory / "log.key").unlink()
+
+
 def try_audit(cluster: Cluster, location: str, *options: str) -> subprocess.CompletedProcess[str]:
     arguments = ["--log", location, "--policy", "policy.txt", "--deployment", "absent"]
     return cluster.try_command("audit", *arguments, *options)
@@ -99,11 +108,8 @@ def test_a_district_follows_the_log_of_an_upgraded_archive_over_http(tmp_path: P
         cluster.run_command("up")
         run_fleet(cluster)
         wait_until_logged(cluster)
-        # What remains is an archive without a log, as earlier releases wrote it.
         stop_gateway(cluster)
-        shutil.rmtree(find_log(cluster))
-        shutil.rmtree(cluster.gateway_directory / "log-mirror")
-        (cluster.gateway_directory / "log.key").unlink()
+        remove_log(cluster)
 
         token = secrets.token_hex(32)
         cluster.write_gateway_file("tokens", token)
@@ -304,3 +310,21 @@ def test_two_gateways_share_a_log_on_s3_while_one_crashes(
             keys = list_logged_keys(tmp_path / "mirror")
             assert len(keys) == len(set(keys))
             assert sum(key[0] == 1 for key in keys) >= 3
+
+
+def test_the_closed_months_of_an_archive_without_a_log_are_logged(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path)
+    options = "--shape=long --days=70 --cells=1 --sensors=9 --full-sensors=0 --no-archive"
+    run_program(os.environ["HISTORY_BUILDER"], tmp_path / "deployment", *options.split())
+    archive = cluster.gateway_directory / "archive"
+    try:
+        cluster.run_command("up", "--timeout", "300s")
+        # No pass lists the seals of a finished month again.
+        wait_until("a month is finished", lambda: any(archive.rglob("*.0.month")))
+        stop_gateway(cluster)
+        remove_log(cluster)
+        cluster.run_command("up", "--timeout", "300s")
+        wait_until("the months are swept", lambda: Path(find_log(cluster), "swept/0").exists())
+        assert wait_until_logged(cluster) > 30 * 24
+    finally:
+        cluster.try_command("down")
