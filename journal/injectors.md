@@ -48,9 +48,8 @@ A stretch had supplied the reading, but not the witness that the fifth honest sl
 A member's relay now keeps a confirmed frame while its own notary holds the reading without witnesses. After a second confirmation it turns to a substitute, first its own station.
 Seeds 0 to 4 then verify every reading. **Wrong guess:** checking each double window whose middle row has no witnesses changed nothing.
 
-A relay still trusts the confirmation of any other frame, because it cannot tell a discarded frame from one with an invalid link tag. With `corrupt_messages` as well, 5 to 7 readings
-stay `pending` on three seeds in five, probably because a corrupted copy takes the block's row. That was not traced.
+That rule still trusted the confirmation of any other frame, and left 5 to 7 readings `pending` with `corrupt_messages` as well. [Confirmations by `k + 1` members](spool-confirmations.md) replaced it.
 
 ## What remains
 
-An injector still multiplies what followers read. A captured origin that confirms spooled frames without saving them loses those that no stretch has carried; the simulator has no such behaviour.
+An injector still multiplies what followers read.

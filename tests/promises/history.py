@@ -130,6 +130,8 @@ class SensorHistory:
     repeated: set[Reading] = field(default_factory=set)
     # The indices that the sensor removed from a full buffer, and the readings per witness window.
     evicted_indices: set[int] = field(default_factory=set)
+    # Those that an honest station has heard which never stops or loses data.
+    custodian_indices: set[int] = field(default_factory=set)
     deferred_indices: set[int] = field(default_factory=set)
     # Whether a fault may forge the sensor's custody receipts, or destroy the frames that have them.
     may_lose_custody: bool = False
@@ -231,6 +233,8 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
             history.sensors[event["sensor"]].deferred_indices.add(event["index"])
         elif kind == "evicted":
             history.sensors[event["sensor"]].evicted_indices.add(event["index"])
+        elif kind == "heard_by_custodian":
+            history.sensors[event["sensor"]].custodian_indices.add(event["index"])
         elif kind == "sensor":
             sensor = history.sensors[event["sensor"]]
             sensor.window_length = event["window_length"]

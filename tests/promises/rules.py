@@ -478,6 +478,7 @@ class Checker:
             lost = sensor.taken.keys() - {row.reading for row in answer.rows}
             losable_indices = sensor.evicted_indices if sensor.may_lose_custody else set()
             lost_indices = {reading.sensor_index for reading in lost} & losable_indices
+            lost_indices -= sensor.custodian_indices
             for reading in sensor.taken:
                 if reading in decided and reading in sensor.acked:
                     continue

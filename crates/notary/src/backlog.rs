@@ -21,8 +21,6 @@ pub enum BlockState {
     /// The block is missing, and must wait until the holes before it are filled.
     Halted,
     Missing,
-    /// A stretch or testimony has supplied the reading, which has no certificate and lacks its witnesses.
-    Incomplete,
     /// The block was stored earlier and has no certificate. It may only lack its neighbours.
     Uncertified,
     /// Another frame has delivered the block within the last [`CERTIFICATE_WAIT_S`].

@@ -140,6 +140,20 @@ pub enum PeerMessage<'a> {
     StretchesTaken {
         token: u16,
     },
+    /// From a relay to any member: spooled frames in bulk form that their origins have confirmed or failed to save.
+    Recheck {
+        cell: CellId,
+        token: u16,
+        #[serde(with = "serde_bytes")]
+        frames: &'a [u8],
+    },
+    /// The answer. It confirms that the cell holds or cannot use each frame whose index is in neither ascending list.
+    Rechecked {
+        token: u16,
+        deferred: Vec<u16>,
+        /// The frames that the sender cannot decrypt, or for whose indices it has passed on other blocks.
+        contested: Vec<u16>,
+    },
 }
 
 /// What an origin tells a relay about a broadcast frame.
@@ -334,6 +348,8 @@ impl<'a> PeerMessage<'a> {
                 Self::Backlog { .. }
                 | Self::Spooled { .. }
                 | Self::Orphaned { .. }
+                | Self::Recheck { .. }
+                | Self::Rechecked { .. }
                 | Self::CoverageQueries { .. }
                 | Self::Coverage { .. }
                 | Self::StretchesTaken { .. } => TrafficClass::Repair,

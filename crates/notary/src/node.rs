@@ -205,6 +205,7 @@ impl Node {
             }
             PeerMessage::Spooled { cell, .. }
             | PeerMessage::Orphaned { cell, .. }
+            | PeerMessage::Recheck { cell, .. }
             | PeerMessage::CoverageQueries { cell, .. }
             | PeerMessage::Stretches { cell, .. }
             | PeerMessage::Heard { cell, .. } => cell,

@@ -42,6 +42,13 @@ pub enum Event {
         index: u32,
         at_ms: u64,
     },
+    /// The same for an honest station that never stops or loses data, and an intact frame. Simulator only,
+    /// and only with [`SensorFacts::may_lose_custody`].
+    HeardByCustodian {
+        sensor: String,
+        index: u32,
+        at_ms: u64,
+    },
     /// Testimony of a quorum of slots for `index` has reached other stations. Simulator only.
     Certified {
         sensor: String,
@@ -322,6 +329,7 @@ impl Event {
             | Self::Acked { at_ms, .. }
             | Self::Attested { at_ms, .. }
             | Self::Heard { at_ms, .. }
+            | Self::HeardByCustodian { at_ms, .. }
             | Self::Certified { at_ms, .. }
             | Self::QuerySkipped { at_ms }
             | Self::SweepFailed { at_ms, .. }

@@ -72,10 +72,7 @@ impl Recorder {
                     .iter()
                     .any(|station| timeline.is_always_healthy(*station)),
                 is_isolated: timeline.is_isolated(sensor),
-                may_lose_custody: timeline.may_lose_custody(
-                    sensor,
-                    &Vec::from_iter(topology.list_members(sensor.id.cell())),
-                ),
+                may_lose_custody: timeline.may_lose_custody(sensor),
                 copies_from_ms: copies_from_ms[cell],
                 certificate_loss_from_ms: certificate_loss_from_ms[cell],
                 at_ms: timeline.start_ms,

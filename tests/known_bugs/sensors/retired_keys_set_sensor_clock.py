@@ -13,6 +13,7 @@ import sys
 import time
 
 from device import Device
+from frame_cipher import decrypt_request, derive_value_key
 from harness import STATIONS, Cluster, check_condition, parse_time_ms, run_main
 from mock_sensor import blake3, compute_hash
 
@@ -22,8 +23,7 @@ REKEY_MESSAGE = 0x73
 
 
 class AttackedDevice(Device):
-    # The retired keys would decrypt its frames, so plain ones only shorten this script.
-    export_options = ("--plain-values",)
+    value_key = None
     # By slot, while the attacker answers instead of the cell.
     forging_keys = None
     forged_acks = ()
@@ -32,7 +32,10 @@ class AttackedDevice(Device):
     def send_packet(self, packet):
         if not self.forging_keys:
             return super().send_packet(packet)
-        body, stated_ms, shares = packet[:-4], int((time.time() - CLOCK_SHIFT_S) * 10) * 100, 0
+        body = decrypt_request(self.value_key, packet[:-4])
+        if body is None:
+            return None
+        stated_ms, shares = int((time.time() - CLOCK_SHIFT_S) * 10) * 100, 0
         short_digest = len(body) < 64 and blake3.blake3(
             body.ljust(63, b"\0") + bytes([len(body)]), key=b"pastnet short frame digest, v. 1"
         )
@@ -83,9 +86,9 @@ def main():
     link_keys = {}
     for station in STATIONS[:5]:
         (path,) = glob.glob(cluster.get_station_path(station, "keys/slot-*"))
-        link_keys[int(os.path.basename(path).split("-")[2])] = compute_hash(
-            open(path, "rb").read()[1:], 6, SENSOR
-        )[:16]
+        slot, slot_secret = int(os.path.basename(path).split("-")[2]), open(path, "rb").read()[1:]
+        link_keys[slot] = compute_hash(slot_secret, 6, SENSOR)[:16]
+    device.value_key = derive_value_key(cluster, slot, slot_secret, SENSOR)
     device.is_jammed = "control" not in sys.argv
     for station in STATIONS[:3]:
         device.run_during_replacement(station)

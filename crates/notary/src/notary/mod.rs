@@ -253,6 +253,23 @@ impl Notary {
                 let (origins, io) = &mut self.split_origins(context, peer);
                 origins[1].handle_spooled(io, token, &frames);
             }
+            PeerMessage::Recheck { token, frames, .. } => {
+                // An answer without a deferral would confirm the frames of a malformed list.
+                let Some(frames) = expand_backlog(frames) else {
+                    return Ok(());
+                };
+                let certified = Some(BlockState::Certified);
+                let frames = iterate_items(&frames).map(|bytes| Frame::parse(bytes).ok());
+                let frames =
+                    Vec::from_iter((0..u16::MAX).zip(frames).filter_map(|(index, frame)| {
+                        let frame = frame?;
+                        (self.find_block_state(&frame, context.now) != certified)
+                            .then_some((index, frame))
+                    }));
+                let has_backlog = self.testifier.has_backlog(context);
+                let (origins, io) = &mut self.split_origins(context, peer);
+                origins[1].handle_recheck(io, token, &frames, has_backlog);
+            }
             PeerMessage::CoverageQueries { .. } | PeerMessage::Stretches { .. }
                 if context.disk_state != DiskState::Available => {}
             PeerMessage::CoverageQueries { token, queries, .. } => {

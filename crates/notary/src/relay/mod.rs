@@ -8,7 +8,9 @@ mod bulk;
 mod custody_keys;
 mod pacing;
 mod receipts;
+mod recheck;
 mod shedding;
+mod silence;
 mod spool;
 mod substitutes;
 mod usage;
@@ -20,8 +22,8 @@ use std::net::SocketAddr;
 use pastnet_evidence::Registry;
 use pastnet_protocol::lora::RECEIVE_DELAYS_MS;
 use pastnet_protocol::{
-    CellId, Frame, FrameMode, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES, MAX_REPLY_BYTES, SensorId,
-    StationId, encode_negative_ack, split_datagram,
+    Frame, FrameMode, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES, MAX_REPLY_BYTES, SensorId, StationId,
+    encode_negative_ack, split_datagram,
 };
 use smallvec::SmallVec;
 
@@ -31,7 +33,9 @@ use self::bulk::BulkDrain;
 use self::custody_keys::CustodyKeys;
 use self::pacing::{BacklogWindow, Charge};
 use self::receipts::Receipts;
+use self::recheck::Rechecks;
 use self::shedding::Shedding;
+use self::silence::Silences;
 use self::spool::{Destination, Spool, SpooledFrame, get_destination};
 use self::substitutes::Substitutes;
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S, compress_backlog, is_backlog};
@@ -54,8 +58,6 @@ const SHORT_REPLY_TIMEOUT_MS: u64 = 4000;
 const UNREACHABLE_STATION_MS: u64 = 30_000;
 /// An older frame gets no negative ack, because its sensor has usually retransmitted it.
 const MAX_NEGATIVE_ACK_DELAY_MS: u64 = 1000;
-/// A cell that has saved nothing for this long after a frame was sent counts as unreachable.
-const UNREACHABLE_AFTER_MS: u64 = 15_000;
 /// How long custody receipts wait for more frames to share their commit.
 const SPOOL_COMMIT_DELAY_MS: u64 = 250;
 /// A sensor with a backlog asks for an ack with every fresh frame. These wait this long to share a packet.
@@ -64,6 +66,8 @@ const DRAIN_DELAY_MS: u64 = 50;
 /// The time for other inputs while the spool loads frames, or skips those that are saved.
 const DRAIN_YIELD_MS: u64 = 10;
 const RETRY_DELAY_S: u32 = 5;
+/// After this many failed attempts a spooled frame is offered to every member.
+const MAX_FAILURE_COUNT: u8 = 4;
 
 /// What the relay reads and sends during one input.
 pub(crate) struct RelayIo<'a> {
@@ -115,10 +119,10 @@ pub(crate) struct Relay {
     broadcasts: Broadcasts,
     /// When each station was last reported as unreachable.
     unreachable_ms: BTreeMap<StationId, u64>,
-    /// For each cell, when the oldest frame since its last save was sent.
-    waiting_since_ms: BTreeMap<CellId, u64>,
+    silences: Silences,
     spool: Spool,
     bulk: BulkDrain,
+    rechecks: Rechecks,
     custody_keys: CustodyKeys,
     substitutes: Substitutes,
     shedding: Shedding,
@@ -145,7 +149,7 @@ impl Relay {
             admission: Admission::default(),
             broadcasts: Broadcasts::default(),
             unreachable_ms: BTreeMap::new(),
-            waiting_since_ms: BTreeMap::new(),
+            silences: Silences::default(),
             spool: Spool::open(
                 station.data.clone(),
                 station.config.station,
@@ -153,6 +157,7 @@ impl Relay {
                 station.now.monotonic_ms,
             )?,
             bulk: BulkDrain::new(first_token),
+            rechecks: Rechecks::new(first_token),
             custody_keys: CustodyKeys::open(station.data.clone()),
             substitutes: Substitutes::default(),
             shedding: Shedding::default(),
@@ -176,6 +181,7 @@ impl Relay {
         (self.commit_ms.min(self.drain_ms).min(self.forward_ms))
             .min(self.broadcasts.get_next_timeout())
             .min(self.bulk.get_next_timeout())
+            .min(self.rechecks.get_next_timeout())
             .min(deferred_ms.unwrap_or(u64::MAX))
     }
 
@@ -183,6 +189,7 @@ impl Relay {
     pub fn may_await_reply(&self, origin: StationId) -> bool {
         self.pending.len() > MAX_SEARCHED_FRAMES
             || self.bulk.get_next_timeout() < u64::MAX
+            || self.rechecks.has_batches()
             || (self.pending.iter().flatten()).any(|pending| pending.origin == origin)
     }
 
@@ -236,8 +243,8 @@ impl Relay {
             self.spool_frame(io, sender, frame, 0);
             return;
         }
-        let since_ms = *self.waiting_since_ms.entry(destination.0).or_insert(now_ms);
-        let is_unreachable = now_ms - since_ms >= UNREACHABLE_AFTER_MS;
+        self.silences.record_request(destination.0, now_ms);
+        let is_unreachable = self.silences.is_unreachable(destination.0, now_ms);
         let is_congested = self.pending_bytes > CONGESTED_BYTES && !(is_backlog || is_unreachable);
         if is_congested && is_retry && is_standby {
             if may_be_evicted(frame) {
@@ -300,6 +307,11 @@ impl Relay {
             PeerMessage::Coverage { .. } | PeerMessage::StretchesTaken { .. } => {
                 return self.bulk.handle_answer(io, origin, message);
             }
+            PeerMessage::Rechecked {
+                token,
+                ref deferred,
+                ref contested,
+            } => return (self.rechecks).handle_answer(io, (origin, token), deferred, contested),
             PeerMessage::Saved { token, .. }
             | PeerMessage::Downlink { token, .. }
             | PeerMessage::Rejected { token }
@@ -363,11 +375,12 @@ impl Relay {
             _ if is_deferred => {}
             PeerMessage::Rejected { .. } => self.status.invalid_frames += 1,
             // After a duplicate the other relay waits for the cell, and spools if it must.
-            _ => drop(self.waiting_since_ms.remove(&pending.destination.0)),
+            _ => (self.silences).record_answer(pending.destination.0, io.now.monotonic_ms),
         }
         if let Some(mut pending) = self.pending[offset].take() {
-            if !is_deferred && origin != io.station {
-                self.requeue_incomplete_frames(io, &mut pending);
+            // An origin also defers frames for lack of capacity, which the other members lack too.
+            if is_deferred && find_origin(io, pending.destination) != Some(origin) {
+                self.count_failure(&mut pending);
             }
             // After a deferral the window holds one frame. A second one may be due to that frame's sensor.
             if let (PeerMessage::Deferred { .. }, FrameSource::Spool(entries)) =
@@ -385,23 +398,18 @@ impl Relay {
         }
     }
 
-    /// Moves back to the spool those frames of the confirmed `pending` whose witnesses this station's notary
-    /// lacked, because the receiver may not have saved them. A second confirmation counts as its failure.
-    fn requeue_incomplete_frames(&mut self, io: &RelayIo<'_>, pending: &mut PendingFrame) {
-        let FrameSource::Spool(entries) = &mut pending.source else {
-            return;
-        };
-        let retry_s = (io.now.monotonic_ms / 1000) as u32 + RETRY_DELAY_S;
-        for mut entry in entries.extract_if(.., |entry| entry.is_incomplete) {
-            if std::mem::replace(&mut entry.is_confirmed, true) {
-                (self.substitutes).record_failure(io, pending.destination, pending.origin);
+    /// Counts a failed attempt of the spooled frames of `pending`, unless the whole cell is silent.
+    fn count_failure(&self, pending: &mut PendingFrame) {
+        let is_cell_silent = self.is_cell_silent(pending);
+        if let (FrameSource::Spool(entries), false) = (&mut pending.source, is_cell_silent) {
+            for entry in entries {
+                entry.failure_count = entry.failure_count.saturating_add(1);
             }
-            (self.spool).requeue_frame(pending.destination.1, entry, retry_s);
         }
     }
 
-    /// Releases `pending`. Spooled frames stay unless `is_settled`, and one from the radio is spooled if
-    /// `needs_custody`.
+    /// Releases `pending`. Its receiver has confirmed spooled frames if `is_settled`. A frame from the
+    /// radio is spooled if `needs_custody`.
     fn finish_pending(
         &mut self,
         io: &RelayIo<'_>,
@@ -431,12 +439,22 @@ impl Relay {
                     self.spool_frame(io, sender, &frame, 0);
                 }
             }
-            FrameSource::Spool(entries) => entries.into_iter().for_each(|entry| match is_settled {
-                true => self.spool.remove_frame(entry),
-                // The frame is not the cause of an outage.
-                false if is_cell_silent => self.spool.restore_frame(destination.1, entry),
-                false => self.spool.requeue_frame(destination.1, entry, retry_s),
-            }),
+            FrameSource::Spool(entries) => {
+                let receiver_slot = io.registry.get_slot(destination.0, pending.origin);
+                for mut entry in entries {
+                    if let Some(slot) = receiver_slot.filter(|_| is_settled) {
+                        entry.confirm(slot);
+                    }
+                    if is_settled || entry.failure_count >= MAX_FAILURE_COUNT {
+                        self.rechecks.add_frame(destination.1, entry, now_ms);
+                    } else if is_cell_silent {
+                        // The frame is not the cause of an outage.
+                        self.spool.restore_frame(destination.1, entry);
+                    } else {
+                        self.spool.requeue_frame(destination.1, entry, retry_s);
+                    }
+                }
+            }
         }
     }
 
@@ -512,7 +530,8 @@ impl Relay {
                 false => now_ms - pending.sent_ms >= REPLY_TIMEOUT_MS,
             };
         while (self.pending.front()).is_some_and(|front| front.as_ref().is_none_or(is_expired)) {
-            if let Some(pending) = self.pop_pending() {
+            if let Some(mut pending) = self.pop_pending() {
+                self.count_failure(&mut pending);
                 self.status.timed_out_frames += 1;
                 // If the cell saved a later frame, only this origin failed, and the sensor has tried another.
                 let is_cell_silent = self.is_cell_silent(&pending);
@@ -522,13 +541,33 @@ impl Relay {
                 self.finish_pending(io, pending, false, is_cell_silent);
             }
         }
+        self.spool_frames_of_second_outage(io);
         let k = io.registry.parameters().quorum.k;
         (self.shedding).update_shares(&self.list_late_requests(io), now_ms, k);
         self.admission.usage.decay_counters();
         self.drain_ms = now_ms;
-        let is_recent = |since_ms: &u64| now_ms - since_ms < UNREACHABLE_AFTER_MS;
-        let is_cell_reachable = |cell| self.waiting_since_ms.get(&cell).is_none_or(is_recent);
+        let is_cell_reachable = |cell| !self.silences.is_unreachable(cell, now_ms);
         self.spool.run_maintenance(now_ms, is_cell_reachable)
+    }
+
+    /// Spools the unanswered frames from the radio for the cells whose outage has resumed.
+    fn spool_frames_of_second_outage(&mut self, io: &RelayIo<'_>) {
+        let mut frames = Vec::new();
+        for pending in self.pending.iter_mut().flatten() {
+            let (cell, now_ms) = (pending.destination.0, io.now.monotonic_ms);
+            if let FrameSource::Radio(sender, bytes) = &mut pending.source
+                && !bytes.is_empty()
+                && (self.silences).detect_second_outage(cell, pending.sent_ms, now_ms)
+            {
+                self.pending_bytes -= bytes.len();
+                frames.push((*sender, std::mem::take(bytes)));
+            }
+        }
+        for (sender, bytes) in frames {
+            if let Ok(frame) = Frame::parse(&bytes) {
+                self.spool_frame(io, sender, &frame, 0);
+            }
+        }
     }
 
     /// Returns the destination of each fresh request with blocks that is late, although its cell answers.
@@ -567,7 +606,7 @@ impl Relay {
         true
     }
 
-    /// Advances the bulk drain. Otherwise sends each origin or its substitute one message with as many
+    /// Advances the rechecks and the bulk drain. Otherwise sends each origin or its substitute one message with as many
     /// spooled frames as its window allows, if that is due.
     /// See [`Spool::take_frames`] for `find_state`.
     pub fn drain_spool(
@@ -576,6 +615,7 @@ impl Relay {
         mut find_state: impl FnMut(&Frame<'_>) -> Option<BlockState>,
     ) -> Result<()> {
         let now_ms = io.now.monotonic_ms;
+        self.rechecks.advance(io, &mut self.spool, &mut find_state);
         if now_ms < self.drain_ms.min(self.bulk.get_next_timeout()) {
             return Ok(());
         }
@@ -660,8 +700,7 @@ impl Relay {
 
     /// Returns true if a frame from the radio has awaited a save by the cell since before `pending` was sent.
     fn is_cell_silent(&self, pending: &PendingFrame) -> bool {
-        (self.waiting_since_ms.get(&pending.destination.0))
-            .is_some_and(|since_ms| *since_ms <= pending.sent_ms)
+        (self.silences).is_silent_since(pending.destination.0, pending.sent_ms)
     }
 
     fn get_next_token(&self) -> u16 {

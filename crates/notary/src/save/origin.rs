@@ -13,7 +13,9 @@ use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTE
 use super::gaps::{GapReporter, find_gap};
 use super::intake::{Intake, may_transmit_downlink};
 use super::split::{is_split, write_split_frame};
-use super::spooled::{convert_orphaned_frame, is_misdirected, remove_request};
+use super::spooled::{
+    OrphanOutcome, classify_rechecked_frame, convert_orphaned_frame, is_misdirected, remove_request,
+};
 use super::{MIN_CHALLENGE, SPOOL_REFUSAL, Saver, is_hedged};
 use crate::backlog::BACKLOG_FRAME_BYTES;
 use crate::clock::MAX_CLOCK_OFFSET_MS;
@@ -103,8 +105,8 @@ struct Batch {
     /// This slot stores a backlog's batch only as the last of a quorum. Otherwise its testimony
     /// would overtake the blocks, and the peers would have to fetch it in full.
     own_message: Option<Vec<u8>>,
-    /// Where to report that a quorum has stored all spooled frames, and how many slots have.
-    spool_routes: Vec<Route>,
+    /// The answers to relays that wait until a quorum has stored all spooled frames, and how many slots have.
+    spool_answers: Vec<(StationId, PeerMessage<'static>)>,
     spool_store_count: usize,
 }
 
@@ -348,12 +350,7 @@ impl Origin {
         if !frames.is_empty() && frames.iter().all(is_misdirected) {
             return io.reply(PeerMessage::Misdirected { token });
         }
-        // One batch must hold all of them.
-        if self.next.frames.len() >= MAX_BATCH_BYTES / 2
-            || self.next.frame_count >= MAX_LIST_FRAMES / 2
-        {
-            self.flush_batch(context, io.actions);
-        }
+        self.reserve_batch_space(io);
         let (number, initial_count, mut is_deferred) =
             (self.next.number, self.next.frame_count, false);
         for frame in frames {
@@ -371,7 +368,7 @@ impl Origin {
                     && ledger.can_decrypt(frame)
                     && convert_orphaned_frame(context, ledger, plain, |frame| {
                         self.add_frame(io, frame)
-                    }));
+                    }) == OrphanOutcome::Confirmed);
                 continue;
             }
             match self.authenticate_frame(io, frame) {
@@ -384,7 +381,60 @@ impl Origin {
         } else if self.next.frame_count == initial_count {
             io.reply(PeerMessage::Duplicate { token });
         } else {
-            self.next.spool_routes.push(Route { relay, token });
+            (self.next.spool_answers).push((relay, PeerMessage::Duplicate { token }));
+        }
+    }
+
+    /// Saves those blocks of a relay's `frames` that the cell may lack, whatever their origins have said.
+    /// Each frame comes with its index in the message. The others of that message have certificates.
+    pub fn handle_recheck(
+        &mut self,
+        io: &mut OriginIo<'_>,
+        token: u16,
+        frames: &[(u16, Frame<'_>)],
+        has_backlog: bool,
+    ) {
+        let (context, ledger) = (io.context, io.ledger);
+        self.reserve_batch_space(io);
+        let (number, initial_count) = (self.next.number, self.next.frame_count);
+        let may_save = !self.is_queueing(context) && self.has_capacity(context);
+        let (mut deferred, mut contested) = (Vec::new(), Vec::new());
+        for (frame_index, frame) in frames {
+            let plain_bytes = ledger.decrypt_frame(frame);
+            let plain = &Frame::parse(&plain_bytes).unwrap_or(*frame);
+            let outcome = match classify_rechecked_frame(ledger, frame, plain, has_backlog) {
+                _ if !context.is_ready() => OrphanOutcome::Deferred,
+                Some(outcome) => outcome,
+                None if may_save && io.saver.backlog_gate.admits_frame(ledger, frame) => {
+                    convert_orphaned_frame(context, ledger, plain, |it| self.add_frame(io, it))
+                }
+                None => OrphanOutcome::Deferred,
+            };
+            match outcome {
+                OrphanOutcome::Confirmed => {}
+                OrphanOutcome::Deferred => deferred.push(*frame_index),
+                OrphanOutcome::Contested => contested.push(*frame_index),
+            }
+        }
+        let answer = PeerMessage::Rechecked {
+            token,
+            deferred,
+            contested,
+        };
+        // A list that has overflowed its batch gets no answer.
+        match (self.next.number == number, self.next.frame_count) {
+            (true, frame_count) if frame_count == initial_count => io.reply(answer),
+            (true, _) => self.next.spool_answers.push((io.relay, answer)),
+            (false, _) => {}
+        }
+    }
+
+    /// Lets the next batch hold all frames of one message of a relay.
+    fn reserve_batch_space(&mut self, io: &mut OriginIo<'_>) {
+        if self.next.frames.len() >= MAX_BATCH_BYTES / 2
+            || self.next.frame_count >= MAX_LIST_FRAMES / 2
+        {
+            self.flush_batch(io.context, io.actions);
         }
     }
 
@@ -541,8 +591,8 @@ impl Origin {
         }
         batch.spool_store_count += usize::from(spool_refusal.is_none());
         if batch.spool_store_count >= context.quorum().size() {
-            for Route { relay, token, .. } in batch.spool_routes.drain(..) {
-                actions.send_to_station(relay, &PeerMessage::Duplicate { token });
+            for (relay, answer) in batch.spool_answers.drain(..) {
+                actions.send_to_station(relay, &answer);
             }
         }
         if batch.responses.len() == context.quorum().size() {
@@ -680,7 +730,7 @@ impl Origin {
             *request = None;
         }
         has_all_responses
-            || (batch.spool_routes.is_empty() && batch.requests.iter().all(Option::is_none))
+            || (batch.spool_answers.is_empty() && batch.requests.iter().all(Option::is_none))
     }
 }
 

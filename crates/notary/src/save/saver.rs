@@ -308,9 +308,6 @@ impl Saver {
         let get_state = |block: &Row| match view.find_unsealed_row(block.reading()) {
             _ if view.is_block_redundant(block.reading(), quorum) => BlockState::Certified,
             Some(row) if is_recent(row) => BlockState::Stored,
-            Some(row) if row.witnesses().is_none() && block.witnesses().is_some() => {
-                BlockState::Incomplete
-            }
             Some(_) => BlockState::Uncertified,
             None => BlockState::Missing,
         };
@@ -372,7 +369,9 @@ impl Saver {
             block.source = Source::Repair(sender);
             push_stored_block(&mut record, sensor, block);
         }
-        let (limit, now_ms) = (Some(MAX_PER_ORIGIN_AND_INDEX), arrival.monotonic_ms);
+        // The limit of repairs, because `sender` may have passed on the blocks of `k` captured origins.
+        let limit = Some(usize::from(store.ledger().rules().quorum.k) + 1);
+        let now_ms = arrival.monotonic_ms;
         let admission = (store.ledger_mut()).admit_blocks(sensor, &mut self.blocks, limit, now_ms);
         if admission == Admission::Stored {
             store.append_record(&LogRecord::Blocks(&record));

@@ -8,6 +8,16 @@ use pastnet_protocol::{
 use crate::context::Context;
 use crate::ledger::{Ledger, OrphanAction, Series};
 
+/// What a member tells the relay about a frame whose link tag it cannot check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum OrphanOutcome {
+    /// The cell holds its blocks once this member's next batch is saved, or cannot use them.
+    Confirmed,
+    /// This member will not take it, although it may be genuine.
+    Contested,
+    Deferred,
+}
+
 /// Passes the blocks of the authentic `frame` to `use_frame`. One frame suffices unless `frame` is full.
 pub fn remove_request(ledger: &Ledger, frame: &Frame<'_>, use_frame: impl FnMut(&Frame<'_>)) {
     if let Some(series) = ledger.get_series(frame.sensor())
@@ -22,18 +32,14 @@ pub fn remove_request(ledger: &Ledger, frame: &Frame<'_>, use_frame: impl FnMut(
 }
 
 /// Returns true if `frame` must go to its origin, which is another live slot. A substitute takes it only
-/// with evidence in its own `ledger` that the slots may refuse it from that origin, or lack only its
-/// witnesses.
+/// with evidence in its own `ledger` that the slots may refuse it from that origin.
 pub fn is_misdirected(context: &Context<'_>, ledger: &Ledger, frame: &Frame<'_>) -> bool {
     let (sensor, origin) = (frame.sensor(), SlotId(frame.origin()));
     let needs_block = || {
         let plain_bytes = ledger.decrypt_frame(frame);
         let plain = &Frame::parse(&plain_bytes).unwrap_or(*frame);
         decode_blocks(ledger, plain).is_some_and(|(_, blocks)| {
-            blocks.iter().any(|block| {
-                ledger.has_competing_block(sensor, origin, *block)
-                    || ledger.lacks_witnesses(sensor, block.reading)
-            })
+            (blocks.iter()).any(|block| ledger.has_competing_block(sensor, origin, *block))
         })
     };
     origin != context.membership.slot
@@ -43,27 +49,56 @@ pub fn is_misdirected(context: &Context<'_>, ledger: &Ledger, frame: &Frame<'_>)
             || needs_block())
 }
 
-/// Passes to `use_frame` the blocks to store of a `frame` whose link tag this slot cannot check. Returns
-/// false if the relay must offer the frame again. A run is dropped, because its sensor keeps it until an ack.
+/// Returns the outcome of a rechecked `frame`, or `None` if its `plain` form is to be saved.
+///
+/// The origin may have rejected it as a forgery. While the cell `has_backlog`, a missing reading thus waits
+/// for the genuine ones that may refute it, unless other readings wait for it.
+pub fn classify_rechecked_frame(
+    ledger: &Ledger,
+    frame: &Frame<'_>,
+    plain: &Frame<'_>,
+    has_backlog: bool,
+) -> Option<OrphanOutcome> {
+    let sensor = frame.sensor();
+    if ledger.get_series(sensor).is_some() && !ledger.can_decrypt(frame) {
+        return Some(OrphanOutcome::Contested);
+    }
+    let blocks = decode_blocks(ledger, plain).map_or(Vec::new(), |(_, blocks)| blocks);
+    if (blocks.iter()).all(|block| ledger.offers_block(sensor, *block)) {
+        return Some(OrphanOutcome::Confirmed);
+    }
+    let is_needed = |block: &BlockRef<'_>| {
+        ledger.has_index(sensor, block.reading.index)
+            || ledger.is_in_hole(sensor, block.reading.index)
+    };
+    (has_backlog && !blocks.iter().any(is_needed)).then_some(OrphanOutcome::Deferred)
+}
+
+/// Passes to `use_frame` the blocks to store of a `frame` whose link tag this slot cannot check. A run is
+/// dropped, because its sensor keeps it until an ack.
 pub fn convert_orphaned_frame(
     context: &Context<'_>,
     ledger: &Ledger,
     frame: &Frame<'_>,
     use_frame: impl FnMut(&Frame<'_>),
-) -> bool {
+) -> OrphanOutcome {
+    let mut outcome = OrphanOutcome::Confirmed;
     let Some((series, mut blocks)) = decode_blocks(ledger, frame) else {
-        return true;
+        return outcome;
     };
-    let mut is_complete = true;
     blocks.retain(|block| {
-        let action = ledger.classify_orphan(frame.sensor(), block.reading, context.now.wall_ms);
-        is_complete &= action != OrphanAction::Defer;
+        let action = ledger.classify_orphan(frame.sensor(), *block, context.now.wall_ms);
+        outcome = outcome.max(match action {
+            OrphanAction::Store | OrphanAction::Discard => OrphanOutcome::Confirmed,
+            OrphanAction::Refuse => OrphanOutcome::Contested,
+            OrphanAction::Defer => OrphanOutcome::Deferred,
+        });
         action == OrphanAction::Store
     });
     // Any origin but this slot marks the frames as unauthenticated.
     let origin = u8::from(context.membership.slot.0 == 0);
     encode_frames(series, frame, origin, &blocks, use_frame);
-    is_complete
+    outcome
 }
 
 /// Returns `None` if the sensor is unknown or `frame` is malformed.

@@ -31,8 +31,6 @@ pub fn start_sealed_cell() -> (TestCell, usize) {
 /// so that only the test answers for it.
 fn start_captured_cell() -> (TestCell, usize, usize) {
     let mut cell = start_cell();
-    // The link tags decide when the frames for the stopped node are sent again, and so the row counts.
-    (cell.sensors.iter_mut()).for_each(pastnet_sensor::Sensor::disable_encryption);
     let (honest, captured) = (cell.find_holder(0), cell.find_holder(CAPTURED_SLOT.into()));
     cell.run_for(3000);
     cell.stations[captured].node = None;
@@ -86,6 +84,12 @@ pub fn count_listed_forgeries(cell: &mut TestCell, station_index: usize) -> usiz
 /// Returns the rows without a certificate, and the candidates charged to the captured slot.
 fn count_rows_and_usage(cell: &mut TestCell, station_index: usize) -> (u64, u64) {
     cell.is_sampling = false;
+    // A frame for a stopped origin is sent again after a timeout, whose jitter depends on its link tag.
+    let deadline_ms = cell.now_ms + 10_000;
+    while !cell.sensors.iter().all(pastnet_sensor::Sensor::is_drained) {
+        assert!(cell.now_ms < deadline_ms, "a sensor has unacked blocks");
+        cell.run_for(100);
+    }
     cell.run_for(3000);
     cell.is_sampling = true;
     let status = cell.get_status(station_index);

@@ -13,7 +13,7 @@ use pastnet_protocol::{
     ReadingRef, Reply, ReplyBody, SensorId, StationId, split_datagram,
 };
 use pastnet_sensor_0_5::{MAX_STATE_BYTES, ReplyOutcome, Sensor};
-use pastnet_storage::MemoryFileSystem;
+use pastnet_storage::{Log, MemoryFileSystem};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -173,6 +173,46 @@ fn forged_orphan_is_stored_only_for_a_dead_origin_and_a_silent_sensor_and_blocks
     let peers = cell.get_status(2).peers;
     assert!(peers.iter().all(|peer| peer.refuted_sensors.is_empty()));
     assert_every_reading_sealed(&mut cell);
+}
+
+#[test]
+fn frames_that_every_member_refuses_stay_on_disk_and_await_no_quorum() {
+    let mut cell = start_cell();
+    cell.run_for(10_000);
+    cell.is_sampling = false;
+    cell.stations[DEAD_STATION].node = None;
+    let (index, silent_ms) = (cell.sensors[0].next_index(), cell.now_ms);
+    cell.run_for(80_000);
+    // Each member passes on one reading for an index, and then refuses the others.
+    for member in 0..DEAD_STATION {
+        let mut frames = Vec::new();
+        let timestamp_ms = silent_ms + member as u64;
+        push_item(
+            &mut frames,
+            &forge_frame(&cell, DEAD_STATION, index, timestamp_ms),
+        );
+        let message = PeerMessage::Orphaned {
+            cell: CELL,
+            token: 0,
+            frames: &compress_backlog(&frames),
+        };
+        let (station, message) = (StationId(RELAY as u16), &message.encode());
+        cell.handle_input(member, Input::Peer { station, message });
+    }
+    cell.run_for(2000);
+    let frame = forge_frame(&cell, DEAD_STATION, index, silent_ms + 100);
+    cell.stations[RELAY].node = None;
+    let data = Arc::new(cell.stations[RELAY].data.clone());
+    let (mut log, _) = Log::open(data, "spool/cell-0", |_, _| {}).unwrap();
+    log.append(&frame);
+    log.commit().unwrap();
+    drop(log);
+    for _ in 0..2 {
+        cell.restart(RELAY);
+        assert!(count_spooled_frames(&cell) > 0);
+        cell.run_for(180_000);
+        assert_eq!(count_spooled_frames(&cell), 0);
+    }
 }
 
 /// Returns the number of custody receipts that the relay transmits for `packets`.

@@ -238,6 +238,22 @@ fn altered_reading_in_a_stretch_gets_no_vouch_and_displaces_no_genuine_one() {
 }
 
 #[test]
+fn stored_forgery_displaces_no_reading_of_a_stretch() {
+    let mut outage = Outage::new(1000, false);
+    outage.restart_stations();
+    let forgery = outage.create_frames(301, 1).remove(300);
+    let genuine = std::mem::replace(&mut outage.frames[300], forgery);
+    outage.spool_frames(1, |index| index == 300);
+    outage.cell.run_for(10_000);
+    assert_eq!(outage.cell.get_status(3).stored_blocks, 1);
+    outage.frames[300] = genuine;
+    outage.cell.filter = Box::new(|_, _, message| !matches!(message, CellMessage::Save(_)));
+    outage.spool_frames(0, |_| true);
+    outage.cell.run_for(240_000);
+    assert_eq!(outage.list_sealed().range(..500).count(), 500);
+}
+
+#[test]
 fn certificates_of_a_fork_do_not_remove_the_other_branch_from_a_spool() {
     let mut outage = Outage::new(600, false);
     outage.restart_stations();

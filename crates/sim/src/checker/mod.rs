@@ -106,6 +106,9 @@ impl Checker {
                     log.taken[offset].heard_ms = *at_ms;
                 }
             }
+            Event::HeardByCustodian { sensor, index, .. } => {
+                self.get_log(sensor)?.record_custodian(*index)
+            }
             Event::Certified {
                 sensor,
                 index,

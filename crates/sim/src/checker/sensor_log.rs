@@ -68,6 +68,8 @@ pub(super) struct TakenReading {
     pub seen_retired_ms: u64,
     /// Whether the sensor removed the reading from a full buffer, and a fault may have broken its custody.
     is_evicted: bool,
+    /// Whether a station has heard it that must deliver it whatever other stations do.
+    has_custodian: bool,
     is_deferred: bool,
     /// Whether the final query returned the reading.
     pub is_stored: bool,
@@ -206,6 +208,7 @@ impl SensorLog {
             seen_ms: u64::MAX,
             seen_retired_ms: u64::MAX,
             is_evicted: false,
+            has_custodian: false,
             is_deferred: false,
             is_stored: false,
             has_verdict: false,
@@ -243,6 +246,12 @@ impl SensorLog {
             && self.taken.len() - offset >= MIN_BUFFERED_READINGS
         {
             self.taken[offset].is_evicted = true;
+        }
+    }
+
+    pub fn record_custodian(&mut self, index: u32) {
+        if let Some(offset) = self.find_taken(index) {
+            self.taken[offset].has_custodian = true;
         }
     }
 
@@ -347,7 +356,12 @@ impl SensorLog {
                     .theft
                     .as_ref()
                     .is_some_and(|theft| acked_ms >= theft.at_ms),
-                None => is_silenced || self.theft.is_some() || self.taken[neighbour].is_evicted,
+                None => {
+                    let taken = &self.taken[neighbour];
+                    is_silenced
+                        || self.theft.is_some()
+                        || (taken.is_evicted && !taken.has_custodian)
+                }
             }
         });
         let lacks_predecessors = offset < reach && self.taken[0].key.index > 0;

@@ -573,17 +573,23 @@ fn copy_of_a_certified_reading_must_not_be_certified() {
 
 #[test]
 fn unacked_reading_may_be_lost_only_by_eviction_from_a_full_buffer_after_a_fault_of_custody() {
-    for (later_count, is_evicted, may_lose_custody, expected) in [
-        (20, true, true, &[][..]),
-        (20, true, false, &[Rule::Liveness]),
-        (20, false, true, &[Rule::Liveness]),
-        (2, true, true, &[Rule::Liveness]),
+    for (later_count, is_evicted, may_lose_custody, has_custodian, expected) in [
+        (20, true, true, false, &[][..]),
+        (20, true, true, true, &[Rule::Liveness]),
+        (20, true, false, false, &[Rule::Liveness]),
+        (20, false, true, false, &[Rule::Liveness]),
+        (2, true, true, false, &[Rule::Liveness]),
     ] {
         let later: Vec<_> = (7..7 + later_count)
             .map(|index| create_reading(index, 110, "2", 110))
             .collect();
         let mut events = vec![Event::Taken(create_reading(6, 110, "2", 110))];
         events.extend(later.iter().cloned().map(Event::Taken));
+        events.extend(has_custodian.then(|| Event::HeardByCustodian {
+            sensor: SENSOR.to_owned(),
+            index: 6,
+            at_ms: 110_000,
+        }));
         events.extend(is_evicted.then(|| Event::Evicted {
             sensor: SENSOR.to_owned(),
             index: 6,

@@ -236,6 +236,8 @@ pub enum Behaviour {
     HostileSeals,
     /// Sends corrupted and replayed backhaul messages.
     CorruptMessages,
+    /// Confirms every spooled frame without saving it, and drops stretches.
+    ConfirmUnsaved,
 }
 
 impl Behaviour {

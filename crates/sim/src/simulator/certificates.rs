@@ -16,6 +16,10 @@ use crate::workload::RunContext;
 pub struct CertificateProbe {
     /// The blocks that have reached a station, with the keys of `signers`.
     heard: HashSet<(usize, u32)>,
+    /// Those of an [`Event::HeardByCustodian`].
+    heard_by_custodian: HashSet<(usize, u32)>,
+    /// By sensor and station, whether a frame between them needs that event.
+    custodians: HashMap<(usize, StationId), bool>,
     /// The sensors that have sent a fragment, whose blocks this probe does not reassemble.
     fragmenting_sensors: HashSet<SensorId>,
     /// A bitmap of the slots that have testified, by index into `Topology::sensors` and reading index.
@@ -29,6 +33,7 @@ impl CertificateProbe {
     pub fn observe_frame(
         &mut self,
         context: &RunContext,
+        station: StationId,
         datagram: &[u8],
         at_ms: u64,
     ) -> Option<()> {
@@ -38,9 +43,20 @@ impl CertificateProbe {
         let (frame, _, blocks) = decode_frame(&context.topology.registry, datagram)
             .filter(|(frame, ..)| !self.fragmenting_sensors.contains(&frame.sensor()))?;
         let sensor_index = context.topology.find_sensor(frame.sensor())?;
+        let (plan, timeline) = (&context.topology.sensors[sensor_index], &context.timeline);
+        let is_custodian = *(self.custodians.entry((sensor_index, station))).or_insert_with(|| {
+            timeline.may_lose_custody(plan) && timeline.is_custodian(station, plan)
+        });
         for index in blocks.iter().map(|block| block.reading.index) {
+            if is_custodian && self.heard_by_custodian.insert((sensor_index, index)) {
+                (context.recorder).record_event(Event::HeardByCustodian {
+                    sensor: plan.name.clone(),
+                    index,
+                    at_ms,
+                });
+            }
             if self.heard.insert((sensor_index, index)) {
-                let sensor = context.topology.sensors[sensor_index].name.clone();
+                let sensor = plan.name.clone();
                 (context.recorder).record_event(Event::Heard {
                     sensor,
                     index,

@@ -207,7 +207,7 @@ impl World {
                 .successor
                 .unwrap_or(station);
             if self.is_radio_connected {
-                (self.certificates).observe_frame(&self.context, &datagram, now_ms);
+                (self.certificates).observe_frame(&self.context, station, &datagram, now_ms);
                 self.send_event(Event::Deliver(station, Packet::Radio(datagram)));
             }
         }

@@ -103,6 +103,11 @@ impl Adversary {
             Input::Peer { station, message } => {
                 if let Some(message) = PeerMessage::decode(message) {
                     self.observe_message(registry, now_ms, &message);
+                    if self.has_behaviour(Behaviour::ConfirmUnsaved)
+                        && self.confirm_unsaved(station, &message)
+                    {
+                        return false;
+                    }
                     if let (true, PeerMessage::Cell { cell, message }) =
                         (self.has_behaviour(Behaviour::ReplayTestimony), &message)
                     {

@@ -54,6 +54,24 @@ impl Adversary {
         }
     }
 
+    /// Returns true if `message` delivers the spool of `relay`, and then confirms its frames.
+    pub(super) fn confirm_unsaved(&mut self, relay: StationId, message: &PeerMessage<'_>) -> bool {
+        let answer = match *message {
+            PeerMessage::Spooled { token, .. } | PeerMessage::Orphaned { token, .. } => {
+                PeerMessage::Duplicate { token }
+            }
+            PeerMessage::Recheck { token, .. } => PeerMessage::Rechecked {
+                token,
+                deferred: Vec::new(),
+                contested: Vec::new(),
+            },
+            PeerMessage::Stretches { token, .. } => PeerMessage::StretchesTaken { token },
+            _ => return false,
+        };
+        self.send_message(0, relay, &answer);
+        true
+    }
+
     /// Returns the saved frame in `bytes` with zeros for all its witnesses, if it is split.
     fn pad_witnesses(&self, registry: &Registry, bytes: &[u8]) -> Option<Vec<u8>> {
         let frame = Frame::parse(bytes).ok()?;

@@ -73,7 +73,9 @@ fn get_kind(message: &[u8]) -> &'static str {
         Some(
             PeerMessage::Backlog { .. }
             | PeerMessage::Spooled { .. }
-            | PeerMessage::Orphaned { .. },
+            | PeerMessage::Orphaned { .. }
+            | PeerMessage::Recheck { .. }
+            | PeerMessage::Rechecked { .. },
         ) => "backlog frames",
         Some(PeerMessage::Stretches { .. } | PeerMessage::StretchesTaken { .. }) => "stretches",
         Some(PeerMessage::CoverageQueries { .. } | PeerMessage::Coverage { .. }) => "coverage",

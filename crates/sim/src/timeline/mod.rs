@@ -86,8 +86,9 @@ pub struct Timeline {
     pub deadline_ms: u64,
     pub faults: Vec<ScheduledFault>,
     links: BTreeMap<StationId, Link>,
-    /// True if all audible stations receive the same frames, and those intact.
+    /// True if all audible stations receive the same frames.
     has_uniform_reception: bool,
+    has_radio_corruption: bool,
 }
 
 impl Timeline {
@@ -102,7 +103,9 @@ impl Timeline {
             deadline_ms: end_ms + scenario.settle_timeout.ms,
             has_uniform_reception: scenario.lora.is_none()
                 && scenario.radio.station_loss == 0.0
-                && scenario.radio.corruption == 0.0,
+                && !(scenario.faults.iter())
+                    .any(|it| matches!(it.kind, FaultKind::Interference { .. })),
+            has_radio_corruption: scenario.radio.corruption > 0.0,
             ..Self::default()
         };
         let mut random = timeline.create_random("timeline", 0);
@@ -355,52 +358,35 @@ impl Timeline {
             .any(|fault| fault.impairs_stations() && fault.stations.contains(&station))
     }
 
-    /// Returns whether a relay of `sensor` is captured, loses data or stays impaired, or one of the
-    /// `members` of its cell is captured, which as an origin can discard spooled frames. Captures alone
-    /// excuse nothing while an honest relay hears every frame.
-    pub fn may_lose_custody(&self, sensor: &SensorPlan, members: &[StationId]) -> bool {
-        if self.has_honest_custodian(sensor) {
-            return false;
-        }
+    /// Returns whether a relay of `sensor` is captured, loses data or stays impaired, and no custodian
+    /// hears every frame.
+    pub fn may_lose_custody(&self, sensor: &SensorPlan) -> bool {
         let relays = &sensor.audible_stations;
         let breaks_custody = |fault: &ScheduledFault| {
-            let affects =
-                |stations: &[StationId]| stations.iter().any(|id| fault.stations.contains(id));
-            (fault.kind.may_lose_certificates() && affects(relays))
-                || (matches!(fault.kind, FaultKind::Capture { .. }) && affects(members))
+            fault.kind.may_lose_certificates()
+                && relays.iter().any(|id| fault.stations.contains(id))
         };
-        self.faults.iter().any(breaks_custody)
-            || relays
-                .iter()
-                .any(|relay| self.is_impaired(*relay, NEVER - 1))
+        let has_custodian = self.has_uniform_reception
+            && sensor.class.max_frame_bytes.is_none()
+            && relays.iter().any(|relay| self.is_custodian(*relay, sensor));
+        !has_custodian
+            && (self.faults.iter().any(breaks_custody)
+                || (relays.iter()).any(|relay| self.is_impaired(*relay, NEVER - 1)))
     }
 
-    /// Returns whether an honest relay hears intact every frame of `sensor` that any station does, and
-    /// no fault stops a station or touches a disk. No behaviour of a captured origin confirms unsaved frames.
-    fn has_honest_custodian(&self, sensor: &SensorPlan) -> bool {
-        let keeps_frames = |fault: &ScheduledFault| {
-            matches!(
-                fault.kind,
-                FaultKind::Capture { .. }
-                    | FaultKind::BackhaulOutage {}
-                    | FaultKind::Link { .. }
-                    | FaultKind::Slow { .. }
-                    | FaultKind::Burst { .. }
-            )
-        };
-        let is_honest = |relay: &StationId| {
-            !self.is_impaired(*relay, NEVER - 1)
-                && !(self.faults.iter()).any(|fault| {
-                    matches!(fault.kind, FaultKind::Capture { .. })
-                        && fault.stations.contains(relay)
-                })
+    /// Returns whether `station` must deliver every block of `sensor` that it hears: it is honest, never
+    /// stops or loses data, and the radio corrupts no frame. Released firmware evicts streamed blocks,
+    /// which no relay spools, for forged receipts.
+    pub fn is_custodian(&self, station: StationId, sensor: &SensorPlan) -> bool {
+        let keeps_frames = |fault: &ScheduledFault| match fault.kind {
+            FaultKind::Interference { radio } => radio.corruption == 0.0,
+            FaultKind::BackhaulOutage {} | FaultKind::Link { .. } | FaultKind::Slow { .. } => true,
+            _ => !fault.stations.contains(&station),
         };
         let class = &sensor.class;
-        self.has_uniform_reception
-            && !(class.emulates_release_0_2 || class.emulates_release_0_5)
-            && class.max_frame_bytes.is_none()
+        let is_released = class.emulates_release_0_2 || class.emulates_release_0_5;
+        !(self.has_radio_corruption || is_released || self.is_impaired(station, NEVER - 1))
             && self.faults.iter().all(keeps_frames)
-            && sensor.audible_stations.iter().any(is_honest)
     }
 
     /// Returns whether faults without an end jam `sensor` or impair every station that it hears.

@@ -2,7 +2,7 @@
 //! substitute some whose link tags it cannot check.
 
 use pastnet_evidence::SlotId;
-use pastnet_protocol::{BlockRef, ReadingRef, SensorId};
+use pastnet_protocol::{BlockRef, SensorId};
 
 use crate::backlog::BACKLOG_AGE_MS;
 use crate::ledger::quota::{MAX_PER_SENSOR, StrandedRows};
@@ -26,8 +26,10 @@ const MAX_HOLE_LENGTH: u32 = 64;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum OrphanAction {
     Store,
-    /// The sensor may still send an authentic block for its index.
+    /// The sensor may still send an authentic block for its index, or this slot's quota is used up.
     Defer,
+    /// This slot has passed on another reading for its index, or too many other witnesses.
+    Refuse,
     /// It contradicts a binding reading or is dated in the future, so it can never be vouched for.
     Discard,
 }
@@ -139,35 +141,58 @@ impl Ledger {
         })
     }
 
-    /// Returns true if this slot holds `reading` without the witnesses of its block.
-    pub fn lacks_witnesses(&self, sensor: SensorId, reading: ReadingRef<'_>) -> bool {
+    /// Returns true if an origin has supplied the whole `block`, so that this slot passes it on in repairs.
+    pub fn offers_block(&self, sensor: SensorId, block: BlockRef<'_>) -> bool {
+        let is_offered = |row: &Row| {
+            matches!(row.source, Source::Origin(_))
+                && !row.has(flag::PARTIAL)
+                && (row.reading(), row.witnesses()) == (block.reading, Some(block.witnesses))
+        };
         self.get_series(sensor).is_some_and(|series| {
-            let view = series.view_indices(reading.index, reading.index);
-            (view.find_unsealed_row(reading)).is_some_and(|row| row.witnesses().is_none())
+            (series.get_index_rows(block.reading.index).iter()).any(is_offered)
         })
     }
 
-    /// Admits only a `reading` that fills a gap or follows a silent sensor's last one, so that a forger
+    /// Returns true if `index` of `sensor` has a row, or is closed.
+    pub fn has_index(&self, sensor: SensorId, index: u32) -> bool {
+        self.get_series(sensor).is_some_and(|series| {
+            series.is_closed(index)
+                || series.has_packed_rows(index, index)
+                || !series.get_index_rows(index).is_empty()
+        })
+    }
+
+    /// Admits only a `block` that fills a gap or follows a silent sensor's last one, so that a forger
     /// adds nothing to a series that arrives whole. `wall_ms` must be confirmed.
     pub fn classify_orphan(
         &self,
         sensor: SensorId,
-        reading: ReadingRef<'_>,
+        block: BlockRef<'_>,
         wall_ms: u64,
     ) -> OrphanAction {
+        let (reading, rules) = (block.reading, self.rules());
         let Some(series) = self.get_series(sensor) else {
             return OrphanAction::Discard;
         };
         let view = series.view_indices(reading.index, reading.index);
-        let binding =
-            (view.get_index_rows(reading.index).iter()).find(|row| self.rules().is_binding(row));
+        let rows = view.get_index_rows(reading.index);
+        let binding = rows.iter().find(|row| rules.is_binding(row));
         let is_last = reading.index > series.last_binding_index;
         let (min_ms, max_ms) = series.closed.get_timestamp_bounds(reading.index);
         let min_ms = min_ms.max(series.last_reading_ms * u64::from(is_last));
         let max_ms = max_ms.min(wall_ms + BACKLOG_AGE_MS);
         let silence_ms = BACKLOG_AGE_MS + SILENCE_PERIODS * series.sample_period_ms;
+        let own_rows = rows.iter().filter(|row| {
+            row.source == Source::Repair(rules.slot)
+                && (row.reading(), row.witnesses()) != (reading, Some(block.witnesses))
+        });
+        let has_other_reading = own_rows.clone().any(|row| row.reading() != reading);
+        let store_action = match own_rows.count() >= rules.quorum.k.into() {
+            true => OrphanAction::Refuse,
+            false => OrphanAction::Store,
+        };
         match binding {
-            Some(row) if row.reading() == reading => OrphanAction::Store,
+            Some(row) if row.reading() == reading => store_action,
             Some(_) => OrphanAction::Discard,
             None if series.is_closed(reading.index)
                 || !(min_ms..=max_ms).contains(&reading.timestamp_ms) =>
@@ -175,7 +200,9 @@ impl Ledger {
                 OrphanAction::Discard
             }
             None if is_last && reading.timestamp_ms + silence_ms > wall_ms => OrphanAction::Defer,
-            None => OrphanAction::Store,
+            None if has_other_reading => OrphanAction::Refuse,
+            None if !self.has_spare_repair_capacity(rules.slot, sensor) => OrphanAction::Defer,
+            None => store_action,
         }
     }
 }

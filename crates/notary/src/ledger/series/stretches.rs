@@ -68,6 +68,7 @@ impl Ledger {
         if is_valid {
             state.arrival = arrival;
             series.insert_open_readings(state, &stretch.readings[stretch.certifiable.clone()]);
+            series.insert_displaced_readings(state, get_vouchable(stretch));
             series.vouch_open_readings(state, get_vouchable(stretch), wall_ms);
         }
         match state.counters.vouched_readings > vouched_count {
@@ -152,6 +153,24 @@ impl Series {
             (rows.iter_mut()).for_each(|row| state.quotas.acquire(row, &mut self.usage));
             state.counters.stored_blocks += rows.len() as u64;
             self.insert_rows(state, self.find_row_offset(run[0].index), &mut rows);
+        }
+    }
+
+    /// Gives a row to each of the authenticated `readings` whose index has only unproved other readings.
+    fn insert_displaced_readings(&mut self, state: &mut CellState, readings: &[ReadingRef<'_>]) {
+        let (source, mut hint) = (Source::Testimony(state.rules.slot), usize::MAX);
+        for reading in readings {
+            let found = self.find_reading_near(*reading, hint);
+            hint = found.unwrap_or_else(|row_offset| row_offset) + 1;
+            if let Err(row_offset) = found
+                && !self.is_decided(reading.index)
+                && !(self.get_index_rows(reading.index).iter()).any(|it| state.rules.is_binding(it))
+            {
+                let mut row = Row::new(*reading, None, source, state.arrival.stored_s);
+                state.quotas.acquire(&mut row, &mut self.usage);
+                state.counters.stored_blocks += 1;
+                self.insert_rows(state, row_offset, &mut vec![row]);
+            }
         }
     }
 

@@ -13,13 +13,21 @@ pub const SENSOR_SHARE_DIVISOR: u64 = 16;
 /// The thinned frames of all sensors would take the remaining space in this time. Their rate falls as
 /// they take it, so it never ends.
 const THINNING_HORIZON_MS: u128 = 72 * 3_600_000;
+/// A sensor needs a second receipt for one sample if the first is lost, or frees a smaller block than the
+/// next. If it has shown no new index, it gets that one after this fraction of the interval.
+const SECOND_RECEIPT_DIVISOR: u128 = 4;
 /// The sensors of a cell whose numbers differ by a multiple of this share an account, which bounds memory.
 const MAX_CELL_ACCOUNTS: u32 = 1 << 14;
 
+#[derive(Default)]
 struct Account {
     byte_count: u64,
     /// The monotonic time of the last admitted frame.
     admitted_ms: u64,
+    /// The greatest first index of the sensor's frames.
+    last_index: u32,
+    /// Whether the last admitted frame was due at the sensor's rate, and no greater index has followed.
+    awaits_sample: bool,
 }
 
 #[derive(Default)]
@@ -47,27 +55,41 @@ impl Allowance {
         self.get_free_bytes(6)
     }
 
-    /// Returns true if `sensor` may add `byte_count` bytes now.
-    pub fn admits_frame(&self, sensor: SensorId, byte_count: u64, now_ms: u64) -> bool {
+    /// Returns true if `sensor` may add a frame of `byte_count` bytes that starts at `index` now.
+    pub fn admit_frame(
+        &mut self,
+        (sensor, index): (SensorId, u32),
+        byte_count: u64,
+        now_ms: u64,
+    ) -> bool {
         if self.disk_bytes + byte_count > self.capacity_bytes {
             return false;
         }
-        let Some(account) = self.accounts.get(&get_account_key(sensor)) else {
-            return byte_count <= self.get_free_bytes(7);
-        };
+        let (free_bytes, pool_bytes) = (self.get_free_bytes(7), self.get_free_pool_bytes());
         // With fewer sensors, one could take more at its rate than at the full rate.
         let sensor_count = (self.accounts.len() as u64).max(SENSOR_SHARE_DIVISOR);
-        let elapsed_ms = now_ms.saturating_sub(account.admitted_ms);
-        account.byte_count + byte_count <= self.get_free_pool_bytes() / SENSOR_SHARE_DIVISOR
-            || u128::from(byte_count * sensor_count) * THINNING_HORIZON_MS
-                <= u128::from(self.get_free_bytes(7)) * u128::from(elapsed_ms)
+        let Some(account) = self.accounts.get_mut(&get_account_key(sensor)) else {
+            return byte_count <= free_bytes;
+        };
+        account.awaits_sample &= index <= account.last_index;
+        account.last_index = account.last_index.max(index);
+        if account.byte_count + byte_count <= pool_bytes / SENSOR_SHARE_DIVISOR {
+            return true;
+        }
+        let cost = u128::from(byte_count * sensor_count) * THINNING_HORIZON_MS;
+        let credit =
+            u128::from(free_bytes) * u128::from(now_ms.saturating_sub(account.admitted_ms));
+        let is_due = cost <= credit;
+        let is_admitted =
+            is_due || (account.awaits_sample && cost <= SECOND_RECEIPT_DIVISOR * credit);
+        if is_admitted {
+            account.awaits_sample = is_due;
+        }
+        is_admitted
     }
 
     pub fn add_frame(&mut self, sensor: SensorId, byte_count: u64, now_ms: u64) {
-        let account = (self.accounts.entry(get_account_key(sensor))).or_insert(Account {
-            byte_count: 0,
-            admitted_ms: 0,
-        });
+        let account = self.accounts.entry(get_account_key(sensor)).or_default();
         (account.byte_count, account.admitted_ms) = (account.byte_count + byte_count, now_ms);
         self.largest_bytes = self.largest_bytes.max(account.byte_count);
         self.disk_bytes += byte_count;
@@ -112,7 +134,7 @@ mod tests {
         for now_ms in (0..duration_ms).step_by(10_000) {
             for number in std::iter::repeat_n(SENSOR_COUNT, junk_count).chain(0..SENSOR_COUNT) {
                 let sensor = SensorId::new(CellId(0), number);
-                if allowance.admits_frame(sensor, FRAME_BYTES, now_ms) {
+                if allowance.admit_frame((sensor, (now_ms / 10_000) as u32), FRAME_BYTES, now_ms) {
                     allowance.add_frame(sensor, FRAME_BYTES, now_ms);
                     times_ms[number as usize].push(now_ms);
                 }
@@ -141,6 +163,24 @@ mod tests {
                 "{flooded} of {quiet}"
             );
         }
+    }
+
+    #[test]
+    fn sensor_that_takes_no_sample_for_a_receipt_gets_one_more_after_a_quarter_of_the_interval() {
+        let sensor = SensorId::new(CellId(0), 0);
+        let mut allowance = Allowance {
+            capacity_bytes: 1 << 20,
+            ..Allowance::default()
+        };
+        allowance.add_frame(sensor, 1 << 17, 0);
+        let times_s = Vec::from_iter((0..1000).step_by(10).filter(|now_s| {
+            let is_admitted = allowance.admit_frame((sensor, 0), FRAME_BYTES, now_s * 1000);
+            if is_admitted {
+                allowance.add_frame(sensor, FRAME_BYTES, now_s * 1000);
+            }
+            is_admitted
+        }));
+        assert_eq!(times_s, [230, 290, 520, 580, 810, 870]);
     }
 
     #[test]

@@ -156,12 +156,13 @@ impl Spool {
         self.queues.values().map(CellQueue::count_frames).sum()
     }
 
-    /// Returns `status` with the spool's figures.
+    /// Returns `status` with the spool's figures. A contested frame awaits no quorum, so it is not counted.
     pub fn complete_status(&self, status: RelayStatus, now_ms: u64) -> RelayStatus {
         let allowance = &self.allowance;
         let capacity_bytes = Some(allowance.capacity_bytes).filter(|bytes| *bytes < u64::MAX);
+        let contested_counts = self.queues.values().map(CellQueue::count_contested_frames);
         RelayStatus {
-            spooled_frames: self.count_frames(),
+            spooled_frames: self.count_frames() - contested_counts.sum::<u64>(),
             spool_bytes: allowance.disk_bytes,
             spool_capacity_bytes: capacity_bytes,
             spool_hours: capacity_bytes.and_then(|_| {
@@ -175,7 +176,8 @@ impl Spool {
     /// its sensor has no space for it.
     pub fn append(&mut self, frame: &Frame<'_>, retry_s: u32, now_ms: u64) -> bool {
         let byte_count = (frame.as_bytes().len() + RECORD_HEADER_BYTES) as u64;
-        (self.allowance).admits_frame(frame.sensor(), byte_count, now_ms)
+        let first_block = (frame.sensor(), frame.first_index().unwrap_or(0));
+        (self.allowance).admit_frame(first_block, byte_count, now_ms)
             && (self.store_frame(frame, retry_s, now_ms))
                 .inspect_err(|error| tracing::warn!(%error, "cannot create a log in the spool"))
                 .is_ok()
@@ -230,7 +232,7 @@ impl Spool {
                     Some((queue.find_due_frame(*slot, now_s)?, *slot, quota))
                 })
                 .min_by_key(|(entry, ..)| *entry);
-            let Some((mut entry, origin, quota)) = next.filter(|next| next.2.byte_count > 0) else {
+            let Some((entry, origin, quota)) = next.filter(|next| next.2.byte_count > 0) else {
                 return (lists, false);
             };
             let postponement_s = self.postponements_s.get(&(entry.sensor, origin));
@@ -247,15 +249,13 @@ impl Spool {
             };
             queue.take_frame(origin, entry);
             // On its first attempt an `Uncertified` frame waits, since it may be certified without a copy.
-            let may_wait = entry.retry_s == 0
-                && matches!(state, BlockState::Incomplete | BlockState::Uncertified);
+            let may_wait = entry.retry_s == 0 && state == BlockState::Uncertified;
             if state == BlockState::Certified {
                 self.remove_frame(entry);
             } else if matches!(state, BlockState::Stored | BlockState::Halted) || may_wait {
                 self.requeue_frame(origin, entry, now_s + CERTIFICATE_WAIT_S);
             } else {
                 let (entries, frames) = lists.entry(origin).or_default();
-                entry.is_incomplete = state == BlockState::Incomplete;
                 entries.push(entry);
                 push_item(frames, &bytes);
                 quota.byte_count = quota.byte_count.saturating_sub(bytes.len());
@@ -344,7 +344,17 @@ impl Spool {
         self.queues.get_mut(&cell).expect("no queue is ever closed")
     }
 
-    /// Forgets a frame that was saved or rejected.
+    /// Returns the bytes of `entry`, or none if they are unreadable.
+    pub fn read_frame(&mut self, entry: SpooledFrame) -> Vec<u8> {
+        self.get_queue(entry.sensor.cell()).read_frame(entry)
+    }
+
+    /// Records whether the cell refuses the `entry` in flight, because other blocks have taken its indices.
+    pub fn set_contested(&mut self, entry: &mut SpooledFrame, is_contested: bool) {
+        (self.get_queue(entry.sensor.cell())).set_contested(entry, is_contested);
+    }
+
+    /// Forgets a frame whose readings have certificates, or that `k + 1` members have confirmed.
     pub fn remove_frame(&mut self, entry: SpooledFrame) {
         self.get_queue(entry.sensor.cell()).remove_frame(entry);
         (self.allowance).remove_frame(entry.sensor, entry.location.get_disk_bytes());

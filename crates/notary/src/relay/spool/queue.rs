@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 
-use pastnet_evidence::SlotId;
+use pastnet_evidence::{SlotId, SlotSet};
 use pastnet_protocol::{Frame, MAX_SLOTS, SensorId, StationId};
 use pastnet_storage::{FileSystem, Location, Log};
 
@@ -50,13 +50,25 @@ pub struct SpooledFrame {
     sensor_rank: u32,
     pub location: Location,
     pub sensor: SensorId,
-    /// Whether this station's notary lacked the frame's witnesses when the frame was last taken.
-    pub is_incomplete: bool,
-    /// Whether another station has reported the frame as saved.
-    pub is_confirmed: bool,
+    /// The bits of [`Self::get_confirming_slots`].
+    confirming_slots: u16,
+    /// The attempts that have failed since the last recheck, although the cell answered.
+    pub failure_count: u8,
+    /// Whether a quorum has refused or confirmed the frame in its last recheck, and at most `k` confirmed it.
+    is_contested: bool,
 }
 
 impl SpooledFrame {
+    /// Returns the slots that have reported that the cell holds the frame's blocks, or cannot use them.
+    pub fn get_confirming_slots(self) -> SlotSet {
+        SlotSet::from_bits(self.confirming_slots)
+    }
+
+    /// The frame must be in flight.
+    pub fn confirm(&mut self, slot: SlotId) {
+        self.confirming_slots = self.get_confirming_slots().with(slot).bits();
+    }
+
     /// Returns a key that follows every frame of this one's turn, and precedes those of the next.
     fn get_turn_end(self) -> Self {
         Self {
@@ -150,6 +162,7 @@ struct Index {
     queues: [OriginQueue; MAX_SLOTS],
     /// Includes the frames in flight.
     frame_count: usize,
+    contested_count: u64,
     files: BTreeMap<u32, FileUsage>,
     group: u32,
     group_frame_count: usize,
@@ -183,8 +196,9 @@ impl Index {
             sensor_rank: compute_hash((self.station, sensor)) as u32,
             location,
             sensor,
-            is_incomplete: false,
-            is_confirmed: false,
+            confirming_slots: 0,
+            failure_count: 0,
+            is_contested: false,
         };
         let queue = &mut self.queues[usize::from(frame.origin())];
         match retry_s {
@@ -252,6 +266,17 @@ impl CellQueue {
 
     pub fn count_frames(&self) -> u64 {
         self.index.frame_count as u64 + self.unloaded_counts.iter().sum::<u64>()
+    }
+
+    pub fn count_contested_frames(&self) -> u64 {
+        self.index.contested_count
+    }
+
+    /// `entry` must be in flight.
+    pub fn set_contested(&mut self, entry: &mut SpooledFrame, is_contested: bool) {
+        self.index.contested_count += u64::from(is_contested);
+        self.index.contested_count -=
+            u64::from(std::mem::replace(&mut entry.is_contested, is_contested));
     }
 
     /// Counts the indexed frames that have their first position.
@@ -401,6 +426,7 @@ impl CellQueue {
         file.live_bytes -= byte_count;
         file.garbage_bytes += byte_count;
         index.frame_count -= 1;
+        index.contested_count -= u64::from(entry.is_contested);
         if index.frame_count == 0 {
             (index.group_frame_count, index.group_sensor_counts) = (0, HashMap::new());
         }
