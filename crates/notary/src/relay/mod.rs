@@ -398,10 +398,11 @@ impl Relay {
         }
     }
 
-    /// Counts a failed attempt of the spooled frames of `pending`, unless the whole cell is silent.
+    /// Counts a failed attempt of the spooled frames of `pending`, unless the whole cell is silent or overloaded.
     fn count_failure(&self, pending: &mut PendingFrame) {
-        let is_cell_silent = self.is_cell_silent(pending);
-        if let (FrameSource::Spool(entries), false) = (&mut pending.source, is_cell_silent) {
+        let has_other_cause =
+            self.is_cell_silent(pending) || self.shedding.is_overloaded(pending.destination.0);
+        if let (FrameSource::Spool(entries), false) = (&mut pending.source, has_other_cause) {
             for entry in entries {
                 entry.failure_count = entry.failure_count.saturating_add(1);
             }
@@ -615,7 +616,12 @@ impl Relay {
         mut find_state: impl FnMut(&Frame<'_>) -> Option<BlockState>,
     ) -> Result<()> {
         let now_ms = io.now.monotonic_ms;
-        self.rechecks.advance(io, &mut self.spool, &mut find_state);
+        // Stretches will certify most readings beside a hole, and an overloaded cell needs its links.
+        let is_busy = |spool: &Spool, cell| {
+            self.shedding.is_overloaded(cell)
+                || self.bulk.is_draining(cell, now_ms) && !spool.has_unloaded_frames(cell)
+        };
+        (self.rechecks).advance(io, &mut self.spool, is_busy, &mut find_state);
         if now_ms < self.drain_ms.min(self.bulk.get_next_timeout()) {
             return Ok(());
         }

@@ -45,12 +45,13 @@ struct CellRechecks {
     batches: Vec<Batch>,
     /// The members whose last message timed out. They are asked last.
     silent_slots: SlotSet,
+    /// No batch starts before this time.
+    resume_ms: u64,
 }
 
 pub struct Rechecks {
     cells: BTreeMap<CellId, CellRechecks>,
     next_token: u16,
-    resume_ms: u64,
 }
 
 impl Rechecks {
@@ -58,7 +59,6 @@ impl Rechecks {
         Self {
             cells: BTreeMap::new(),
             next_token: first_token,
-            resume_ms: 0,
         }
     }
 
@@ -73,10 +73,10 @@ impl Rechecks {
     }
 
     pub fn get_next_timeout(&self) -> u64 {
-        let timeouts_ms = self.cells.values().flat_map(|cell| {
-            let start_ms = cell.get_start_ms().map(|it| it.max(self.resume_ms));
-            cell.batches.iter().map(|it| it.due_ms).chain(start_ms)
-        });
+        let timeouts_ms = self
+            .cells
+            .values()
+            .flat_map(|cell| (cell.batches.iter().map(|it| it.due_ms)).chain(cell.get_start_ms()));
         timeouts_ms.min().unwrap_or(u64::MAX)
     }
 
@@ -109,11 +109,13 @@ impl Rechecks {
         }
     }
 
-    /// Starts and advances the batches that are due. See [`Spool::take_frames`] for `find_state`.
+    /// Advances the batches that are due, and starts further ones unless their cell `is_busy`.
+    /// See [`Spool::take_frames`] for `find_state`.
     pub fn advance(
         &mut self,
         io: &mut RelayIo<'_>,
         spool: &mut Spool,
+        is_busy: impl Fn(&Spool, CellId) -> bool,
         mut find_state: impl FnMut(&Frame<'_>) -> Option<BlockState>,
     ) {
         let now_ms = io.now.monotonic_ms;
@@ -122,8 +124,11 @@ impl Rechecks {
         }
         for (&cell, rechecks) in &mut self.cells {
             if rechecks.get_start_ms().is_some_and(|it| it <= now_ms) {
-                rechecks.start_batch(spool, now_ms, &mut find_state);
-                self.resume_ms = now_ms + YIELD_MS;
+                rechecks.resume_ms = now_ms + BATCH_DELAY_MS;
+                if !is_busy(spool, cell) {
+                    rechecks.start_batch(spool, now_ms, &mut find_state);
+                    rechecks.resume_ms = now_ms + YIELD_MS;
+                }
             }
             let is_due = |batch: &mut Batch| batch.due_ms <= now_ms;
             for mut batch in Vec::from_iter(rechecks.batches.extract_if(.., is_due)) {
@@ -151,7 +156,7 @@ fn is_confirmed_by(frame: &TakenFrame, slot: SlotId) -> bool {
 impl CellRechecks {
     fn get_start_ms(&self) -> Option<u64> {
         let (due_ms, ..) = self.waiting.front()?;
-        (self.batches.len() < MAX_BATCHES).then_some(due_ms + BATCH_DELAY_MS)
+        (self.batches.len() < MAX_BATCHES).then_some(self.resume_ms.max(due_ms + BATCH_DELAY_MS))
     }
 
     /// A frame whose certificates this station's notary holds needs no confirmation.
