@@ -12,23 +12,36 @@ use pastnet_protocol::SensorId;
 use rangemap::RangeSet;
 
 use crate::Cell;
-use crate::history::{Coverage, delete_hours, load_hours};
+use crate::history::{Coverage, HOUR_MS, delete_hours, load_hours};
 use crate::series::Series;
 use crate::table::{collect_ranges, select_chains};
 
 /// The database keeps this much time, with its hourly rollups.
 const RECENT_MS: u64 = 7 * DAY_MS;
-/// A seal can state a receipt this much later than the certificate that it replaces.
-const MAX_RECEIVE_TIME_RISE_S: u32 = 2;
 
-/// Returns whether the table's reading can stand in for the database's.
-fn is_equivalent(stored: &Reading, tabled: &Reading) -> bool {
-    let max_s = stored
-        .received_at_s
-        .map(|it| it.saturating_add(MAX_RECEIVE_TIME_RISE_S));
-    stored.as_reading_ref() == tabled.as_reading_ref()
-        && stored.verdict == tabled.verdict
-        && tabled.received_at_s <= max_s
+/// Returns the parts of `range_ms` without the hours in which `stored` and `tabled` give different rows. Both
+/// ascend by time. A certificate can be earlier than every archived seal, and `query` then shows its time.
+fn select_equal_hours(
+    range_ms: &Range<u64>,
+    stored: &[Reading],
+    tabled: &[Reading],
+) -> RangeSet<u64> {
+    let get_hour = |reading: &Reading| reading.timestamp_ms / HOUR_MS;
+    let list_rows = |readings, hour| {
+        let readings: &[Reading] = readings;
+        let start = readings.partition_point(|it| get_hour(it) < hour);
+        (readings[start..].iter())
+            .take_while(move |it| get_hour(it) == hour)
+            .map(|it| (it.as_reading_ref(), it.verdict, it.received_at_s))
+    };
+    let mut equal_ms = collect_ranges([range_ms.clone()]);
+    let hours = [stored, tabled].map(|readings| readings.chunk_by(|a, b| get_hour(a) == get_hour(b)));
+    for hour in hours.into_iter().flatten().map(|it| get_hour(&it[0])) {
+        if !list_rows(stored, hour).eq(list_rows(tabled, hour)) {
+            equal_ms.remove(hour * HOUR_MS..(hour + 1).saturating_mul(HOUR_MS));
+        }
+    }
+    equal_ms
 }
 
 /// Returns the parts of `ranges_ms` whose readings are only in the database's hours.
@@ -43,7 +56,7 @@ fn select_stored_ranges(series: &Series, ranges_ms: &RangeSet<u64>) -> RangeSet<
 }
 
 impl Cell {
-    /// Serves `range_ms`, which is within a day, from the table if `tabled` are the readings that the database has.
+    /// Serves from the table those hours of `range_ms`, which is within a day, of which `tabled` has the database's rows.
     fn move_range(
         &self,
         sensor: SensorId,
@@ -68,15 +81,11 @@ impl Cell {
             usize::MAX,
             |facts| stored.push(context.evaluate(&facts)),
         );
-        stored.sort_by(|a, b| a.as_reading_ref().cmp(&b.as_reading_ref()));
-        let is_equal = stored.len() == tabled.len()
-            && stored.iter().zip(tabled).all(|(a, b)| is_equivalent(a, b));
-        let (mut state, ranges_ms) = (self.lock_state(), collect_ranges([range_ms.clone()]));
-        if let Some(series) = state
-            .edit_series(sensor)
-            .filter(|it| is_equal && select_stored_ranges(it, &ranges_ms) == ranges_ms)
-        {
-            series.table_ranges_ms.insert(range_ms.clone());
+        stored.sort_by_key(|it| (it.timestamp_ms, it.index));
+        let equal_ms = select_equal_hours(range_ms, &stored, tabled);
+        if let Some(series) = self.lock_state().edit_series(sensor) {
+            let moved_ms = select_stored_ranges(series, &equal_ms);
+            series.table_ranges_ms.extend(moved_ms);
             series.max_delay_ms = series.max_delay_ms.max(delay_ms);
         }
     }
@@ -167,5 +176,48 @@ pub async fn prune_forever(cell: Arc<Cell>) {
             drop(receiver.await);
             pruned_until_ms = until_ms;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::test_support::{SENSOR, START_MS};
+
+    use super::*;
+    use crate::read::tests::{create_cell, create_proof};
+    use crate::series::tests::create_facts;
+
+    #[test]
+    fn an_hour_stays_in_the_database_if_the_table_has_another_receive_time() {
+        let directory = tempfile::tempdir().unwrap();
+        let cell = create_cell(directory.path());
+        let start_ms = START_MS.next_multiple_of(DAY_MS);
+        let get_hours_ms = |from, to| start_ms + from * HOUR_MS..start_ms + to * HOUR_MS;
+        let context = VerdictContext::new(&cell.apply_records(), SENSOR, 0);
+        // A greater state is received one second earlier.
+        let list_facts = |states: [u8; 5]| {
+            Vec::from_iter((0..).zip(states).map(|(index, state)| {
+                create_facts(index, start_ms + u64::from(index) * HOUR_MS, state)
+            }))
+        };
+        let (stored, range_ms) = (list_facts([4; 5]), get_hours_ms(0, 5));
+        {
+            let mut state = cell.lock_state();
+            let series = state.edit_series(SENSOR).unwrap();
+            series.acknowledge_basis(start_ms);
+            let readings = Vec::from_iter(&stored);
+            series.apply_update((start_ms, &context), (&range_ms, None), &readings, &[]);
+        }
+        cell.store_series(&[SENSOR]);
+        let tabled = list_facts([4, 3, 2, 5, 4]);
+        let tabled = Vec::from_iter(tabled.iter().map(|facts| context.evaluate(facts)));
+        cell.move_range(SENSOR, &context, &range_ms, (&tabled, 0));
+        let moved_ms = (cell.lock_state().series.get(SENSOR)).map(|it| it.table_ranges_ms.clone());
+        let expected_ms = collect_ranges([get_hours_ms(0, 1), get_hours_ms(4, 5)]);
+        assert_eq!(moved_ms, Some(expected_ms));
+        let snapshot = cell.create_snapshot(Some(create_proof(range_ms.end)));
+        let loaded = snapshot.load_range(crate::create_range(SENSOR, &get_hours_ms(1, 4)), 9);
+        let expected = Vec::from_iter(stored[1..4].iter().map(|facts| context.evaluate(facts)));
+        assert_eq!(loaded.readings, expected);
     }
 }
