@@ -8,7 +8,7 @@ use mock::{Behavior, FAULTY_BEHAVIORS, MockCell, READINGS_PER_SEAL};
 use pastnet_client::{
     CellFollower, CellUpdate, ClientError, FollowerOptions, FollowerStart, Reading,
 };
-use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::read::{Change, ChangeKind, SensorRange};
 use pastnet_evidence::test_support::{CELL, SENSOR, START_MS, TestReading, create_readings};
 use pastnet_evidence::{UNCERTIFIED, Verdict};
 use pastnet_protocol::Decimal;
@@ -308,6 +308,29 @@ fn a_follower_continues_at_its_positions_and_lists_the_gaps_for_new_logs() {
         assert!(replica.list_verdicts() == vec![Verdict::Verified; known_count + 1]);
         assert_eq!(replica.delivered_count <= 10, has_same_logs);
     }
+}
+
+#[test]
+fn lowered_times_are_read_again_unless_the_caller_has_the_readings_from_their_seals() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    let mut replica = Replica::new(&mut cell);
+    replica.close_history(&mut cell);
+    let history = SensorRange::new(SENSOR, 0, TestReading::new(READING_COUNT - 1).timestamp_ms);
+    let sealed_ms = RangeSet::from_iter(Some(history.from_ms..history.to_ms));
+    replica.follower.set_sealed_ranges(SENSOR, sealed_ms);
+    let mut count_repeated_readings = |kind| {
+        for station in &mut cell.stations {
+            let range = history;
+            (station.change_log.added_changes).push(Change { kind, range });
+        }
+        replica.delivered_count = 0;
+        replica.close_history(&mut cell);
+        replica.delivered_count as u32
+    };
+    assert_eq!(count_repeated_readings(ChangeKind::Lowered(0)), 0);
+    assert!(count_repeated_readings(ChangeKind::Revised) >= READING_COUNT - 1);
+    // The caller now has them from the follower.
+    assert!(count_repeated_readings(ChangeKind::Lowered(0)) >= READING_COUNT - 1);
 }
 
 #[test]

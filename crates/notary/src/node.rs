@@ -96,6 +96,15 @@ impl Node {
         Ok(node)
     }
 
+    /// Brings each slot's ledger and log in step with segments that were written without the node. It verifies
+    /// none of them, so it is only for the generator of aged deployments.
+    pub fn apply_all_seals(&mut self) -> Result<()> {
+        for cell in Vec::from_iter(self.notaries.keys().copied()) {
+            self.run_notary(cell, Notary::apply_all_seals)?;
+        }
+        Ok(())
+    }
+
     /// A notary that has missed messages for lack of space catches up as after a restart.
     fn measure_disks(&mut self) {
         if self.station.disk.measure_disks() {

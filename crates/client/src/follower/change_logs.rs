@@ -68,6 +68,8 @@ pub(super) struct ChangeLogs {
     /// The **gaps**: the ranges that are not polled and in which a reading can still be added. The rest
     /// of what is not polled lies between final readings with consecutive indices.
     gaps_ms: BTreeMap<SensorId, RangeSet<u64>>,
+    /// See [`super::CellFollower::set_sealed_ranges`].
+    pub sealed_ms: BTreeMap<SensorId, RangeSet<u64>>,
     pub receive_times: ReceiveTimes,
 }
 
@@ -84,6 +86,15 @@ pub(super) fn get_earlier_proof(first: Option<Proof>, second: Option<Proof>) -> 
 /// Returns whether default output can show a change of `kind` of `sensor`.
 fn is_shown(registry: &Registry, sensor: SensorId, kind: ChangeKind) -> bool {
     kind != ChangeKind::Refuted || registry.get_compromise_time_ms(sensor).is_some()
+}
+
+/// Iterates over the parts of `range_ms` outside `sealed_ms`.
+fn list_unsealed_parts<'a>(
+    sealed_ms: Option<&'a RangeSet<u64>>,
+    range_ms: &'a Range<u64>,
+) -> impl Iterator<Item = Range<u64>> {
+    let parts_ms = sealed_ms.map(|sealed_ms| sealed_ms.gaps(range_ms));
+    (parts_ms.into_iter().flatten()).chain(sealed_ms.is_none().then(|| range_ms.clone()))
 }
 
 /// Merges at least half of the neighbors of one kind, those with the smallest distances.
@@ -253,13 +264,17 @@ impl ChangeLogs {
     pub fn drop_known_changes(&mut self) {
         for log in &mut self.logs {
             log.unread.retain(|sensor, changes| {
-                let gaps_ms = self.gaps_ms.get(sensor);
+                let (gaps_ms, sealed_ms) = (self.gaps_ms.get(sensor), self.sealed_ms.get(sensor));
                 changes.retain(|change| {
                     let (kind, Range { start, end }) = (change.kind, change.range_ms.clone());
                     let range = SensorRange::new(*sensor, start, end);
                     match kind {
                         ChangeKind::Added => gaps_ms.is_some_and(|own| own.overlaps(&(start..end))),
-                        _ => !self.receive_times.is_known(Change { kind, range }),
+                        ChangeKind::Lowered(_) => {
+                            (list_unsealed_parts(sealed_ms, &change.range_ms).next()).is_some()
+                                && !self.receive_times.is_known(Change { kind, range })
+                        }
+                        ChangeKind::Revised | ChangeKind::Refuted => true,
                     }
                 });
                 !changes.is_empty()
@@ -280,17 +295,20 @@ impl ChangeLogs {
     }
 
     /// Iterates over the parts of `change` that can differ from the caller's copy.
-    fn list_parts(
-        &self,
+    fn list_parts<'a>(
+        &'a self,
         sensor: SensorId,
-        change: &UnreadChange,
+        change: &'a UnreadChange,
     ) -> impl Iterator<Item = Range<u64>> {
         let Range { start, end } = change.range_ms;
         let is_added = change.kind == ChangeKind::Added;
         let gaps_ms = is_added.then(|| self.list_gaps(SensorRange::new(sensor, start, end)));
+        let is_lowered = matches!(change.kind, ChangeKind::Lowered(_));
+        let sealed_ms = self.sealed_ms.get(&sensor).filter(|_| is_lowered);
+        let unsealed_ms = (!is_added).then(|| list_unsealed_parts(sealed_ms, &change.range_ms));
         (gaps_ms.into_iter().flatten())
             .map(move |gap_ms| gap_ms.start.max(start)..gap_ms.end.min(end))
-            .chain((!is_added).then_some(start..end))
+            .chain(unsealed_ms.into_iter().flatten())
     }
 
     /// Returns, in ascending order, the ranges whose default output is not complete as of `proof`.

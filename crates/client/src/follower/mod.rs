@@ -25,6 +25,7 @@ use pastnet_evidence::{Exposure, Reading, Registry, SignatureVerifier, VerdictCo
 use pastnet_protocol::{CellId, MAX_SLOTS, SensorId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use rangemap::RangeSet;
 use smallvec::SmallVec;
 
 pub use self::change_logs::LogPosition;
@@ -263,6 +264,12 @@ impl CellFollower {
         }
     }
 
+    /// Replaces the ranges of `sensor` of which the caller has the readings from their seals. A slot names a
+    /// certificate that is earlier than its seal as a revision, so its lowered times are no news there.
+    pub fn set_sealed_ranges(&mut self, sensor: SensorId, ranges_ms: RangeSet<u64>) {
+        self.change_logs.sealed_ms.insert(sensor, ranges_ms);
+    }
+
     /// Ends [`FollowerStart::deferred_until_ms`]. The caller has opened what it still lacks.
     pub fn resume_history(&mut self) {
         self.deferred_until_ms.clear();
@@ -279,7 +286,15 @@ impl CellFollower {
 
     /// Returns the next update, or an error if too many stations have failed in a round.
     pub fn poll_update(&mut self) -> Option<Result<CellUpdate, ClientError>> {
-        self.updates.pop_front()
+        let result = self.updates.pop_front()?;
+        for RangeUpdate { range, .. } in result.iter().flat_map(|update| &update.ranges) {
+            if let Some(sealed_ms) = self.change_logs.sealed_ms.get_mut(&range.sensor)
+                && range.from_ms < range.to_ms
+            {
+                sealed_ms.remove(range.from_ms..range.to_ms);
+            }
+        }
+        Some(result)
     }
 
     /// Like [`Operation::handle_response`] for each of `responses`, with one evaluation after the last.

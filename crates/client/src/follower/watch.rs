@@ -86,10 +86,10 @@ impl CellFollower {
         for mut change in report.changes.iter().filter(is_valid).copied().chain(added) {
             let sensor = change.range.sensor;
             // A seal may have replaced the testimony, and its signers decide the verdict.
-            if change.kind.generalize() == ChangeKind::Revised
+            if matches!(change.kind, ChangeKind::Revised | ChangeKind::Lowered(_))
                 && change.range.from_ms < trusted_from_ms
             {
-                change.kind = ChangeKind::Revised;
+                change.kind = change.kind.generalize();
                 self.pool.remove_testimony(sensor);
                 (self.ranges.get_sensor_ranges_mut(sensor).iter_mut())
                     .for_each(|open| open.evidence_search = None);

@@ -18,6 +18,8 @@ struct Holdings {
 
 #[derive(Clone, Default)]
 pub struct MockChangeLog {
+    /// The next report has these too.
+    pub added_changes: Vec<Change>,
     pub incarnation: u32,
     /// By sequence.
     versions: Vec<Holdings>,
@@ -53,9 +55,10 @@ impl MockChangeLog {
                 sequence: sequence as u64,
             },
             is_reset: previous.is_none(),
-            changes: previous.map_or(Vec::new(), |previous| {
-                list_changes(&self.versions[previous], &self.versions[sequence])
-            }),
+            changes: (previous.into_iter())
+                .flat_map(|index| list_changes(&self.versions[index], &self.versions[sequence]))
+                .chain(self.added_changes.drain(..))
+                .collect(),
         }
     }
 }

@@ -17,8 +17,8 @@ pub enum ChangeKind {
     Revised,
     /// A certified reading refutes an uncertified one. Default output shows that only for a declared sensor.
     Refuted,
-    /// Like [`Self::Revised`], where only the listed time has fallen, to this Unix second. That is no news
-    /// for a follower that has it already.
+    /// The listed time of an unsealed reading has fallen to this Unix second, or to any if it is 0. That is no
+    /// news for a follower that has that time already, or has the reading from its seal.
     Lowered(u32),
 }
 
@@ -26,7 +26,7 @@ impl ChangeKind {
     /// Returns the kind without a time, under which more changes merge.
     pub fn generalize(self) -> Self {
         match self {
-            Self::Lowered(_) => Self::Revised,
+            Self::Lowered(_) => Self::Lowered(0),
             kind => kind,
         }
     }

@@ -173,6 +173,12 @@ impl Notary {
         }
     }
 
+    /// See [`crate::Node::apply_all_seals`].
+    pub fn apply_all_seals(&mut self, context: &Context<'_>) -> Result<()> {
+        let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
+        crate::store::seals::apply_all_seals(io)
+    }
+
     /// Makes the log durable before the notary is dropped.
     pub fn close(&mut self) -> Result<()> {
         self.store.commit()

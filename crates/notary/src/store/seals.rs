@@ -156,6 +156,24 @@ pub(super) fn apply_stored_seal(io: &mut SlotIo<'_>, id: &SegmentId) -> Result<u
     Ok(reading_count)
 }
 
+/// Applies every segment on the disk as if the slot had stored each after its last reading, and writes a checkpoint.
+pub fn apply_all_seals(io: &mut SlotIo<'_>) -> Result<()> {
+    let ids = io.store.segments.list(0, u64::MAX, None, usize::MAX)?;
+    for id in &ids {
+        apply_stored_seal(io, id)?;
+    }
+    if let Some(&id) = ids.iter().rfind(|id| id.is_signed) {
+        io.store.segments.add_recent_seal(&id)?;
+        let stored_ms = id.last_ms;
+        io.store.record_last_seal(StoredSeal { id, stored_ms });
+    }
+    checkpoint::remove_expired(io)?;
+    io.store.ledger.log_lowered_history();
+    io.store.ledger.close_change_batch();
+    checkpoint::write_checkpoint(io)?;
+    io.store.commit()
+}
+
 /// Starts the change log of a disk from before release 0.6 with the uncertified seals, whose readings a
 /// follower may lack.
 pub(super) fn log_uncertified_seals(io: &mut SlotIo<'_>) -> Result<()> {

@@ -1,8 +1,8 @@
 //! Creates a deployment with years of hourly seals, to measure what depends on a deployment's age.
 //!
 //! The deployment is provisioned in the past. Each station's real signing key then evolves and signs each
-//! hour's segment, which the production encoder builds and the production store writes. The messages of
-//! the save and seal protocols are not run. `docs/aged-deployment.md` describes the result.
+//! hour's segment, which the production encoder builds and the production store writes. Each station's node
+//! applies them to its ledger. The messages of the save and seal protocols are not run. `docs/aged-deployment.md` describes the result.
 
 mod aging;
 mod answers;
@@ -11,6 +11,7 @@ mod checkpoints;
 mod device;
 mod files;
 mod keyring;
+mod ledgers;
 mod plan;
 mod readings_file;
 mod seals;
@@ -81,6 +82,8 @@ fn main() -> Result<()> {
     history.write_files(plan.has_archive.then_some(&relevant_records))?;
     keyring.save_current_keys(&deployment)?;
     report_step("wrote the seals");
+    ledgers::write_ledgers(&deployment)?;
+    report_step("wrote the ledgers");
     if plan.shape.is_some() {
         answers::write_answers(&history)?;
         report_step("wrote the answers");

@@ -68,6 +68,16 @@ impl Ledger {
         self.state.change_log.close_batch();
     }
 
+    /// Logs a lowered time of every sealed reading. The entries of a slot that has run for days merge into that.
+    pub fn log_lowered_history(&mut self) {
+        for series in &self.series {
+            for closed in series.closed_ranges() {
+                let range = SensorRange::new(series.sensor, closed.first_ms, closed.last_ms + 1);
+                (self.state.change_log).add_change(ChangeKind::Lowered(0), range);
+            }
+        }
+    }
+
     /// Replays the end of a batch. The sensors stay touched, so the next batch has all their statuses.
     pub fn restore_change_mark(&mut self, mark: ChangeCursor) {
         self.forget_certified_indices();

@@ -136,7 +136,14 @@ impl Series {
                 let row = &mut self.rows[row_offset];
                 let time = row.get_receive_time(quorum);
                 let trusted_s = time.and_then(|time| time.trusted_s);
-                if row.has(flag::SEALED) || trusted_s.is_some_and(|time_s| time_s < sealed_s) {
+                if row.has(flag::SEALED) {
+                    continue;
+                }
+                if trusted_s.is_some_and(|time_s| time_s < sealed_s) {
+                    // A follower that takes the reading from this seal ignores its lowered times.
+                    if previously_closed.find(reading.index).is_none() {
+                        self.log_reading(state, ChangeKind::Revised, reading.timestamp_ms);
+                    }
                     continue;
                 }
                 if time.is_some_and(|time| time.signed_s < sealed_s) {

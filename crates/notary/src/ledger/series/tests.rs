@@ -435,6 +435,10 @@ fn certificate_with_an_earlier_time_outlives_a_seal() {
         ledger.prune_sealed();
         assert_eq!(ledger.certified_count(), expected_count);
         assert_eq!(ledger.list_needed_evidence().len(), 5 * expected_count);
+        // A follower may have only the first seal.
+        ledger.close_change_batch();
+        let changes = ledger.change_log().list_changes(0);
+        assert!((changes.iter()).any(|change| change.kind == ChangeKind::Revised));
     }
 }
 
