@@ -51,6 +51,11 @@ class AgedCluster(Cluster):
         self.run_command("up")
         wait_until("the replica is complete", is_complete)
 
+    def count_received_readings(self) -> int:
+        lines = self.fetch_text("/metrics").splitlines()
+        name = "pastnet_gateway_replica_received_readings"
+        return sum(int(line.split()[-1]) for line in lines if line.startswith(name))
+
     def stop_gateway(self) -> None:
         os.kill(self.get_status()["gateway_pid"], signal.SIGTERM)
         wait_until("the gateway has ended", lambda: not self.get_status()["gateway_pid"])
@@ -121,13 +126,14 @@ def test_old_time_moves_to_the_table_and_no_answer_changes(cluster: AgedCluster)
     cluster.check_answers()
 
 
-@pytest.mark.xfail(reason="known-issues/slow-new-gateway.toml", raises=AssertionError)
 def test_a_new_gateway_with_the_replica_key_copies_no_old_time(cluster: AgedCluster) -> None:
     cluster.start_gateway()
     wait_until("the table has facts", lambda: any(cluster.table.glob("snapshots/*1.parquet")))
     cluster.stop_gateway()
     shutil.rmtree(cluster.gateway_directory / "replica")
     cluster.start_gateway()
+    # The stations send the ends of each sensor's history, and none of its other readings.
+    assert cluster.count_received_readings() < 24 * 24 * DAY_COUNT / 20
     cluster.check_answers()
     cluster.stop_gateway()
     assert cluster.count_old_hours() < 24 * 24 * (DAY_COUNT - 8) / 8

@@ -23,7 +23,7 @@ use crate::recovery::find_recovery_start_ms;
 use crate::run::Run;
 use crate::series::{Content, OpenRange, Series};
 use crate::series_changes::SensorRecords;
-use crate::table::TableState;
+use crate::table::{TableState, collect_ranges};
 use crate::{Proof, lock_mutex};
 
 /// Requests wait for a cell's first proof until this long after the start, and for a later one until
@@ -77,6 +77,8 @@ pub(crate) struct CellState {
     pub received_count: u64,
     /// The ranges that the follower must be told to read.
     pub reopened_ranges: Vec<SensorRange>,
+    /// The sensors whose [`Series::list_sealed_ranges`] the follower must be told.
+    pub imported_sensors: BTreeSet<SensorId>,
     /// The ranges just before a new compromise time, which may have readings to reopen.
     pub unchecked_ranges: Vec<SensorRange>,
     /// The series that differ from their stored entry, each with the time since when.
@@ -331,6 +333,7 @@ impl Cell {
         let now_ms = state.advance_log_time(logged_ms.unwrap_or(0));
         // This drops the sensors that a revocation has voided.
         state.unacknowledged_sensors.clear();
+        state.imported_sensors.extend(loaded.keys());
         let (cell_basis, recovery_count) = (
             Basis::from_cell(&registry, self.id),
             registry.list_recoveries(self.id).count(),
@@ -347,18 +350,24 @@ impl Cell {
                 (loaded.remove(&sensor))
                     .unwrap_or_else(|| Series::new(records.basis.clone(), recovery_count))
             });
-            let delay_ms = series.max_delay_ms.saturating_add(max_seal_delay_ms);
+            let add_seal_delay = |delay_ms: u64| delay_ms.saturating_add(max_seal_delay_ms);
             // The replica can hold testimony that the cell has replaced by a seal which is now void.
-            let voided_ms = captures.list_changes(&series.captures, delay_ms, true);
+            let voided_ms = series.delays.select_timestamps(|delay_ms| {
+                captures.list_changes(&series.captures, add_seal_delay(delay_ms), true)
+            });
             let known_count = std::mem::replace(&mut series.recovery_count, recovery_count);
+            let lost_ms = (known_count != recovery_count).then(|| {
+                let from_ms = find_recovery_start_ms(&registry, self.id, known_count);
+                series.delays.select_timestamps(|delay_ms| {
+                    collect_ranges([from_ms.saturating_sub(add_seal_delay(delay_ms))..u64::MAX])
+                })
+            });
             let compromise_ms = records.compromise_ms;
             let effects = series.set_records(now_ms, records);
             if !series.is_basis_acknowledged() {
                 state.unacknowledged_sensors.insert(sensor);
             }
-            if known_count != recovery_count {
-                let from_ms = find_recovery_start_ms(&registry, self.id, known_count);
-                let range_ms = from_ms.saturating_sub(delay_ms)..u64::MAX;
+            for range_ms in lost_ms.into_iter().flatten() {
                 state.reopen_range(sensor, range_ms, &Content::Unknown);
             }
             for range_ms in voided_ms {
@@ -429,5 +438,56 @@ impl Cell {
                 }
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::test_support::{SENSOR, START_MS, TestCell};
+    use pastnet_evidence::{ReadingFacts, VerdictContext};
+
+    use crate::HOUR_MS;
+    use crate::read::tests::create_cell;
+    use crate::series::tests::create_facts;
+
+    /// Returns the hours that a declaration of three members from `declared_hour` on reopens. The
+    /// readings of the hours 10 to 19 were received in hour 80.
+    fn list_reopened_hours(declared_hour: u64) -> Vec<u64> {
+        let directory = tempfile::tempdir().unwrap();
+        let (cell, mut keys) = (create_cell(directory.path()), TestCell::new(1));
+        let get_time_ms = |hour: u64| START_MS.next_multiple_of(HOUR_MS) + hour * HOUR_MS;
+        let create_hourly = |hour: u64| ReadingFacts {
+            listed_s: Some(get_time_ms(if (10..20).contains(&hour) {
+                80
+            } else {
+                hour
+            }))
+            .map(|time_ms| (time_ms / 1000) as u32),
+            ..create_facts(hour as u32, get_time_ms(hour), 2)
+        };
+        let facts = Vec::from_iter((0..100).map(create_hourly));
+        let context = VerdictContext::new(&cell.apply_records(), SENSOR, 0);
+        let range = (&(0..get_time_ms(100)), None);
+        (cell.lock_state().edit_series(SENSOR).unwrap()).apply_update(
+            (START_MS, &context),
+            range,
+            &Vec::from_iter(&facts),
+            &[],
+        );
+        keys.declare_stations(0..3, get_time_ms(declared_hour), None);
+        cell.client.merge_registry(&keys.registry.into());
+        cell.apply_records();
+        let ranges = std::mem::take(&mut cell.lock_state().reopened_ranges);
+        let is_reopened = |hour: &u64| ranges.iter().any(|it| it.contains(get_time_ms(*hour)));
+        Vec::from_iter((0..100).filter(is_reopened))
+    }
+
+    #[test]
+    fn a_third_declared_member_reopens_a_backlog_only_if_it_can_have_signed_that() {
+        assert_eq!(list_reopened_hours(97), Vec::from_iter(94..100));
+        assert_eq!(
+            list_reopened_hours(80),
+            Vec::from_iter((10..20).chain(77..100))
+        );
     }
 }

@@ -1,7 +1,8 @@
 //! Fills the history from the archive's seals, so that the stations need not send it a second time.
 //!
 //! The archive is not trusted, and proves no completeness. Its readings close only the ranges between
-//! final ones with consecutive indices, and the follower reads the rest.
+//! final ones with consecutive indices, and the follower reads the rest. Seals lack the readings that lost a fork,
+//! which the stations' change logs name.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ use crate::cell::Cell;
 use crate::create_range;
 use crate::database::StoredValue;
 use crate::series::{Content, Series};
-use crate::table::FORK_MARGIN_MS;
+use crate::tasks::STORE_INTERVAL;
 
 /// The seals of one batch, whose leaves are held in memory together, up to one of these limits.
 const MAX_BATCH_SEALS: usize = 168;
@@ -211,9 +212,6 @@ impl Import {
                 &Vec::from_iter(excerpts.iter().map(Into::into)),
             );
             let previous = std::mem::take(end);
-            // Seals lack the readings that lost a fork, which a declared sensor shows.
-            let compromise_ms = registry.get_compromise_time_ms(sensor).unwrap_or(u64::MAX);
-            let limit_ms = self.to_ms.min(compromise_ms.saturating_sub(FORK_MARGIN_MS));
             let facts = evaluation
                 .readings
                 .iter()
@@ -231,7 +229,7 @@ impl Import {
                     Some(from_ms) if previous.readings.first() == Some(first) => from_ms,
                     _ => first.timestamp_ms + 1,
                 };
-                cell.close_awaited_ranges(sensor, &context, from_ms..to_ms.min(limit_ms), chain);
+                cell.close_awaited_ranges(sensor, &context, from_ms..to_ms.min(self.to_ms), chain);
                 let last = chain.iter().filter(|facts| facts.timestamp_ms == to_ms);
                 *end = ChainEnd {
                     from_ms: (from_ms <= to_ms).then_some(to_ms),
@@ -246,6 +244,7 @@ impl Import {
             }
         }
         cell.store_series(&unstored_sensors);
+        cell.poll_request.notify_one();
     }
 }
 
@@ -298,6 +297,7 @@ impl Cell {
                 series.apply_update((now_ms, context), (&range_ms, None), readings, &[]);
             }
         }
+        state.imported_sensors.insert(sensor);
     }
 }
 
@@ -338,6 +338,11 @@ pub async fn import_history(cell: Arc<Cell>, import: Option<Import>, permits: Ar
         state.is_importing = false;
         cell.poll_request.notify_one();
     }
+    // A crash would otherwise repeat the whole start for minutes.
+    while cell.get_proof().is_none() || cell.count_incomplete_sensors() > 0 {
+        sleep(STORE_INTERVAL).await;
+    }
+    block_in_place(|| cell.store_due_series(Duration::ZERO, Duration::ZERO));
     loop {
         sleep(MARK_INTERVAL).await;
         if let Some(proof) = cell

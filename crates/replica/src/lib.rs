@@ -12,6 +12,7 @@ mod cell;
 mod change_history;
 mod chunks;
 mod database;
+mod delays;
 mod detached;
 mod error;
 mod feed;

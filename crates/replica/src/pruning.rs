@@ -35,7 +35,8 @@ fn select_equal_hours(
             .map(|it| (it.as_reading_ref(), it.verdict, it.received_at_s))
     };
     let mut equal_ms = collect_ranges([range_ms.clone()]);
-    let hours = [stored, tabled].map(|readings| readings.chunk_by(|a, b| get_hour(a) == get_hour(b)));
+    let hours =
+        [stored, tabled].map(|readings| readings.chunk_by(|a, b| get_hour(a) == get_hour(b)));
     for hour in hours.into_iter().flatten().map(|it| get_hour(&it[0])) {
         if !list_rows(stored, hour).eq(list_rows(tabled, hour)) {
             equal_ms.remove(hour * HOUR_MS..(hour + 1).saturating_mul(HOUR_MS));
@@ -86,6 +87,7 @@ impl Cell {
         if let Some(series) = self.lock_state().edit_series(sensor) {
             let moved_ms = select_stored_ranges(series, &equal_ms);
             series.table_ranges_ms.extend(moved_ms);
+            // The readings keep their entries in `delays`, since their receive times are the same.
             series.max_delay_ms = series.max_delay_ms.max(delay_ms);
         }
     }
@@ -95,7 +97,7 @@ impl Cell {
         let registry = self.client.get_registry();
         let sensors = Vec::from_iter(registry.list_cell_sensors(self.id).map(|it| it.0));
         for (sensor, chains) in reader.list_chains(&registry, &sensors, partition_ms)? {
-            let (chained_ms, delay_ms) = select_chains(&registry, sensor, &chains);
+            let (chained_ms, delay_ms) = select_chains(&registry, &chains);
             let chained_ms = &chained_ms & &collect_ranges([partition_ms.clone()]);
             let stored_ms = (self.lock_state().series.get(sensor))
                 .map(|it| select_stored_ranges(it, &chained_ms));

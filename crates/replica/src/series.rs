@@ -18,6 +18,7 @@ use crate::basis::{Basis, UNCERTIFIED_MS, get_latest_time_ms};
 use crate::captures::Captures;
 use crate::change_history::{ChangeHistory, ChangedRange};
 use crate::database::StoredValue;
+use crate::delays::Delays;
 use crate::history::{EntryVersions, HOUR_MS};
 use crate::run::Run;
 use crate::series_changes::{RecordChanges, RecordEffects, limit_range_count};
@@ -86,6 +87,8 @@ pub struct Series {
     pub followed_ms: RangeSet<u64>,
     /// The closed ranges whose readings are in the history table; see [`crate::table`].
     pub table_ranges_ms: RangeSet<u64>,
+    /// Where the closed readings have such delays as `max_delay_ms`.
+    pub delays: Delays,
     #[serde(skip)]
     pub loaded_version: u64,
     /// The ranges whose readings have been replaced, and of which the history may have the earlier ones.
@@ -172,6 +175,7 @@ impl Series {
             irregular_ms: RangeSet::new(),
             followed_ms: RangeSet::new(),
             table_ranges_ms: RangeSet::new(),
+            delays: Delays::default(),
             loaded_version: 0,
             replaced_ms: RangeSet::new(),
             unstored: Vec::new(),
@@ -184,6 +188,14 @@ impl Series {
     /// Completes a series that has been loaded from its entry.
     pub fn finish_loading(&mut self) {
         self.loaded_version = self.version;
+        // An entry of release 0.5 does not say which of its readings are from the follower, or delayed.
+        if self.version == 0 {
+            let open_ms = self.open_ranges.iter().map(|open| open.range_ms.clone());
+            for closed_ms in RangeSet::from_iter(open_ms).gaps(&(0..u64::MAX)) {
+                self.followed_ms.insert(closed_ms.clone());
+                self.delays.add_range(closed_ms, self.max_delay_ms);
+            }
+        }
         let from_ms = std::mem::replace(&mut self.first_uncertified_ms, u64::MAX);
         (self.irregular_ms).extend((from_ms < u64::MAX).then_some(from_ms..u64::MAX));
     }
@@ -196,6 +208,14 @@ impl Series {
             &self.open_ranges[..]
         };
         (open_ranges.iter().filter(|open| open.is_awaited())).map(|open| &open.range_ms)
+    }
+
+    /// Returns the closed ranges that have no reading from the follower, but only from the archive.
+    pub fn list_sealed_ranges(&self) -> RangeSet<u64> {
+        let mut sealed_ms = RangeSet::from_iter(self.followed_ms.gaps(&(0..u64::MAX)));
+        sealed_ms.extend(self.table_ranges_ms.iter().cloned());
+        (self.open_ranges.iter()).for_each(|open| sealed_ms.remove(open.range_ms.clone()));
+        sealed_ms
     }
 
     /// Returns whether the follower has delivered each part of `range_ms`, and some have left memory.
@@ -364,9 +384,15 @@ impl Series {
         self.replace_open_ranges(range_ms, open_ranges);
     }
 
+    /// Records that closed readings in `range_ms` were received and signed within `delay_ms`.
+    pub fn add_delay(&mut self, range_ms: Range<u64>, delay_ms: u64) {
+        self.max_delay_ms = self.max_delay_ms.max(delay_ms);
+        self.delays.add_range(range_ms, delay_ms);
+    }
+
     /// Closes the awaited `range_ms`, whose readings the history table has. `delay_ms` bounds their times.
     pub fn close_from_table(&mut self, now_ms: u64, range_ms: Range<u64>, delay_ms: u64) {
-        self.max_delay_ms = self.max_delay_ms.max(delay_ms);
+        self.add_delay(range_ms.clone(), delay_ms);
         self.replace_open_ranges(&range_ms, []);
         self.table_ranges_ms.insert(range_ms.clone());
         self.log_change(now_ms, range_ms, true);
@@ -405,7 +431,7 @@ impl Series {
         for facts in &readings {
             let (timestamp_ms, latest_ms) = (facts.timestamp_ms, get_latest_time_ms(facts));
             if latest_ms != UNCERTIFIED_MS {
-                self.max_delay_ms = self.max_delay_ms.max(latest_ms - timestamp_ms);
+                self.add_delay(timestamp_ms..timestamp_ms + 1, latest_ms - timestamp_ms);
             }
             if latest_ms == UNCERTIFIED_MS || get_clock_error_ms(&facts.payload).is_none() {
                 self.irregular_ms.insert(timestamp_ms..timestamp_ms + 1);

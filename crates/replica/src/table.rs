@@ -17,9 +17,6 @@ use crate::history::Coverage;
 use crate::series::Series;
 use crate::{Cell, Snapshot, Statistics, lock_mutex};
 
-/// How long before the time of a declaration a fork may have begun. The table can lack the readings that lost it.
-pub const FORK_MARGIN_MS: u64 = 3_600_000;
-
 /// What the archiver has told the replica.
 #[derive(Clone, Default)]
 pub struct TableState {
@@ -43,23 +40,13 @@ pub fn collect_ranges(ranges: impl IntoIterator<Item = Range<u64>>) -> RangeSet<
     RangeSet::from_iter(ranges.into_iter().filter(|range| !range.is_empty()))
 }
 
-/// Returns the time that `chains` of `sensor` can serve, and their greatest delay of a receipt or a signature.
-pub fn select_chains(
-    registry: &Registry,
-    sensor: SensorId,
-    chains: &[Chain],
-) -> (RangeSet<u64>, u64) {
-    let compromise_ms = registry.get_compromise_time_ms(sensor).unwrap_or(u64::MAX);
-    let usable_ms = 0..compromise_ms.saturating_sub(FORK_MARGIN_MS);
+/// Returns the time that `chains` can serve, and their greatest delay of a receipt or a signature.
+pub fn select_chains(registry: &Registry, chains: &[Chain]) -> (RangeSet<u64>, u64) {
     // A seal that is signed later than this after a receipt keeps its testimony.
     let seal_delay_ms = (registry.parameters().seal_interval_ms).saturating_add(2 * KEY_PERIOD_MS);
     let delay_ms = chains.iter().map(|it| it.max_delay_ms).max().unwrap_or(0);
     (
-        collect_ranges(
-            chains
-                .iter()
-                .map(|it| intersect_ranges(&it.range_ms, &usable_ms)),
-        ),
+        collect_ranges(chains.iter().map(|it| it.range_ms.clone())),
         delay_ms.saturating_add(seal_delay_ms),
     )
 }
@@ -106,7 +93,7 @@ impl Cell {
         let mut state = self.lock_state();
         let now_ms = state.advance_log_time(0);
         for (sensor, chains) in chains {
-            let (chained_ms, delay_ms) = select_chains(&registry, sensor, &chains);
+            let (chained_ms, delay_ms) = select_chains(&registry, &chains);
             let Some(series) = state.edit_series(sensor) else {
                 continue;
             };
@@ -117,7 +104,9 @@ impl Cell {
             for range_ms in Vec::from_iter(adopted_ms) {
                 series.close_from_table(now_ms, range_ms, delay_ms);
             }
+            state.imported_sensors.insert(sensor);
         }
+        self.poll_request.notify_one();
         Ok(())
     }
 

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::Proof;
 use crate::cell::{Cell, PollStatus};
+use crate::series::Series;
 
 /// Below 5 s by the time that an answer takes to leave.
 const PROOF_LIFETIME_MS: u64 = 4750;
@@ -62,6 +63,7 @@ pub async fn start_cell(
 
 async fn follow_cell(cell: Arc<Cell>, start: FollowerStart, options: FollowerOptions) {
     let mut driver = cell.client.follow(cell.id, start, options);
+    cell.pass_requests(driver.get_follower_mut());
     loop {
         let result = tokio::select! {
             result = driver.next_update() => result,
@@ -112,6 +114,10 @@ impl Cell {
     pub fn pass_requests(&self, follower: &mut CellFollower) {
         let mut state = self.lock_state();
         (state.reopened_ranges.drain(..)).for_each(|range| follower.open_range(range));
+        for sensor in std::mem::take(&mut state.imported_sensors) {
+            let sealed_ms = state.series.get(sensor).map(Series::list_sealed_ranges);
+            follower.set_sealed_ranges(sensor, sealed_ms.unwrap_or_default());
+        }
         if !state.is_importing {
             follower.resume_history();
         }
