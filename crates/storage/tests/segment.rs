@@ -282,6 +282,29 @@ fn another_sensors_old_timestamp_in_every_segment_does_not_enlarge_a_page() {
 }
 
 #[test]
+fn a_skipped_span_hides_only_its_signed_segments_and_only_while_it_is_set() {
+    let store = SegmentStore::open(Arc::new(MemoryFileSystem::new(0)), "segments");
+    let leaves = Vec::from_iter((0..100).map(|step| create_leaf(0, [step * 10 * DAY_MS])));
+    for (index, leaf) in leaves.iter().enumerate() {
+        let segment = match index {
+            50 => Segment::build(CELL, &[leaf]).unwrap(),
+            _ => create_signed_segment(std::slice::from_ref(leaf)),
+        };
+        store.insert(&segment).unwrap();
+    }
+    let mut scan = store.begin_scan(usize::MAX).unwrap();
+    for (span_ms, sealed_count) in [(15 * DAY_MS..985 * DAY_MS, 3), (0..0, 99)] {
+        scan.set_skipped_spans([span_ms, 0..0]);
+        let range = SensorRange::new(SensorId::new(CELL, 0), 0, u64::MAX);
+        let page = scan.find_leaves(range).unwrap();
+        assert_eq!(
+            (page.sealed.len(), page.uncertified.len()),
+            (sealed_count, 1)
+        );
+    }
+}
+
+#[test]
 fn unsigned_and_uncertified_leaves_have_no_excerpts() {
     let sensor = SensorId::new(CELL, 0);
     let certified_leaf = create_leaf(0, [5]);

@@ -38,6 +38,12 @@ impl Partition {
             && self.last_bucket >= from_ms >> BUCKET_BITS
     }
 
+    /// Returns whether `span_ms` has every timestamp that the partition can hold.
+    pub(super) fn is_within(&self, span_ms: &std::ops::Range<u64>) -> bool {
+        span_ms.start.div_ceil(1 << BUCKET_BITS) <= self.first_bucket
+            && self.last_bucket < span_ms.end >> BUCKET_BITS
+    }
+
     /// Returns the name of the partition's directory.
     pub fn format_name(&self) -> String {
         format!("{}-{}", self.first_bucket, self.last_bucket)

@@ -17,6 +17,8 @@ use crate::{Leaf, SegmentReader};
 const MAX_OPEN_SEGMENTS: usize = 64;
 /// Segments that stay open between two scans.
 const MAX_CACHED_SEGMENTS: usize = 16;
+/// The whole directory listings that a scan keeps: over half a year of hourly seals.
+const MAX_CACHED_LISTINGS: usize = 32;
 /// The budget charged for opening a segment: about the size of its signatures.
 const SEGMENT_COST_BYTES: usize = 4096;
 /// The budget charged for each lookup in a segment, besides the leaf: about the size of a proof.
@@ -71,6 +73,8 @@ pub struct SegmentScan<'a> {
 pub(super) struct ScanCache {
     partitions: Vec<Partition>,
     listings: BTreeMap<Partition, Vec<SegmentId>>,
+    /// Of the partitions within a skipped span, which can be all of them, only the uncertified seals.
+    uncertified_listings: BTreeMap<Partition, Vec<SegmentId>>,
     readers: BTreeMap<SegmentId, SegmentReader<'static>>,
 }
 
@@ -86,6 +90,7 @@ impl<'a> SegmentScan<'a> {
             None => ScanCache {
                 partitions: store.list_partitions()?,
                 listings: BTreeMap::new(),
+                uncertified_listings: BTreeMap::new(),
                 readers: BTreeMap::new(),
             },
         };
@@ -256,9 +261,24 @@ impl<'a> SegmentScan<'a> {
                     && !self.store.is_damaged(id))
         };
         for &partition in partitions {
-            let listing = match self.cache.listings.entry(partition) {
+            let is_skipped = (self.skipped_spans_ms.iter()).any(|it| partition.is_within(it))
+                && !(self.store.damaged.borrow().iter())
+                    .any(|id| Partition::from_id(id) == partition);
+            if self.cache.listings.len() > MAX_CACHED_LISTINGS {
+                self.cache.listings.clear();
+            }
+            let listings = match is_skipped {
+                true => &mut self.cache.uncertified_listings,
+                false => &mut self.cache.listings,
+            };
+            let listing = match listings.entry(partition) {
                 Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(self.store.list_partition(partition)?),
+                Entry::Vacant(entry) => {
+                    let mut listing = self.store.list_partition(partition)?;
+                    listing.retain(|id| !(is_skipped && id.is_signed));
+                    listing.shrink_to_fit();
+                    entry.insert(listing)
+                }
             };
             ids.extend(listing.iter().filter(is_needed));
         }
