@@ -45,6 +45,8 @@ class Deployment:
         self.archive = directory / "gateway/archive"
         self.from_ms = self.answers.from_ms // DAY_MS * DAY_MS + DAY_MS
         self.closed_until_ms = (self.answers.to_ms - CLOSING_DELAY_MS) // MONTH_MS * MONTH_MS
+        # After the closed months, so that the month checkpoints of the backlog are read too.
+        self.checked_until_ms = self.answers.to_ms // DAY_MS * DAY_MS - 5 * DAY_MS
         self.month_count = self.closed_until_ms // MONTH_MS - self.answers.from_ms // MONTH_MS
 
     def run_command(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
@@ -61,12 +63,16 @@ class Deployment:
     def list_objects(self, pattern: str) -> list[Path]:
         return sorted(self.archive.rglob(pattern), key=get_first_ms)
 
+    def count_finished_months(self) -> int:
+        starts_ms = {*map(get_first_ms, self.list_objects("*.0.month"))}
+        return sum(start_ms < self.closed_until_ms for start_ms in starts_ms)
+
     def run_gateway_until_months_are_finished(self) -> None:
         self.run_command("up", "--timeout", "300s")
         wait_until(
             "every closed month is finished",
             lambda: (
-                len({*map(get_first_ms, self.list_objects("*.0.month"))}) >= self.month_count
+                self.count_finished_months() >= self.month_count
                 and any(self.list_objects("*.checkpoint"))
             ),
         )
@@ -87,7 +93,7 @@ class Deployment:
         return result.stderr
 
     def check_totals(self, *options: str | Path) -> None:
-        to_ms = self.closed_until_ms - 5 * DAY_MS
+        to_ms = self.checked_until_ms
         for kind, kind_options in TOTAL_OPTIONS.items():
             sites = sorted({it.site for it in self.answers.sensors.values() if it.kind == kind})
             selection = [f"--site={site}" for site in sites] + self.list_range_options(to_ms)
@@ -98,7 +104,7 @@ class Deployment:
             self.answers.check_totals(rows, sites, self.from_ms, to_ms)
 
     def check_archive_alone(self) -> None:
-        to_ms = self.closed_until_ms - 5 * DAY_MS
+        to_ms = self.checked_until_ms
         self.check_totals("--archive", self.archive, "--as-of", format_time(to_ms))
         sensors = [it.sensor for it in self.answers.sensors.values() if it.site == "site-0"]
         with tempfile.TemporaryDirectory() as directory:
@@ -147,8 +153,8 @@ def check_deployment(deployment: Deployment) -> None:
     move_files(moves)
     deployment.run_gateway_until_months_are_finished()
     hourly = deployment.list_objects("*.checkpoint")
-    is_recent = get_first_ms(hourly[0]) > deployment.closed_until_ms - DAY_MS
-    require(is_recent, "a new archive has no hourly checkpoint of closed time")
+    is_recent = get_first_ms(hourly[0]) > deployment.answers.to_ms - 2 * DAY_MS
+    require(is_recent, "a new archive has hourly checkpoints only of its last day")
 
     move_files({target: source for source, target in moves.items()})
     deployment.run_command("up", "--no-gateway", "--timeout", "300s")

@@ -43,6 +43,7 @@ const CONCURRENT_LISTING_COUNT: usize = 16;
 pub struct Archive {
     store: Store,
     root: RootFingerprint,
+    record_names: records::RecordNames,
 }
 
 /// The context of an error of [`Archive::read_token`] whose object, at this path, is damaged.
@@ -77,18 +78,26 @@ pub fn select_certificate_checkpoints(
 }
 
 impl Archive {
+    fn new(store: Store, root: RootFingerprint) -> Self {
+        Self {
+            store,
+            root,
+            record_names: Default::default(),
+        }
+    }
+
     /// Opens the archive of the deployment `root` at `location`: an existing directory, or
     /// `s3://BUCKET/PREFIX` with the endpoint and credentials in the `AWS_*` environment variables.
     pub fn open(location: &str, root: RootFingerprint) -> Result<Self> {
         let store = Store::open(location, &Self::format_prefix(root))
             .with_context(|| format!("cannot open the archive {location:?}"))?;
-        Ok(Self { store, root })
+        Ok(Self::new(store, root))
     }
 
     /// Like [`Self::open`] for a directory, but syncs no write. It is for generated data only.
     pub fn open_without_sync(directory: &str, root: RootFingerprint) -> Result<Self> {
         let store = Store::open_directory(directory, &Self::format_prefix(root), false)?;
-        Ok(Self { store, root })
+        Ok(Self::new(store, root))
     }
 
     /// Returns the path of the objects of the deployment `root`, relative to the archive's location.

@@ -3,10 +3,12 @@
 //! Readers and the audit share [`Archive::check_records`], so the audit finds whatever stops a reader.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use pastnet_evidence::{Hash, Record, Registry, decode_records, encode_records};
+use pastnet_evidence::{Hash, Record, Registry, decode_records, encode_records, hash_leaf};
+use tokio::sync::Mutex;
 
 use crate::Archive;
 
@@ -62,15 +64,38 @@ fn format_record_name(record: &Record) -> String {
     )
 }
 
+/// The hashes of the names that the archived registry had at its last listing, or has got since.
+pub(crate) type RecordNames = Arc<Mutex<HashSet<[u8; 16]>>>;
+
+fn hash_name(name: &str) -> [u8; 16] {
+    let hash = hash_leaf(name.as_bytes());
+    std::array::from_fn(|index| hash[index])
+}
+
 impl Archive {
     /// Stores the records of `registry` that the archive lacks, and returns their number.
     pub async fn save_registry(&self, registry: &Registry) -> Result<usize> {
-        let mut stored =
-            HashSet::<String>::from_iter(self.store.list_objects(REGISTRY_DIRECTORY).await?);
-        let mut missing = Vec::from_iter(
-            (registry.list_records())
-                .filter(|record| !stored.contains(&format_record_name(record))),
-        );
+        self.record_names.lock().await.clear();
+        self.save_new_records(registry).await
+    }
+
+    /// Returns whether the object of the first record of `registry` can be read. An emptied archive lacks it.
+    pub async fn has_first_record(&self, registry: &Registry) -> bool {
+        let name = registry.list_records().next().map(format_record_name);
+        let path = format!("{REGISTRY_DIRECTORY}/{}", name.unwrap_or_default());
+        self.store.read_object(&path).await.is_ok()
+    }
+
+    /// Like [`Self::save_registry`], but it lists the archived records only in the first call of either.
+    pub async fn save_new_records(&self, registry: &Registry) -> Result<usize> {
+        let mut stored = self.record_names.lock().await;
+        if stored.is_empty() {
+            let names = self.store.list_objects(REGISTRY_DIRECTORY).await?;
+            stored.extend(names.iter().map(|name| hash_name(name)));
+        }
+        let is_missing =
+            |record: &&Record| !stored.contains(&hash_name(&format_record_name(record)));
+        let mut missing = Vec::from_iter(registry.list_records().filter(is_missing));
         missing.sort_by_key(|record| {
             (
                 !registry.is_root_key(record.get_signer()),
@@ -81,11 +106,12 @@ impl Archive {
             // With this order, an interrupted copy is a valid registry.
             for record in registry.list_dependencies(record).iter().chain([record]) {
                 let name = format_record_name(record);
-                if stored.insert(name.clone()) {
+                if !stored.contains(&hash_name(&name)) {
                     let path = format!("{REGISTRY_DIRECTORY}/{name}");
                     self.store
                         .write_object(&path, encode_records([record]))
                         .await?;
+                    stored.insert(hash_name(&name));
                 }
             }
         }

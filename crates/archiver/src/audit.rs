@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use pastnet_archive::{Checkpoint, CheckpointId};
+use pastnet_archive::{CellListing, Checkpoint, CheckpointId};
 use pastnet_client::Query;
 use pastnet_evidence::{
     Hash, KEY_PERIOD_MS, Registry, SignatureVerifier, get_period_start_ms, verify_excerpts,
@@ -254,16 +254,20 @@ impl Archiver {
         // A sensor's coverage must continue from the previous window, even before its installation.
         let listed_ms = window_ms.start.saturating_sub(1)..window_ms.end;
         let ids = (self.archive.list_current_checkpoints(cell, listed_ms)).await?;
+        // A long checkpoint overlaps many windows, and only one of them has its end.
+        let is_ending = |id: &CheckpointId| window_ms.contains(&id.last_ms);
+        let ending_ids = Vec::from_iter(ids.iter().copied().filter(is_ending));
+        let listing = CellListing::load(&self.archive, cell, 0..u64::MAX, ending_ids).await?;
         let mut coverage = SensorCoverage::new();
         for id in ids {
             let bytes = self.archive.read_checkpoint_file(cell, &id).await?;
             let shared_registry = registry.clone();
             let verify = move || verify_checkpoint(&shared_registry, cell, &bytes);
             let mut content = tokio::task::spawn_blocking(verify).await?;
-            // A long checkpoint overlaps many windows, and only one of them has its end.
             if let Ok(checkpoint) = &content
-                && window_ms.contains(&id.last_ms)
-                && let Some(refusal) = self.find_reader_refusal(cell, id, checkpoint).await?
+                && is_ending(&id)
+                && let Some(refusal) =
+                    (self.find_reader_refusal(cell, (&listing, id), checkpoint)).await?
             {
                 content = Err(refusal);
             }
@@ -275,13 +279,13 @@ impl Archiver {
             };
             add_coverage(&mut coverage, &checkpoint);
         }
-        let (mut gaps_ms, closed_until_ms) = (BTreeMap::new(), self.get_closed_months().end_ms);
+        let (mut gaps_ms, hourly_start_ms) = (BTreeMap::new(), self.get_hourly_start_ms(cell));
         for (sensor, installed_at_ms) in list_covered_sensors(&registry, cell) {
             let covered_ms = coverage.remove(&sensor).unwrap_or_default();
             let first_ms = covered_ms
                 .first()
                 .map_or(u64::MAX, |range_ms| range_ms.start);
-            let from_ms = (installed_at_ms.min(first_ms)).max(window_ms.start.max(closed_until_ms));
+            let from_ms = (installed_at_ms.min(first_ms)).max(window_ms.start.max(hourly_start_ms));
             let required_ms = from_ms.min(window_ms.end)..window_ms.end;
             let gaps = covered_ms.gaps(&required_ms);
             let hull_ms = gaps.reduce(|first, last| first.start..last.end);

@@ -6,6 +6,7 @@
 
 mod anchoring;
 mod audit;
+mod backlog;
 mod checkpoints;
 mod history;
 mod log_key;
@@ -44,6 +45,7 @@ use tokio::time::sleep;
 
 pub use crate::anchoring::{Authority, TimestampTransport};
 use crate::audit::AuditQueue;
+use crate::backlog::BacklogAudit;
 pub use crate::log_key::load_log_key;
 use crate::logging::LogQueue;
 use crate::month_tasks::SharedSignals;
@@ -56,6 +58,8 @@ const MAX_PASS_INTERVAL: Duration = Duration::from_secs(300);
 const RECENT_SEAL_INTERVALS: u64 = 48;
 /// How often the time beyond the lookback is covered, which finds segments that hold only `late` readings.
 const FULL_PASS_INTERVAL_MS: u64 = 86_400_000;
+/// On average, the search for lost records lists this many in a pass, so 600,000 take half a day.
+const LISTED_RECORDS_PER_PASS: usize = 4096;
 const CONCURRENT_CELL_COUNT: usize = 4;
 
 /// The metrics that an [`Archiver`] updates.
@@ -104,6 +108,7 @@ struct CellProgress {
     last_full_pass_ms: u64,
     record_proof: RecordProof,
     audit_queue: AuditQueue,
+    backlog_audit: BacklogAudit,
 }
 
 impl Archiver {
@@ -155,7 +160,7 @@ impl Archiver {
 
     /// Runs a pass twice per seal interval, within the limits above. Failed steps are retried in the next.
     async fn run_passes(&self) {
-        let mut cells = BTreeMap::new();
+        let (mut cells, mut listing_budget) = (BTreeMap::new(), 0);
         let set_last_pass = |time_ms: u64| {
             let gauge = &self.metrics.last_archive_pass_seconds;
             gauge
@@ -172,7 +177,7 @@ impl Archiver {
         );
         sleep(MIN_PASS_INTERVAL).await;
         loop {
-            if self.run_pass(&mut cells).await {
+            if self.run_pass(&mut cells, &mut listing_budget).await {
                 set_last_pass(get_wall_time_ms());
                 self.update_progress(|progress| {
                     progress.last_archived_ms = Some(get_wall_time_ms())
@@ -191,12 +196,16 @@ impl Archiver {
     }
 
     /// Returns whether every step succeeded.
-    async fn run_pass(&self, cells: &mut BTreeMap<CellId, CellProgress>) -> bool {
+    async fn run_pass(
+        &self,
+        cells: &mut BTreeMap<CellId, CellProgress>,
+        listing_budget: &mut usize,
+    ) -> bool {
         let cell_scopes = self.replica.list_cell_ids().into_iter().map(Scope::Cell);
         let scopes = Vec::from_iter(cell_scopes.chain([Scope::Global]));
         let has_quorum = self.client.refresh_registry(&scopes).await.is_ok();
         let save_registry = async {
-            if self.restore_lost_records().await? {
+            if self.restore_lost_records(listing_budget).await? {
                 // The storage has lost objects, so any time may lack some.
                 self.handle_loss(cells);
             }
@@ -249,8 +258,8 @@ impl Archiver {
         if is_full || !self.update_signals(cell, |signals| signals.has_copied_months) {
             from_ms = closed_until_ms;
         }
-        let times_ms = (from_ms, closed_until_ms);
-        let is_copied = (self.archive_cell(cell, times_ms, &mut progress.record_proof)).await;
+        progress.backlog_audit.is_due |= is_full && progress.last_pass_ms > 0;
+        let is_copied = self.archive_cell(cell, from_ms, progress).await;
         if is_copied {
             progress.last_pass_ms = now_ms;
             if is_full {
@@ -263,33 +272,36 @@ impl Archiver {
         is_copied & self.report_step("audit", Some(cell), audit)
     }
 
-    /// Archives what overlaps the time from `from_ms` on. The time before `closed_until_ms` gets no hourly
-    /// checkpoints. A failed step does not stop the others.
-    async fn archive_cell(
-        &self,
-        cell: CellId,
-        (from_ms, closed_until_ms): (u64, u64),
-        proof: &mut RecordProof,
-    ) -> bool {
+    /// Archives what overlaps the time from `from_ms` on. A failed step does not stop the others.
+    async fn archive_cell(&self, cell: CellId, from_ms: u64, progress: &mut CellProgress) -> bool {
         let copying = self.copy_segments(cell, from_ms..u64::MAX).await;
         let mut is_complete = self.report_step("segments", Some(cell), copying);
         self.update_signals(cell, |signals| signals.has_copied_recent_time = true);
+        let has_all_seals = is_complete && from_ms <= self.get_closed_months().end_ms;
         let queueing = self.queue_unanchored_seals(cell, from_ms..u64::MAX).await;
         is_complete &= self.report_step("tokens", Some(cell), queueing);
+        let covering = self.cover_backlog(cell, has_all_seals, &mut progress.backlog_audit);
+        is_complete &= self.report_step("checkpoints", Some(cell), covering.await);
+        let proof = &mut progress.record_proof;
         let take_checkpoints = async {
-            self.take_checkpoints(cell, (from_ms, closed_until_ms), proof)
+            self.take_checkpoints(cell, (from_ms, self.get_hourly_start_ms(cell)), proof)
                 .await?;
             self.renew_record_proof(cell, proof).await
         };
         is_complete & self.report_step("checkpoints", Some(cell), take_checkpoints.await)
     }
 
-    /// Stores the records again that the archive has lost. Returns whether there were any.
-    async fn restore_lost_records(&self) -> Result<bool> {
+    /// Stores the records again that the archive has lost. Returns whether there were any. `listing_budget`
+    /// is the number of names that the passes may list.
+    async fn restore_lost_records(&self, listing_budget: &mut usize) -> Result<bool> {
         let registry = self.client.get_registry();
-        if registry.len() != *self.saved_record_count.lock().await {
+        *listing_budget += LISTED_RECORDS_PER_PASS;
+        if registry.len() != *self.saved_record_count.lock().await
+            || *listing_budget < registry.len() && self.archive.has_first_record(&registry).await
+        {
             return Ok(false);
         }
+        *listing_budget = 0;
         let lost_count = self.archive.save_registry(&registry).await?;
         if lost_count > 0 {
             tracing::warn!("stored {lost_count} lost records in the archive again");
@@ -301,7 +313,7 @@ impl Archiver {
         let mut saved_record_count = self.saved_record_count.lock().await;
         let registry = self.client.get_registry();
         if registry.len() > *saved_record_count {
-            (0..self.archive.save_registry(&registry).await?)
+            (0..self.archive.save_new_records(&registry).await?)
                 .for_each(|_| self.count_object("record"));
             *saved_record_count = registry.len();
             self.queue_log_records(&registry);

@@ -49,6 +49,8 @@ pub(crate) struct MonthSignals {
     pub has_copied_recent_time: bool,
     /// Whether every closed month is finished or has hourly checkpoints, as it has not in a new archive.
     pub has_covered_months: bool,
+    /// The end of the month checkpoints after the closed months, or 0; see [`crate::backlog`].
+    pub backlog_end_ms: u64,
 }
 
 #[derive(Default)]

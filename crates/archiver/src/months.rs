@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use pastnet_evidence::Registry;
 
-const DAY_MS: u64 = 86_400_000;
+pub(crate) const DAY_MS: u64 = 86_400_000;
 /// Months start at the multiples of this in Unix time.
 pub(crate) const MONTH_MS: u64 = 30 * DAY_MS;
 /// A month closes this long after its end, when the backlog of an outage has been sealed.

@@ -50,7 +50,7 @@ impl Archiver {
     pub(crate) async fn find_reader_refusal(
         &self,
         cell: CellId,
-        id: CheckpointId,
+        (listing, id): (&CellListing, CheckpointId),
         checkpoint: &Checkpoint,
     ) -> Result<Option<anyhow::Error>> {
         let registry = self.client.get_registry();
@@ -60,15 +60,11 @@ impl Archiver {
         }
         let ranges = checkpoint.pages.iter().flat_map(|page| &page.ranges);
         let sensors = Vec::from_iter(BTreeSet::from_iter(ranges.map(|range| range.sensor)));
-        let seal_count = self
-            .archive
-            .list_segments(cell, id.get_range_ms())
-            .await?
-            .len();
+        let seal_count = listing.count_seals(id.get_range_ms());
         let group_size =
             (MAX_LOADED_EXCERPTS / seal_count.max(1)).max(SensorReader::MAX_SENSOR_COUNT);
         let mut verifier = SignatureVerifier::default();
-        let listing = CellListing::load(&self.archive, cell, id.get_range_ms(), vec![id]).await?;
+        let listing = listing.select_checkpoint(id);
         for sensors in sensors.chunks(group_size) {
             let mut reader = listing.create_reader(sensors, id.get_range_ms());
             while let Some(evidence) = reader.read_next().await? {

@@ -320,7 +320,7 @@ impl HistoryWriter {
             if is_known && !self.needs_snapshot {
                 return Ok(outcome);
             }
-            block_on(self.store.archive.save_registry(&registry))?;
+            block_on(self.store.archive.save_new_records(&registry))?;
             let newer_registry = get_registry();
             if newer_registry.len() != own_registry.len() && repeat_count < MAX_REPEATS {
                 (own_registry, repeat_count) = (newer_registry, repeat_count + 1);

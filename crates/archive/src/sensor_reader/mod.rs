@@ -113,6 +113,19 @@ impl CellListing {
         })
     }
 
+    /// Returns this listing as if the archive had only `id`, which is one of its checkpoints.
+    pub fn select_checkpoint(&self, id: CheckpointId) -> Self {
+        Self {
+            checkpoints: vec![id],
+            ..self.clone()
+        }
+    }
+
+    /// Returns the number of the listed seals that overlap `range_ms`.
+    pub fn count_seals(&self, range_ms: Range<u64>) -> usize {
+        self.seals.count_overlapping(range_ms)
+    }
+
     /// Returns a reader of `sensors`, which must be of the cell, in `range_ms`.
     pub fn create_reader(&self, sensors: &[SensorId], range_ms: Range<u64>) -> SensorReader {
         let overlaps =

@@ -59,6 +59,10 @@ impl SealListing {
         Ok(Self(seals.into_iter().map(list_seal).collect()))
     }
 
+    pub fn count_overlapping(&self, range_ms: Range<u64>) -> usize {
+        self.list_overlapping(range_ms).count()
+    }
+
     /// Iterates over the seals that end at or after `from_ms`.
     fn list_from(&self, from_ms: u64) -> impl Iterator<Item = &ListedSeal> + Clone {
         let first_index = self.0.partition_point(|seal| seal.latest_ms < from_ms);
