@@ -198,6 +198,13 @@ impl Client {
         let timeout = Duration::from_millis(self.options.request_timeout_ms);
         let transport = self.transport.with_priority(is_follower);
         let response = transport.send_request(&endpoint, message, timeout).await;
+        tracing::trace!(
+            station = station.0,
+            request_bytes = message.len(),
+            response_bytes = response.as_ref().map_or(0, Vec::len),
+            "{:.300}",
+            format!("{:?}", Request::decode(message))
+        );
         response.map_err(|error| create_request_error(registry, station, error))
     }
 
