@@ -5,12 +5,16 @@ and fails at the first wrong answer. `docs/year-ten.md` has the method and the r
 """
 
 import argparse
+import multiprocessing
+import os
 import shlex
 import signal
 import sys
 import tempfile
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from multiprocessing.connection import Connection
 from pathlib import Path
 
 import archive_events
@@ -25,6 +29,7 @@ from live_readings import LiveReadings
 EVENTS = {
     "steady": member_events.measure_steady_state,
     "restart": gateway_events.measure_restart,
+    "new-gateway": gateway_events.measure_new_gateway,
     "pass": archive_events.measure_pass,
     "declaration": gateway_events.measure_declaration,
     "restore": member_events.measure_restore,
@@ -56,6 +61,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--profile", default="narrow", help="of tests/field/links.py")
     parser.add_argument("--window-s", type=float, default=30, help="of each rate and mean")
     parser.add_argument("--timeout-s", type=float, default=300, help="of each event")
+    parser.add_argument("--parallel", action="store_true", help="runs all columns at once")
     parser.add_argument("--directory", type=Path, help="keeps the deployments and logs there")
     options = parser.parse_args()
     options.binary = options.binary.resolve()
@@ -77,7 +83,7 @@ def measure_age(options: argparse.Namespace, age_days: int) -> Iterator[Figure]:
             *["--days", min(age_days, options.max_days), "--age-days", age_days],
         )
         with laboratory.run_stations(options.profile):
-            laboratory.require_settled_gateway()
+            yield from gateway_events.measure_first_gateway(laboratory)
             live = LiveReadings(laboratory)
             for name, measure_event in EVENTS.items():
                 if name in options.events:
@@ -98,14 +104,41 @@ def measure_basin(options: argparse.Namespace, site_count: int) -> Iterator[Figu
             yield from measure_commands(laboratory, 0.5 if site_count <= BASIN_SITE_COUNT else 1)
 
 
-def collect_figures(column: str, figures: Iterator[Figure]) -> list[Figure]:
-    collected = []
+def send_figures(column: str, figures: Iterator[Figure], connection: Connection) -> None:
+    start_s = time.monotonic()
     for figure in figures:
-        print(
-            f"{column}: {figure.event}: {format_value(figure.value)} {figure.unit}", file=sys.stderr
-        )
-        collected.append(figure)
-    return collected
+        elapsed_s, value = time.monotonic() - start_s, format_value(figure.value)
+        progress = f"{column}, after {elapsed_s:.0f} s at load {os.getloadavg()[0]:.0f}"
+        print(f"{progress}: {figure.event}: {value} {figure.unit}", file=sys.stderr)
+        connection.send(figure)
+
+
+def collect_figures(
+    columns: dict[str, Iterator[Figure]], is_parallel: bool
+) -> tuple[dict[str, list[Figure]], list[str]]:
+    """Measures each column in a process of its own. Returns the figures, and the columns that have
+    failed. Those keep their earlier figures.
+    """
+    context = multiprocessing.get_context("fork")
+    processes, receivers = {}, {}
+    try:
+        for name, figures in columns.items():
+            receivers[name], sender = context.Pipe(duplex=False)
+            processes[name] = context.Process(target=send_figures, args=(name, figures, sender))
+            processes[name].start()
+            if not is_parallel:
+                processes[name].join()
+        for process in processes.values():
+            process.join()
+    finally:
+        for process in processes.values():
+            process.terminate()
+    table: dict[str, list[Figure]] = {name: [] for name in columns}
+    for name, receiver in receivers.items():
+        with suppress(EOFError):
+            while receiver.poll():
+                table[name].append(receiver.recv())
+    return table, [name for name, process in processes.items() if process.exitcode != 0]
 
 
 def main() -> None:
@@ -114,9 +147,11 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     ages = {f"{days:,} days": measure_age(options, days) for days in options.ages}
     basins = {f"{count:,} sites": measure_basin(options, count) for count in options.basins}
+    table, failed_columns = collect_figures(ages | basins, options.parallel)
     for columns in filter(None, [ages, basins]):
-        table = {name: collect_figures(name, figures) for name, figures in columns.items()}
-        print(format_table(table), end="\n\n", flush=True)
+        print(format_table({name: table[name] for name in columns}), end="\n\n", flush=True)
+    if failed_columns:
+        sys.exit(f"the run has failed for {', '.join(failed_columns)}")
 
 
 if __name__ == "__main__":

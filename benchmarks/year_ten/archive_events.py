@@ -16,7 +16,7 @@ from limits_table import Figure
 from live_readings import LiveReadings
 
 # From sys/inotify.h.
-IN_OPEN, IN_Q_OVERFLOW, IN_ISDIR = 0x20, 0x4000, 0x40000000
+IN_ACCESS, IN_OPEN, IN_Q_OVERFLOW, IN_ISDIR = 0x1, 0x20, 0x4000, 0x40000000
 EVENT_HEADER = struct.Struct("iIII")
 
 
@@ -28,7 +28,7 @@ class AccessCounter:
         sizes = {path: len(names) + len(files) for path, names, files in os.walk(root)}
         self.descriptor = libc.inotify_init()
         self.entry_counts = {
-            libc.inotify_add_watch(self.descriptor, path.encode(), IN_OPEN): size
+            libc.inotify_add_watch(self.descriptor, path.encode(), IN_OPEN | IN_ACCESS): size
             for path, size in sizes.items()
         }
         if -1 in self.entry_counts:
@@ -39,6 +39,8 @@ class AccessCounter:
         self.thread.start()
 
     def count_events(self) -> None:
+        # A listing of a directory also opens its subdirectories, without reading them.
+        opened_watches = set()
         while not self.is_stopped.is_set():
             if not select.select([self.descriptor], [], [], 0.1)[0]:
                 continue
@@ -49,9 +51,12 @@ class AccessCounter:
                 if mask & IN_Q_OVERFLOW:
                     self.listed_count = self.opened_count = inf
                 elif not mask & IN_ISDIR:
-                    self.opened_count += 1
+                    self.opened_count += bool(mask & IN_OPEN)
                 # The parent's watch reports a directory's event too, with its name.
-                elif name_length == 0:
+                elif name_length == 0 and mask & IN_OPEN:
+                    opened_watches.add(watch)
+                elif name_length == 0 and watch in opened_watches:
+                    opened_watches.remove(watch)
                     self.listed_count += self.entry_counts[watch]
 
     def stop(self) -> None:
@@ -89,9 +94,13 @@ def measure_new_archive(laboratory: Laboratory, live: LiveReadings) -> Iterator[
         hosts = (range(host, host + 1) for host in laboratory.hosts.values())
         return [laboratory.network.count_bytes(host, range(office, office + 1)) for host in hosts]
 
-    start_bytes = laboratory.count_office_bytes()
-    time.sleep(laboratory.options.window_s)
-    usual_rate = (laboratory.count_office_bytes() - start_bytes) / laboratory.options.window_s
+    def measure_rate() -> float:
+        start_s, start_bytes = time.time(), laboratory.count_office_bytes()
+        time.sleep(laboratory.options.window_s / 3)
+        return (laboratory.count_office_bytes() - start_bytes) / (time.time() - start_s)
+
+    # The least, since what an earlier event has left to read would flatter the result.
+    usual_rate = min(measure_rate() for _ in range(3))
     laboratory.stop_process(GATEWAY)
     original = laboratory.archive.rename(laboratory.directory / "original-archive")
     seal_count, _ = laboratory.count_seals(original)

@@ -1,5 +1,6 @@
 """What makes a gateway read again: its restart, and declarations of a sensor and of stations."""
 
+import shutil
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -57,6 +58,30 @@ def measure_restart(laboratory: Laboratory, live: LiveReadings) -> Iterator[Figu
     duration_s, size_mb = measure_catch_up(laboratory, live, start_s, start_bytes)
     yield Figure("A gateway restarts, until its feed is current", "s", duration_s, 30)
     yield Figure("A gateway restarts, until its feed is current", "MB a cell", size_mb, 1)
+    laboratory.require_settled_gateway()
+    check_gateway_history(laboratory)
+
+
+def measure_first_gateway(laboratory: Laboratory) -> Iterator[Figure]:
+    """The generated archive is that of release 0.5, so the first gateway builds its packs, its month
+    checkpoints and its history table. The links have no limits meanwhile.
+    """
+    start_s = time.time()
+    laboratory.require_settled_gateway()
+    yield Figure("The first gateway upgrades the archive", "s", time.time() - start_s)
+
+
+def measure_new_gateway(laboratory: Laboratory, live: LiveReadings) -> Iterator[Figure]:
+    """The new gateway has the archive, the registry and the replica's key, and nothing else."""
+    event = "A new gateway serves all history"
+    laboratory.stop_process(GATEWAY)
+    shutil.rmtree(laboratory.deployment / "gateway/replica")
+    (laboratory.deployment / "gateway/history-is-current").unlink(missing_ok=True)
+    start_s, start_bytes = time.time(), laboratory.count_office_bytes()
+    laboratory.start_gateway()
+    duration_s, size_mb = measure_catch_up(laboratory, live, start_s, start_bytes)
+    yield Figure(event, "s", duration_s, 300)
+    yield Figure(event, "MB a cell", size_mb)
     laboratory.require_settled_gateway()
     check_gateway_history(laboratory)
 
