@@ -124,7 +124,8 @@ class Laboratory:
         return list(csv.DictReader(self.run_command(subcommand, *arguments).splitlines()))
 
     def start_process(self, name: str, command: list[str]) -> None:
-        with (self.directory / f"{name}.log").open("w") as log:
+        # A station's log must show only whether its present process has caught up.
+        with (self.directory / f"{name}.log").open("a" if name == GATEWAY else "w") as log:
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def stop_process(self, name: str) -> None:
