@@ -63,8 +63,8 @@ def measure_restart(laboratory: Laboratory, live: LiveReadings) -> Iterator[Figu
 
 
 def measure_first_gateway(laboratory: Laboratory) -> Iterator[Figure]:
-    """The generated archive is that of release 0.5, so the first gateway builds its packs, its month
-    checkpoints and its history table. The links have no limits meanwhile.
+    """The generated archive is that of release 0.5, so the first gateway builds its packs, its
+    month checkpoints and its history table. The links have no limits meanwhile.
     """
     start_s = time.time()
     laboratory.require_settled_gateway()

@@ -359,7 +359,8 @@ impl Cell {
             let lost_ms = (known_count != recovery_count).then(|| {
                 let from_ms = find_recovery_start_ms(&registry, self.id, known_count);
                 series.delays.select_timestamps(|delay_ms| {
-                    collect_ranges([from_ms.saturating_sub(add_seal_delay(delay_ms))..u64::MAX])
+                    let first_ms = from_ms.saturating_sub(add_seal_delay(delay_ms));
+                    collect_ranges(Some(first_ms..u64::MAX))
                 })
             });
             let compromise_ms = records.compromise_ms;

@@ -79,7 +79,7 @@ mod tests {
             for &(time_ms, delay_ms) in &readings {
                 delays.add_range(time_ms..time_ms + 1, delay_ms);
             }
-            let selected_ms = delays.select_timestamps(|delay_ms| RangeSet::from_iter([from_ms.saturating_sub(delay_ms)..u64::MAX]));
+            let selected_ms = delays.select_timestamps(|delay_ms| RangeSet::from_iter(Some(from_ms.saturating_sub(delay_ms)..u64::MAX)));
             prop_assert!(delays.0.len() <= MAX_ENTRY_COUNT);
             for (time_ms, delay_ms) in readings {
                 prop_assert!(time_ms + delay_ms < from_ms || selected_ms.contains(&time_ms));
