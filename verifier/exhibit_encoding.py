@@ -24,6 +24,10 @@ ORDER_8_Y = 0x7A03AC9277FDC74EC6CC392CFA53202A0F67100D760B3CBA4FD84D3D706A17C7
 SMALL_ORDER_Y = {0, 1, FIELD_PRIME - 1, ORDER_8_Y, FIELD_PRIME - ORDER_8_Y}
 
 
+class UnreadableError(Exception):
+    """An input is missing, or is in a form that cannot be checked. This is no sign of tampering."""
+
+
 def require(condition: object, message: str) -> None:
     if not condition:
         raise ValueError(message)

@@ -13,7 +13,7 @@ from exhibit_totals import SiteTotals
 from exhibit_verdicts import Page, Verdict
 from exhibit_voided import VoidedDevices, parse_only_row
 
-TEMPLATE_HASH = "5873aa75e84a8e0be934aacac356090306f6e1888091713d5935262b8851e0e7"
+TEMPLATE_HASH = "c4933a9664d0e5ff291d2b87734cbd4a0c9e66717b6a3998875ea23bc69eaccd"
 LABELS = "case_reference", "preparer", "fingerprint_source", "verifier_source"
 ENTITIES = str.maketrans({"&": "&amp;", "<": "&lt;", ">": "&gt;", '"': "&quot;"})
 Row = Mapping[str, object]

@@ -40,6 +40,7 @@ class Excerpt(NamedTuple):
     is_storable: bool  # Whether a notary would store it as testimony.
     digest: bytes  # Of the statement.
     tokens: list[bytes]
+    position: tuple[int, int]  # Its leaf_index and leaf_count.
 
 
 class SignedTime(NamedTuple):
@@ -183,7 +184,8 @@ class Page(Quorum):
             for item in entries
         )
         leaf_hash = hash_parts(b"\0", leaf)
-        return Excerpt(kind == 1, root, leaf_hash, entries, signatures, is_storable, digest, tokens)
+        parts = root, leaf_hash, entries, signatures, is_storable, digest, tokens
+        return Excerpt(kind == 1, *parts, (excerpt["leaf_index"], count))
 
 
 class Listing(NamedTuple):

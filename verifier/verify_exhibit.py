@@ -17,6 +17,7 @@ import re
 import stat
 import struct
 import sys
+import time
 import zipfile
 import zlib
 from collections import Counter, defaultdict
@@ -34,6 +35,7 @@ from exhibit_encoding import (
     NEVER,
     Json,
     Reading,
+    UnreadableError,
     escape_text,
     format_time,
     get_integer,
@@ -44,7 +46,11 @@ from exhibit_encoding import (
     require,
 )
 from exhibit_frozen_verdicts import FrozenEvaluation
+from exhibit_log import LogDirectory, Policy
+from exhibit_log_proof import MAGIC, LogProof, ReadingChecker
+from exhibit_log_records import RecordChecker, describe_new_subjects
 from exhibit_pages import decode_pages
+from exhibit_policy import WITHOUT_POLICY, check_policy
 from exhibit_registry import (
     Record,
     Registry,
@@ -68,6 +74,7 @@ from exhibit_verdicts import Evaluation, Page, Quorum, Verdict, compute_clock_er
 from exhibit_voided import VoidedDevices, create_whole_totals
 
 MAX_BYTES = 256 << 20  # Of a line of evidence, and of any other file but readings.csv.
+MAX_POLICY_BYTES = 1 << 20
 MAX_PAGE_LAG_MS = 2 * HOUR_MS
 EVIDENCE_FILES = ["evidence.jsonl", "evidence.bin"]  # Before version 6, and from it on.
 FILES = ["exhibit.json", "readings.csv", "registry.txt", "report.html"]
@@ -85,6 +92,8 @@ VERSION_6_FILES = [
 ]
 VERSION_6_FILES += ["exhibit_report.py", "exhibit_tokens.py", "exhibit_voided.py"]
 VERSION_6_FILES += ["report-format.md", "exhibit_pages.py"]
+VERSION_6_FILES += ["exhibit_log.py", "exhibit_log_proof.py", "exhibit_log_records.py"]
+VERSION_6_FILES += ["exhibit_policy.py", "log-format.md", "policy-format.md", "log-proof.bin"]
 ALL_FILES = FILES + VERSION_2_FILES + VERSION_3_FILES + VERSION_4_FILES + VERSION_5_FILES
 ALL_FILES += [*VERSION_6_FILES, *EVIDENCE_FILES, "totals.csv", "SHA256SUMS"]
 COUNTER_EFFECT_NAMES = {"max_flow": "maximum flow", "reset_schedule": "reset schedule"}
@@ -98,10 +107,6 @@ ACCEPTED_WITHOUT_REPORT = (
     "Accepted: only the rows and totals. Do not rely on report.html unless pastnet-verify accepts "
     "it, because it is of an exhibit version before 6"
 )
-
-
-class UnreadableError(Exception):
-    """An input is missing, or is in a form that cannot be checked. This is no sign of tampering."""
 
 
 def format_rows(span: Span, reading: Reading, verdict: Verdict, version: int) -> Iterator[str]:
@@ -276,6 +281,7 @@ class Exhibit:
         if self.version < 6:
             self.claim.pop("voided_pages", None)
         self.warnings: set[str] = set()
+        self.limits = WITHOUT_POLICY
         self.complete_times = {sensor: times_ms.stop for sensor, times_ms in self.ranges.items()}
         # By sensor: the last certified index, and the earliest as-of time from its page on.
         self.last_certified: dict[int, tuple[int, int]] = {}
@@ -407,7 +413,9 @@ class Exhibit:
                 self.warnings.add(f"under a corrected rule, the rows of sensor {name!r} change")
         return rows
 
-    def verify_rows(self) -> Iterator[tuple[Page, dict[Reading, Verdict]]]:
+    def verify_rows(
+        self, cosigned: ReadingChecker | None
+    ) -> Iterator[tuple[Page, dict[Reading, Verdict]]]:
         """Compares readings.csv with the evidence. Yields each page with its verdicts."""
         header = COLUMNS + ",claimed_value" * (self.version > 1)
         header += ",qualifier,corrected_value,rating" * (self.version > 3) + "\n"
@@ -424,6 +432,8 @@ class Exhibit:
                 evaluation.check_delivery()
                 verdicts = evaluation.compute_verdicts()
                 self.update_completeness(page, verdicts)
+                if cosigned:
+                    cosigned.add_page(evaluation, verdicts)
                 for reading, verdict in verdicts.items():
                     if verdict.verdict == "verified":
                         require(last_indices[page.sensor] < reading.number, "two pages conflict")
@@ -508,6 +518,16 @@ def read_roots_file(path: Path) -> TokenChecker:
             return TokenChecker(file.read(MAX_BYTES))
     except ValueError as error:
         raise UnreadableError(f"{path}: {error}") from None
+
+
+def read_policy_file(path: Path) -> Policy:
+    try:
+        with path.open("rb") as file:
+            content = file.read(MAX_POLICY_BYTES + 1)
+        require(len(content) <= MAX_POLICY_BYTES, f"it exceeds {MAX_POLICY_BYTES} bytes")
+        return Policy(content.decode())
+    except ValueError as error:
+        raise UnreadableError(f"the policy {path}: {error}") from None
 
 
 def reevaluate_page(exhibit: Exhibit, page: Page, registry: Registry) -> dict[Reading, Verdict]:
@@ -782,7 +802,11 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
     """Prints the findings, and returns the exhibit with its warnings. An exception rejects it."""
     files = [read_records_file(path) for path in arguments.records]
     anchors = Anchors(arguments.timestamp_roots and read_roots_file(arguments.timestamp_roots))
+    policy, cosigned = arguments.policy and read_policy_file(arguments.policy), None
     exhibit = Exhibit(arguments.path, arguments.root)
+    if policy:
+        content = exhibit.files.read_file("log-proof.bin") if exhibit.version > 5 else MAGIC
+        cosigned = ReadingChecker(LogProof(content, policy, arguments.root), policy, exhibit.ranges)
     records = [record for text, _, _ in files for record in parse_records(text, arguments.root)]
     newer = Registry(exhibit.records + records, arguments.root)
     try:
@@ -804,7 +828,7 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
         warnings.add("completeness is unproven: a record page is not trusted")
     for quorum in exhibit.record_pages:
         listed_ids[quorum.sensor] |= quorum.list_common_record_ids(newer.k + 1)
-    for page, verdicts in exhibit.verify_rows():
+    for page, verdicts in exhibit.verify_rows(cosigned):
         verified = [reading for reading, item in verdicts.items() if item.verdict == "verified"]
         renewed = renewals.renew_page(page, verdicts) if has_newer_records else None
         is_superseded = is_superseded or renewed is not None
@@ -892,6 +916,19 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
     if anchors.checker and anchors.covered_count < max(anchors.verified_count, 1):
         counts = f"{anchors.covered_count} of {anchors.verified_count}"
         warnings.add(f"only {counts} verified rows have a valid token from a trusted authority")
+    if cosigned:
+        log = arguments.log and LogDirectory(arguments.log)
+        registry = newer if log else exhibit.registry  # Only the log can prove the newer records.
+        sites = exhibit.sites + arguments.site
+        checker = RecordChecker(registry, exhibit.ranges, sites)
+        start_ms = min([exhibit.period.start, *(item.boundaries[0] for item in exhibit.totals)])
+        ends_ms = [item.last_ms + 1 for item in cosigned.verified.values()]
+        end_ms = min(max([*map(max, as_of_times.values()), *ends_ms]), exhibit.period.stop)
+        period_ms, now_ms = range(start_ms, end_ms), time.time_ns() // 10**6
+        objections, exhibit.limits = check_policy(cosigned, checker, log, period_ms, now_ms)
+        end_ms = min([end_ms, *(item.boundaries[-1] for item in exhibit.totals)])
+        objections += describe_new_subjects(exhibit.registry, set(exhibit.ranges), sites, end_ms)
+        warnings.update(objections)
     proven_ms -= CERTIFICATION_DELAY_MS * is_superseded
     print(f"complete as of {format_time(max(proven_ms, 0))}")
     if files:
@@ -912,10 +949,14 @@ def main() -> int:
     parser.add_argument("--records", action="append", default=[], type=Path, help="newer records")
     parser.add_argument("--site", action="append", default=[], help="require all of its devices")
     parser.add_argument("--timestamp-roots", type=Path, help="require RFC 3161 tokens under these")
+    parser.add_argument("--policy", type=Path, help="require timely cosignatures under this file")
+    parser.add_argument("--log", type=Path, help="a copy of the log, of which nothing is omitted")
     parser.add_argument(
         "--skip-old-report", action="store_true", help="below version 6, accept the rest alone"
     )
     arguments = parser.parse_args()
+    if arguments.log and not arguments.policy:
+        parser.error("--log needs --policy")
     cast(TextIOWrapper, sys.stdout).reconfigure(errors="backslashreplace")
     try:
         exhibit = verify_exhibit(arguments)
@@ -926,6 +967,7 @@ def main() -> int:
         print(f"Rejected: {type(error).__name__}: {error}", file=sys.stderr)
         return 1
     accepted = ACCEPTED if exhibit.version > 5 else ACCEPTED_WITHOUT_REPORT
+    accepted = f"{exhibit.limits}\n{accepted}"
     print("\n".join(f"Not accepted: {item}" for item in sorted(exhibit.warnings)) or accepted)
     return 3 if exhibit.warnings else 0
 

@@ -24,6 +24,18 @@ list_inactive_records() {
     sed -nE 's/^Without effect:? +([a-z ]+ [0-9a-f]{12}) .*: (\w+ \w+ \w+).*/\1 \2/p' "$1" | sort -u
 }
 
+# Prints the times that the cosignatures prove in the output $1, and the kinds of the policy's objections.
+list_policy_findings() {
+    {
+        grep -Eo '[0-9]+ verified rows, dated .* by [0-9TZ:.-]+' "$1" || true
+        sed -nE 's/^Later record:? +//p' "$1"
+        grep -E '^(Fails the policy|Not accepted:) ' "$1" | grep -v 'rows match the exhibit' | grep -Eo \
+            -e 'the [a-z_]+ [0-9a-f]{12} (is not cosigned|claims to date .*)' -e 'omits the logged [a-z_]+ [0-9a-f]+' \
+            -e 'dated [^,]*, (are verified (only )?by|were cosigned in time)' -e 'omits its readings in the logged seal [0-9]+' \
+            -e 'existed before [0-9TZ:.-]+' -e 'log is stale' -e 'use a current copy' || true
+    } | sort -u
+}
+
 exhibit_count=0
 mismatch_count=0
 # Arguments: the expected exit code, then the arguments of both verifiers.
@@ -37,6 +49,11 @@ check_exit_codes() {
         echo "${*:2}: the verifiers print different records without effect" >&2
         mismatch_count=$((mismatch_count + 1))
     fi
+    if [[ $* == *--policy* && $1 == [03] ]] && ! grep -q 'has no tree head of the log' rust.txt &&
+        ! diff <(list_policy_findings rust.txt) <(list_policy_findings python.txt) >&2; then
+        echo "${*:2}: the verifiers print different findings under the policy" >&2
+        mismatch_count=$((mismatch_count + 1))
+    fi
     exhibit_count=$((exhibit_count + 1))
     if [ "$rust_code $python_code" != "$1 $1" ] || grep -q '^Traceback' output.txt; then
         echo "${*:2}: expected $1, Rust gave $rust_code, Python gave $python_code" >&2
@@ -48,9 +65,8 @@ check_exit_codes() {
 python - > cases.txt << 'PYTHON'
 import json
 for case in json.load(open("cases.json")):
-    records = ["--records", case["records"]] if case["records"] else []
-    site = ["--site", case["site"]] if case["site"] else []
-    print(case["expected_exit_code"], case["directory"], "--root", case["root"], *records, *site)
+    options = [f"--{name}={case[name]}" for name in ("records", "site", "policy", "log") if case[name]]
+    print(case["expected_exit_code"], case["directory"], "--root", case["root"], *options)
 PYTHON
 [ -s cases.txt ]
 while read -r -a arguments; do check_exit_codes "${arguments[@]}"; done < cases.txt

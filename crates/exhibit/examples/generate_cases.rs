@@ -14,7 +14,8 @@ fn main() -> Result<()> {
             .nth(1)
             .context("usage: generate_cases DIR")?,
     );
-    let cases = cases::write_cases(&directory);
+    let mut cases = cases::write_cases(&directory);
+    cases.extend(cases::write_policy_cases(&directory));
     Ok(std::fs::write(
         directory.join("cases.json"),
         serde_json::to_string_pretty(&cases)?,

@@ -16,20 +16,21 @@ use pastnet_protocol::{CellId, SensorId};
 use pastnet_verify::format::{AnchoredExcerpt, EvidencePage};
 use pastnet_verify::progress::Progress;
 use pastnet_verify::{Findings, Header};
+use tokio::task::spawn_blocking;
 
 use crate::records::read_record_pages;
 use crate::request::{Plan, measure_range};
 use crate::summary_store::write_back_summaries;
 use crate::{
-    EvidenceSource, ExhibitRequest, ExhibitWriter, compute_archived_totals, compute_totals,
-    find_archive_extent, refresh_sites,
+    EvidenceSource, ExhibitRequest, ExhibitWriter, collect_log_proof, compute_archived_totals,
+    compute_totals, find_archive_extent, refresh_sites,
 };
 
 const CONCURRENT_TOKEN_READS: usize = 16;
 /// Limits the wait for one cell's list of optional tokens, and for each such token.
 const OPTIONAL_TOKEN_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The archive from which an exhibit takes the timestamp tokens of its seals.
+/// The archive from which an exhibit takes its log proof, and the timestamp tokens of its seals.
 #[derive(Clone, Copy)]
 pub struct TokenSource<'a> {
     pub archive: &'a Archive,
@@ -340,7 +341,25 @@ impl<'a> Exporter<'a> {
 
     async fn finish(self, registry: Arc<Registry>, header: Header) -> Result<Findings> {
         let writer = self.writer;
-        tokio::task::spawn_blocking(move || writer.finish(&registry, header)).await?
+        let exhibit = spawn_blocking(move || writer.add_records(&registry, header)).await??;
+        let mut log_proof = Vec::new();
+        if let Some(source) = self.tokens {
+            // An archive that does not answer gets no further request.
+            let collect_proof = async {
+                if !source.is_required {
+                    let log = source.archive.get_log();
+                    tokio::time::timeout(OPTIONAL_TOKEN_TIMEOUT, log.read_head()).await??;
+                }
+                collect_log_proof(source.archive, exhibit.fingerprint, &exhibit.subjects).await
+            };
+            log_proof = collect_proof.await.unwrap_or_else(|error| {
+                tracing::warn!(
+                    "the exhibit omits its cosignatures, which `verify --policy` needs: {error:#}"
+                );
+                Vec::new()
+            });
+        }
+        spawn_blocking(move || exhibit.finish(log_proof)).await?
     }
 }
 

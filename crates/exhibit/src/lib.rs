@@ -6,6 +6,7 @@ mod archived_history;
 mod export;
 mod history_chunks;
 mod list;
+mod log_proof;
 mod proven_runs;
 mod records;
 mod request;
@@ -20,6 +21,7 @@ pub use archived_history::ArchivedHistory;
 pub use export::{TokenSource, export_archived_exhibit, export_exhibit};
 pub use history_chunks::HistoryChunks;
 pub use list::{ExhibitEntry, ExhibitList};
+pub use log_proof::{LogSubjects, collect_log_proof};
 pub use records::{
     UnmigratedRegistry, export_exhibit_records, export_listed_records, export_records,
 };

@@ -8,12 +8,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Hash, Registry, encode_records};
+use pastnet_evidence::{Hash, Record, Registry, RootFingerprint, encode_records};
 use pastnet_protocol::SensorId;
 use pastnet_verify::format::*;
-use pastnet_verify::{Findings, Header, write_derived_files};
+use pastnet_verify::{Findings, Header, MAX_WHOLE_FILE_BYTES, write_derived_files};
 use tempfile::TempDir;
 
+use crate::LogSubjects;
 use crate::records::select_records;
 
 /// The content of each of [`ENCLOSED_FILES`].
@@ -41,6 +42,12 @@ const ENCLOSED_TEXTS: [&str; ENCLOSED_FILES.len()] = [
     include_str!("../../../verifier/exhibit_voided.py"),
     include_str!("../../../docs/report-format.md"),
     include_str!("../../../verifier/exhibit_pages.py"),
+    include_str!("../../../verifier/exhibit_log.py"),
+    include_str!("../../../verifier/exhibit_log_proof.py"),
+    include_str!("../../../verifier/exhibit_log_records.py"),
+    include_str!("../../../verifier/exhibit_policy.py"),
+    include_str!("../../../docs/log-format.md"),
+    include_str!("../../../docs/policy-format.md"),
 ];
 
 type FileEncoder = EvidenceEncoder<BufWriter<File>>;
@@ -54,6 +61,7 @@ pub struct ExhibitWriter {
     /// The sensors whose pages are being written. Interleaved pages wait in a file for each sensor.
     open_sensors: BTreeMap<SensorId, (SensorRange, Option<FileEncoder>)>,
     ranges: Vec<SensorRange>,
+    subjects: LogSubjects,
     listed_record_ids: BTreeSet<Hash>,
     /// For each sensor, the record ids that all summaries of its last page name.
     common_record_ids: BTreeMap<SensorId, Vec<Hash>>,
@@ -91,6 +99,7 @@ impl ExhibitWriter {
             evidence: EvidenceEncoder::new(BufWriter::new(evidence))?,
             open_sensors: BTreeMap::new(),
             ranges: Vec::new(),
+            subjects: LogSubjects::default(),
             listed_record_ids: BTreeSet::new(),
             common_record_ids: BTreeMap::new(),
             may_disclose,
@@ -134,6 +143,7 @@ impl ExhibitWriter {
             page.range
         );
         range.to_ms = page.range.to_ms;
+        self.subjects.add_page(&page);
         (self.listed_record_ids)
             .extend((page.summaries.iter()).flat_map(|summary| &summary.record_ids));
         let mut lists = page.summaries.iter().map(|summary| &summary.record_ids);
@@ -193,10 +203,17 @@ impl ExhibitWriter {
         Ok(())
     }
 
-    /// Adds `header` with the pages' ranges, the records and the derived files, and moves the exhibit to the output
-    /// directory. `registry` must hold every record that a summary lists. All verdicts are
-    /// computed here, under that one registry, and every signature is checked.
-    pub fn finish(mut self, registry: &Registry, header: Header) -> Result<Findings> {
+    /// Completes the exhibit without a log proof. See [`Self::add_records`].
+    pub fn finish(self, registry: &Registry, header: Header) -> Result<Findings> {
+        self.add_records(registry, header)?.finish(Vec::new())
+    }
+
+    /// Adds `header` with the pages' ranges, and the records. `registry` must hold every record that a summary lists.
+    pub(crate) fn add_records(
+        mut self,
+        registry: &Registry,
+        header: Header,
+    ) -> Result<UnprovedExhibit> {
         self.end_sensors()?;
         ensure!(
             !self.ranges.is_empty(),
@@ -243,7 +260,39 @@ impl ExhibitWriter {
         for (name, text) in ENCLOSED_FILES.into_iter().zip(ENCLOSED_TEXTS) {
             fs::write(directory.join(name), text)?;
         }
-        let findings = write_derived_files(directory, registry.fingerprint())?;
+        self.subjects.ranges = header.ranges;
+        self.subjects.record_ids = records.iter().map(Record::id).collect();
+        Ok(UnprovedExhibit {
+            output_directory: self.output_directory,
+            temporary_directory: self.temporary_directory,
+            fingerprint: registry.fingerprint(),
+            subjects: self.subjects,
+        })
+    }
+}
+
+/// An exhibit that has its evidence and records, and lacks its log proof and the derived files.
+pub(crate) struct UnprovedExhibit {
+    output_directory: PathBuf,
+    temporary_directory: TempDir,
+    pub fingerprint: RootFingerprint,
+    pub subjects: LogSubjects,
+}
+
+impl UnprovedExhibit {
+    /// Adds those files, and moves the exhibit to the output directory. All verdicts are computed here,
+    /// under the exhibit's records, and every signature is checked.
+    pub fn finish(self, log_proof: Vec<LogProofItem>) -> Result<Findings> {
+        let (directory, mut bytes) = (self.temporary_directory.path(), encode_log_proof(log_proof));
+        if bytes.len() as u64 > MAX_WHOLE_FILE_BYTES {
+            tracing::warn!(
+                "the exhibit omits its cosignatures, which exceed {MAX_WHOLE_FILE_BYTES} bytes; \
+                 for `verify --policy`, select fewer cells or a shorter range"
+            );
+            bytes = encode_log_proof([]);
+        }
+        fs::write(directory.join(LOG_PROOF_FILE), bytes)?;
+        let findings = write_derived_files(directory, self.fingerprint)?;
 
         for entry in fs::read_dir(directory)? {
             File::open(entry?.path())?.sync_all()?;

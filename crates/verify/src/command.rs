@@ -1,13 +1,14 @@
 //! The command line that `pastnet verify`, `pastnet-verify` and the verifier page share.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::RootFingerprint;
+use pastnet_log::{MAX_FILE_BYTES, Policy};
 
 use crate::file_system::{FileSystem, LocalFileSystem};
 use crate::files::{ExhibitFiles, read_outside_file};
@@ -15,7 +16,10 @@ use crate::format::REPORT_FILE;
 use crate::other_rating::RatingArguments;
 use crate::report::shorten_list;
 use crate::verifier::verify_exhibit_in;
-use crate::{Findings, RecordsFile, Requirements, Unreadable, VerifyOptions, render_details};
+use crate::{
+    Findings, LogSource, PolicyOptions, RecordsFile, Requirements, Unreadable, VerifyOptions,
+    render_details,
+};
 
 const REJECTED: u8 = 1;
 const INCONCLUSIVE: u8 = 3;
@@ -32,13 +36,16 @@ Examples:
   {name} january --root FINGERPRINT --records records.json
   {name} january --root FINGERPRINT --site weir --rating own-rating.csv --unit cfs
   {name} january --root FINGERPRINT --timestamp-roots authority.pem --json
+  {name} january --root FINGERPRINT --site weir --policy policy.txt --log log
 
 Exit codes:
   0  The evidence supports every row, verdict and total and the report, and no row that was
      saved by the printed as-of time is omitted
-  1  Rejected: the exhibit is altered or false, or does not cover what the options require
+  1  Rejected: the exhibit is altered or false, or does not cover what the options require,
+     or --log shows that the log has forked
   3  The rows match the evidence, but a verified row or a total has changed since or under a
-     corrected rule, completeness or a record is unproven, or a check could not be completed
+     corrected rule, completeness or a record is unproven, a check could not be completed, or
+     under --policy, evidence is not cosigned in time, is omitted, or the log is stale
   4  A file cannot be read, for example after its line endings were converted"
     )
 }
@@ -75,6 +82,17 @@ pub struct Arguments {
     /// verified reading
     #[arg(long, value_name = "PEM")]
     timestamp_roots: Option<PathBuf>,
+    /// The log and the cosigners that you trust. The exhibit's seals and records must have been
+    /// cosigned in time, so that the observatory cannot have made them afterwards
+    #[arg(long, value_name = "FILE")]
+    policy: Option<PathBuf>,
+    /// The directory of a current copy of the public log, of which no seal or record about the
+    /// exhibit's sensors and sites may be omitted. `pastnet verify` also takes its URL
+    #[arg(long, value_name = "LOCATION", requires = "policy")]
+    log: Option<PathBuf>,
+    /// Reads the log instead of the directory `log`.
+    #[arg(skip)]
+    remote_log: Option<Box<LogSource>>,
     #[command(flatten)]
     rating: RatingArguments,
     /// Write the charts, gaps, records and worked calculations to this new HTML file, from the evidence
@@ -83,6 +101,14 @@ pub struct Arguments {
     /// Print the findings as JSON
     #[arg(long)]
     json: bool,
+}
+
+impl Arguments {
+    /// If `--log` is a URL, reads the log through the result of `open_log`. This crate has no network code.
+    pub fn open_remote_log(&mut self, open_log: impl FnOnce(&str) -> Box<LogSource>) {
+        let location = self.log.as_deref().and_then(Path::to_str);
+        self.remote_log = location.filter(|it| it.contains("://")).map(open_log);
+    }
 }
 
 /// Parses `now` or an RFC 3339 time. A verifier has no deployment, and so no local time.
@@ -106,6 +132,33 @@ fn parse_file<T>(
     Ok(parsed.map_err(|error| Unreadable::new(path, format!("{error:#}")))?)
 }
 
+fn parse_policy(bytes: &[u8]) -> Result<Policy> {
+    let policy = Policy::parse(str::from_utf8(bytes).context("the policy is not UTF-8")?)?;
+    ensure!(
+        policy.has_quorum_rule(),
+        "the policy has `quorum none`, under which nothing is proved"
+    );
+    Ok(policy)
+}
+
+/// Returns the source of the log in `directory`.
+fn open_log_directory(file_system: &'static dyn FileSystem, directory: PathBuf) -> Box<LogSource> {
+    Box::new(move |path| {
+        ensure!(
+            file_system.is_directory(&directory),
+            "{directory:?} is not a directory; only `pastnet verify` reads a URL"
+        );
+        let (path, mut bytes) = (directory.join(path), Vec::new());
+        if !file_system.has_entry(&path) {
+            return Ok(None);
+        }
+        let file = file_system.open_file(&path);
+        (file.and_then(|file| file.take(MAX_FILE_BYTES as u64).read_to_end(&mut bytes)))
+            .with_context(|| format!("{path:?}"))?;
+        Ok(Some(bytes))
+    })
+}
+
 fn verify(
     file_system: &'static dyn FileSystem,
     arguments: Arguments,
@@ -117,7 +170,15 @@ fn verify(
             Ok(TrustedRoots::from_pem(bytes)?)
         })
     });
+    let policy = (arguments.policy).map(|path| parse_file(file_system, &path, parse_policy));
+    let log =
+        (arguments.remote_log).or(arguments.log.map(|it| open_log_directory(file_system, it)));
     let options = VerifyOptions {
+        policy: policy.transpose()?.map(|policy| PolicyOptions {
+            policy,
+            log,
+            now_ms: jiff::Timestamp::now().as_millisecond().max(0) as u64,
+        }),
         records_files: records_files.collect::<Result<_>>()?,
         timestamp_roots: timestamp_roots.transpose()?,
         other_rating: arguments.rating.read_rating()?,

@@ -16,7 +16,7 @@ use crate::progress::Progress;
 use crate::zip_entries::check_zip_entries;
 
 /// The limit for the files that are read whole.
-pub(crate) const MAX_WHOLE_FILE_BYTES: u64 = 256 << 20;
+pub const MAX_WHOLE_FILE_BYTES: u64 = 256 << 20;
 
 /// An input is missing, or is in a form that cannot be checked. This is no sign of tampering.
 #[derive(Debug, thiserror::Error)]

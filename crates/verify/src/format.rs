@@ -1,6 +1,7 @@
 //! The file names and JSON types of an exhibit.
 
 mod evidence_encoding;
+mod log_proof;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::read::{Listing, SensorRange, SummaryExcerpt};
@@ -11,6 +12,7 @@ use pastnet_protocol::{SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
 pub use self::evidence_encoding::{EvidenceDecoder, EvidenceEncoder};
+pub use self::log_proof::{LogProofItem, OpenedSeal, decode_log_proof, encode_log_proof};
 
 /// The version that is written. Every earlier one is still read.
 pub const VERSION: u32 = 6;
@@ -19,6 +21,8 @@ pub const HEADER_FILE: &str = "exhibit.json";
 pub const EVIDENCE_FILE: &str = "evidence.bin";
 /// Replaces [`EVIDENCE_FILE`] before version 6.
 pub const JSON_EVIDENCE_FILE: &str = "evidence.jsonl";
+/// The inclusion proofs and cosigned tree heads, from version 6 on.
+pub const LOG_PROOF_FILE: &str = "log-proof.bin";
 pub const REGISTRY_FILE: &str = "registry.txt";
 pub const READINGS_FILE: &str = "readings.csv";
 pub const TOTALS_FILE: &str = "totals.csv";
@@ -27,7 +31,7 @@ pub const REPORT_FILE: &str = "report.html";
 pub const TEMPLATE_FILE: &str = "report.template";
 pub const MANIFEST_FILE: &str = "SHA256SUMS";
 /// The second verifier and the format description. Only their hashes are checked.
-pub const ENCLOSED_FILES: [&str; 23] = [
+pub const ENCLOSED_FILES: [&str; 29] = [
     "verify_exhibit.py",
     "exhibit-format.md",
     "evidence-format.md",
@@ -51,6 +55,12 @@ pub const ENCLOSED_FILES: [&str; 23] = [
     "exhibit_voided.py",
     "report-format.md",
     "exhibit_pages.py",
+    "exhibit_log.py",
+    "exhibit_log_proof.py",
+    "exhibit_log_records.py",
+    "exhibit_policy.py",
+    "log-format.md",
+    "policy-format.md",
 ];
 
 /// Returns those of [`ENCLOSED_FILES`] that an exhibit of `version` has.

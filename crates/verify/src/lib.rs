@@ -7,6 +7,7 @@
 mod anchors;
 pub mod command;
 mod comparer;
+mod cosigning;
 mod evidence_file;
 pub mod file_system;
 mod files;
@@ -42,7 +43,10 @@ mod zip_entries;
 const HAS_THREADS: bool = cfg!(not(target_family = "wasm"));
 
 pub use anchors::Anchors;
-pub use files::Unreadable;
+pub use cosigning::{
+    CosignedRows, CosigningFindings, LaterRecord, LogFindings, LogSource, PolicyOptions, RowTally,
+};
+pub use files::{MAX_WHOLE_FILE_BYTES, Unreadable};
 pub use findings::{CERTIFICATION_DELAY_MS, ChangeCause, Findings, SensorFindings, VerdictChange};
 pub use gaps::Gap;
 pub use header::Header;

@@ -22,6 +22,7 @@ fn list_files(header: &Header) -> Vec<&'static str> {
         REPORT_FILE,
     ];
     names.extend((header.version > 1).then_some(TEMPLATE_FILE));
+    names.extend((header.version > 5).then_some(LOG_PROOF_FILE));
     names.extend(list_enclosed_files(header.version));
     names.extend(header.totals.as_ref().map(|_| TOTALS_FILE));
     names

@@ -13,6 +13,7 @@ use pastnet_evidence::{
 use pastnet_protocol::CellId;
 
 use crate::anchors::Anchors;
+use crate::cosigning::{CosignedPages, PolicyChecker};
 use crate::findings::ChangeCause;
 use crate::format::EvidencePage;
 use crate::legacy::unknown_clock;
@@ -27,6 +28,7 @@ pub(crate) struct PageChecker<'a> {
     pub newer_registry: Option<&'a Registry>,
     pub renewals: Option<&'a Renewals>,
     pub timestamp_roots: Option<&'a TrustedRoots>,
+    pub policy: Option<&'a PolicyChecker<'a>>,
     /// The verdict rules of an exhibit of format 1 or 2.
     pub frozen_rules: Option<Rules>,
     /// The exhibit's format.
@@ -54,6 +56,8 @@ pub(crate) struct CheckedPage {
     pub listed_record_ids: Vec<Hash>,
     pub key_periods: Option<RangeInclusive<u32>>,
     pub anchors: Anchors,
+    /// Empty without a policy.
+    pub cosigned: CosignedPages,
     /// Whether the present selection of ratings and shifts gives other rows than the exhibit's.
     pub has_corrected_rows: bool,
 }
@@ -69,6 +73,7 @@ pub fn evaluate_page(
         newer_registry: None,
         renewals: None,
         timestamp_roots: None,
+        policy: None,
         frozen_rules: None,
         version: crate::format::VERSION,
     };
@@ -172,6 +177,13 @@ impl PageChecker<'_> {
                 &tokens,
                 &evaluation.readings,
             ),
+            cosigned: self.policy.map_or_else(Default::default, |policy| {
+                policy.check_page(
+                    range,
+                    excerpts.iter().map(|it| &***it),
+                    &evaluation.readings,
+                )
+            }),
             readings: evaluation.readings,
             has_corrected_rows: false,
             is_renewed: false,

@@ -18,6 +18,7 @@ use sha2::{Digest, Sha256};
 
 use crate::Header;
 use crate::comparer::Comparer;
+use crate::cosigning::{CosignedSensors, PolicyChecker, PolicyOptions};
 use crate::evidence_file::check_pages;
 use crate::file_system::{FileSystem, LocalFileSystem};
 use crate::files::{ExhibitFiles, Unreadable};
@@ -52,6 +53,8 @@ pub struct VerifyOptions {
     /// An empty unit stands for that of a site's own rating.
     pub other_rating: Option<Rating>,
     pub requirements: Requirements,
+    /// Without it, the exhibit's log proof is not checked.
+    pub policy: Option<PolicyOptions>,
 }
 
 /// An exhibit whose header and records are valid.
@@ -68,6 +71,7 @@ struct Derived<'a> {
     findings: Findings,
     plots: Plots<'a>,
     version1_report: Option<String>,
+    cosigned: CosignedSensors,
 }
 
 fn parse_header(files: &ExhibitFiles) -> Result<Header> {
@@ -225,6 +229,7 @@ impl Exhibit {
         &self,
         newer_records: Option<(&Registry, &Renewals)>,
         timestamp_roots: Option<&TrustedRoots>,
+        policy: Option<&PolicyChecker<'_>>,
         other_ratings: &[SeriesEntry],
         output: impl Write,
     ) -> Result<Derived<'_>> {
@@ -235,6 +240,7 @@ impl Exhibit {
             newer_registry,
             renewals,
             timestamp_roots,
+            policy,
             version: header.version,
             frozen_rules: match header.version {
                 1 => Some(Rules::Version1),
@@ -251,11 +257,12 @@ impl Exhibit {
                 header.totals.as_ref()?,
             ))
         }));
-        let mut plots = Plots::default();
+        let (mut plots, mut cosigned) = (Plots::default(), CosignedSensors::default());
         let mut version1_report = (header.version == 1).then(version1::Report::default);
         let row_count = check_pages(&self.files, checker, header, output, |page| {
             let update_findings = || {
                 findings.add_page(page);
+                cosigned.add_page(page.range.sensor, &page.cosigned);
                 let certified = (page.readings.iter()).filter(|reading| reading.is_certified());
                 match &mut version1_report {
                     Some(report) => report.add_page(registry, page),
@@ -359,6 +366,7 @@ impl Exhibit {
             version1_report: version1_report.map(|report| report.render(registry, &findings)),
             findings,
             plots,
+            cosigned,
         })
     }
 
@@ -464,7 +472,7 @@ pub fn write_derived_files_with(
     let exhibit = Exhibit::open(&LocalFileSystem, directory, fingerprint)?;
     let file = HashingWriter::new(File::create(directory.join(READINGS_FILE))?);
     let mut rows = BufWriter::with_capacity(1 << 20, file);
-    let derived = exhibit.derive_rows(None, None, &[], &mut rows)?;
+    let derived = exhibit.derive_rows(None, None, None, &[], &mut rows)?;
     let file = rows.into_inner().map_err(io::IntoInnerError::into_error)?;
     exhibit.files.set_hash(READINGS_FILE, file.finish());
     let write_file =
@@ -488,7 +496,7 @@ pub fn render_details(path: &Path, fingerprint: RootFingerprint) -> Result<Strin
     if exhibit.header.version < 6 {
         return Ok(String::from_utf8(exhibit.files.read_file(REPORT_FILE)?)?);
     }
-    let derived = exhibit.derive_rows(None, None, &[], io::sink())?;
+    let derived = exhibit.derive_rows(None, None, None, &[], io::sink())?;
     exhibit.render_report(report::DETAILS_TEMPLATE, &derived)
 }
 
@@ -538,12 +546,18 @@ pub(crate) fn verify_exhibit_in(
     let other_ratings = (options.other_rating.as_ref()).map_or(Vec::new(), |rating| {
         exhibit.list_other_ratings(rating, &options.requirements.sites)
     });
+    let policy = (options.policy.as_ref())
+        .map(|options| {
+            PolicyChecker::new(options, &exhibit.registry, &exhibit.header, &exhibit.files)
+        })
+        .transpose()?;
     let mut derived = exhibit.compare_file(READINGS_FILE, |output| {
         let newer_records = Some((&newer_registry, &renewals))
             .filter(|_| newer_registry.len() > exhibit.registry.len());
         exhibit.derive_rows(
             newer_records,
             options.timestamp_roots.as_ref(),
+            policy.as_ref(),
             &other_ratings,
             output,
         )
@@ -565,6 +579,16 @@ pub(crate) fn verify_exhibit_in(
     options
         .requirements
         .check(&newer_registry, ranges, &findings)?;
+    findings.cosigning = policy
+        .map(|it| {
+            it.finish(
+                &derived.cosigned,
+                &findings,
+                &newer_registry,
+                &options.requirements,
+            )
+        })
+        .transpose()?;
     let warnings = [
         report_warning,
         (options.other_rating.is_some() && other_ratings.is_empty()).then(|| {

@@ -22,6 +22,7 @@ fn list_file_names() -> impl Iterator<Item = &'static str> {
         REPORT_FILE,
         TEMPLATE_FILE,
         MANIFEST_FILE,
+        LOG_PROOF_FILE,
     ])
 }
 

@@ -13,6 +13,7 @@ mod forged_series;
 mod frozen_counters;
 pub mod gauge;
 mod genuine;
+mod insider;
 mod malformed_series;
 mod mutated;
 mod mutated_json;
@@ -30,17 +31,21 @@ mod tampered;
 mod unpublished;
 mod voided;
 
+use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use builder::History;
+use clap::Parser;
 use pastnet_evidence::RootFingerprint;
+use pastnet_verify::command;
+use pastnet_verify::file_system::LocalFileSystem;
 use serde::Serialize;
 
 pub const GOLDEN_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden");
 
 /// One exhibit and what a verifier must say about it. Paths are relative to the cases' directory.
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Case {
     pub directory: PathBuf,
     pub root: RootFingerprint,
@@ -48,9 +53,42 @@ pub struct Case {
     pub records: Option<PathBuf>,
     /// The site of which the recipient requires every device.
     pub site: Option<&'static str>,
+    /// The recipient's policy file, and its copy of the log.
+    pub policy: Option<PathBuf>,
+    pub log: Option<PathBuf>,
     pub expected_exit_code: u8,
     /// Part of the Rust verifier's error or findings, so that a case cannot pass by accident.
     pub expected_text: &'static str,
+}
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    arguments: command::Arguments,
+}
+
+impl Case {
+    /// Returns the exit code and the output of the Rust verifier, for the cases in `directory`.
+    pub fn verify_exhibit(&self, directory: &Path) -> (u8, String) {
+        let mut words =
+            Vec::from_iter(["verify", "--root", &self.root.to_string()].map(OsString::from));
+        words.push(directory.join(&self.directory).into());
+        words.extend(self.site.map(|site| format!("--site={site}").into()));
+        for (option, path) in [
+            ("--records", &self.records),
+            ("--policy", &self.policy),
+            ("--log", &self.log),
+        ] {
+            words.extend(
+                path.iter()
+                    .flat_map(|path| [option.into(), directory.join(path).into()]),
+            );
+        }
+        let outcome =
+            command::compute_outcome(&LocalFileSystem, Command::parse_from(words).arguments);
+        let text = (outcome.findings).map_or(outcome.conclusion, |findings| findings.to_string());
+        (outcome.exit_code, text)
+    }
 }
 
 struct CaseWriter<'a> {
@@ -78,6 +116,8 @@ impl CaseWriter<'_> {
             root: self.history.cell.registry.fingerprint(),
             records,
             site: None,
+            policy: None,
+            log: None,
             expected_exit_code,
             expected_text,
         })
@@ -132,6 +172,8 @@ impl CaseWriter<'_> {
                     .unwrap(),
                 records: None,
                 site: None,
+                policy: None,
+                log: None,
                 expected_exit_code,
                 expected_text,
             });
@@ -139,7 +181,18 @@ impl CaseWriter<'_> {
     }
 }
 
-/// Writes every case into `directory`.
+/// Writes the cases with a policy into `directory`.
+pub fn write_policy_cases(directory: &Path) -> Vec<Case> {
+    let mut writer = CaseWriter {
+        directory,
+        history: History::new(1),
+        cases: Vec::new(),
+    };
+    insider::add_cases(&mut writer);
+    writer.cases
+}
+
+/// Writes every other case into `directory`.
 pub fn write_cases(directory: &Path) -> Vec<Case> {
     let mut writer = CaseWriter {
         directory,

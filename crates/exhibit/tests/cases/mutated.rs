@@ -74,6 +74,8 @@ pub(super) fn add_mutated_case(
         root,
         records: None,
         site: None,
+        policy: None,
+        log: None,
         expected_exit_code: exit_code,
         expected_text: "",
     });

@@ -41,37 +41,31 @@ fn render_test_details(directory: &Path) -> String {
     pastnet_verify::render_details(directory, History::new(1).cell.registry.fingerprint()).unwrap()
 }
 
-#[test]
-fn every_case_gets_its_expected_result() {
-    let directory = tempfile::tempdir().unwrap();
-    let directory = directory.path();
+fn assert_expected_results(directory: &Path, cases: Vec<cases::Case>) {
     let mut failures = Vec::new();
-    for case in cases::write_cases(directory) {
-        let records =
-            (case.records.iter()).map(|path| RecordsFile::decode(&fs::read(directory.join(path))?));
-        let result = records
-            .collect::<anyhow::Result<_>>()
-            .and_then(|records_files| {
-                let options = VerifyOptions {
-                    records_files,
-                    requirements: Requirements {
-                        sites: Vec::from_iter(case.site.map(str::to_owned)),
-                        ..Requirements::default()
-                    },
-                    ..VerifyOptions::default()
-                };
-                verify_exhibit(&directory.join(&case.directory), case.root, options)
-            });
-        let exit_code = get_exit_code(&result);
-        let text = result.map_or_else(
-            |error| format!("{error:#}"),
-            |findings| findings.to_string(),
-        );
+    for case in cases {
+        let (exit_code, text) = case.verify_exhibit(directory);
         if exit_code != case.expected_exit_code || !text.contains(case.expected_text) {
             failures.push(format!("{case:?} got exit code {exit_code}: {text}"));
         }
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn policy_accepts_the_honest_history_and_no_forgery_of_an_insider() {
+    let directory = tempfile::tempdir().unwrap();
+    assert_expected_results(
+        directory.path(),
+        cases::write_policy_cases(directory.path()),
+    );
+}
+
+#[test]
+fn every_case_gets_its_expected_result() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    assert_expected_results(directory, cases::write_cases(directory));
 
     let rows = read_text(&directory.join("every-verdict"), "readings.csv");
     let reasons: Vec<&str> = rows

@@ -83,7 +83,7 @@ pub struct Arguments {
     verifier_source: Option<String>,
     #[command(flatten)]
     source: ArchiveArguments,
-    /// Archive to take timestamp tokens from [default: the local gateway's archive directory]
+    /// Archive to take cosignatures and timestamp tokens from [default: the local gateway's archive]
     #[arg(long, value_name = "LOCATION", conflicts_with = "archive")]
     tokens_from: Option<String>,
     /// Before `pastnet migrate`: include the locations of other sensors and of all stations
@@ -140,14 +140,21 @@ impl Arguments {
         let request = self.create_request(&client.get_registry());
         let request = add_refresh_error(request, &refresh_result)?;
         refresh_result?;
-        // Tokens are optional, so a remote archive is contacted only on request.
-        let location = match &self.tokens_from {
-            None => find_gateway_archive(deployment)?.filter(|path| Path::new(path).is_dir()),
-            location => location.clone(),
+        let open_archive =
+            |location: &str| Archive::open(location, deployment.get_root_fingerprint());
+        let archive = match &self.tokens_from {
+            Some(location) => Some(open_archive(location)?),
+            None => find_gateway_archive(deployment)?
+                .filter(|location| location.contains("://") || Path::new(location).is_dir())
+                .and_then(|location| {
+                    let report_error = |error: &_| {
+                        tracing::warn!(
+                            "the exhibit omits any cosignatures and timestamp tokens: {error:#}"
+                        )
+                    };
+                    open_archive(&location).inspect_err(report_error).ok()
+                }),
         };
-        let archive = location
-            .map(|location| Archive::open(&location, deployment.get_root_fingerprint()))
-            .transpose()?;
         let is_required = self.tokens_from.is_some();
         let tokens = (archive.as_ref()).map(|archive| TokenSource {
             archive,

@@ -21,6 +21,7 @@ use self::sensor::SensorAccumulator;
 pub use self::sensor::{ChangeCause, SensorFindings, VerdictChange};
 pub use self::skipped_indices::CERTIFICATION_DELAY_MS;
 use crate::anchors::Anchors;
+use crate::cosigning::CosigningFindings;
 use crate::legacy::totals::CounterExplanation;
 use crate::page_check::CheckedPage;
 use crate::publication::list_unlisted_records;
@@ -76,6 +77,8 @@ pub struct Findings {
     /// The start of the first and the end of the last key period of the readings' signatures.
     pub key_periods_ms: Option<(u64, u64)>,
     pub anchors: Anchors,
+    /// Absent without a policy.
+    pub cosigning: Option<CosigningFindings>,
     /// Why an omission cannot be excluded. Empty if completeness is proven.
     pub completeness_warnings: BTreeSet<String>,
     /// The requested checks that could not be completed.
@@ -175,6 +178,11 @@ impl Findings {
                     .to_owned(),
             );
         }
+        objections.extend(
+            self.cosigning
+                .iter()
+                .flat_map(|it| it.objections.iter().cloned()),
+        );
         objections.extend(self.warnings.iter().cloned());
         objections
     }
@@ -244,7 +252,12 @@ impl Findings {
 /// Returns the number of rows that `reading` has unless it is omitted.
 #[inline]
 pub(crate) fn count_values(reading: &Reading) -> u64 {
-    Payload::decode(&reading.payload).map_or(0, |payload| payload.values().len() as u64)
+    count_payload_values(&reading.payload)
+}
+
+#[inline]
+pub(crate) fn count_payload_values(payload: &[u8]) -> u64 {
+    Payload::decode(payload).map_or(0, |payload| payload.values().len() as u64)
 }
 
 /// Returns the index of `reading` in `readings`, trying `likely_index` before a search.
@@ -281,6 +294,7 @@ impl<'a> FindingsBuilder<'a> {
             moved_devices: BTreeMap::new(),
             key_periods_ms: None,
             anchors: Anchors::default(),
+            cosigning: None,
             completeness_warnings: BTreeSet::new(),
             warnings: Vec::new(),
             relabelled_sensors: Vec::new(),

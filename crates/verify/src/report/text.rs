@@ -4,6 +4,7 @@ use std::fmt;
 
 use pastnet_rows::format_timestamp;
 
+use crate::cosigning::{describe_cosigning, describe_limits};
 use crate::legacy::version1::{
     describe_duration, describe_interval, describe_range, describe_row_counts,
 };
@@ -133,6 +134,7 @@ fn describe_exhibit(findings: &Findings) -> Vec<(&'static str, String)> {
             .map(|(from_ms, to_ms)| ("Signing key periods", describe_interval(from_ms, to_ms))),
     );
     lines.push(("External timestamps", describe_anchors(&findings.anchors)));
+    lines.extend(describe_cosigning(findings.cosigning.as_ref()));
     lines.extend(
         (findings.completeness_warnings.iter()).map(|text| ("Completeness unproven", text.clone())),
     );
@@ -213,6 +215,10 @@ impl fmt::Display for Findings {
         }
         for totals in &self.other_rating_totals {
             writeln!(output, "  {:<20} {totals}", format!("{:?}", totals.site))?;
+        }
+        if self.is_conclusive() {
+            let limits = describe_limits(self.cosigning.as_ref(), self.anchors.row_count > 0);
+            writeln!(output, "\n{limits}")?;
         }
         Ok(())
     }

@@ -1,0 +1,122 @@
+//! Exhibits under a recipient's policy. The insider holds the root key, the operator key, the log's key
+//! and every station, and needs no sensor key, because the stations sign whatever it asks.
+//! Each exhibit is also a case without the policy, which must accept it.
+
+mod logs;
+mod observatory;
+mod readings;
+mod records;
+
+use std::fs;
+use std::path::PathBuf;
+
+use pastnet_log::test_support::MemoryLog;
+use pastnet_verify::format::{EvidencePage, LogProofItem};
+
+use self::observatory::{Observatory, write_log, write_proof};
+use super::{Case, CaseWriter};
+
+/// [`pastnet_evidence::test_support::START_MS`] is the log's start. No tree head is stale under it.
+const POLICY_LINES: &str =
+    "log-start 2027-01-15T08:00:00Z\nmax-logging-delay 1d\nmax-tree-head-age 36500d\n";
+/// The true total of the site, 3 m3/s for three days.
+const TRUE_TOTAL: &str = "777600.000000 m3";
+const ACCEPTED: Expected = (0, "Proved against the observatory");
+
+/// An exit code, and a part of the output.
+type Expected = (u8, &'static str);
+
+/// An exhibit, and what its recipient has.
+struct Scenario {
+    name: String,
+    observatory: Observatory,
+    pages: Vec<EvidencePage>,
+    policy: String,
+    /// The log that the cosigners have seen.
+    public_log: MemoryLog,
+    edit_proof: fn(&mut Vec<LogProofItem>),
+    records_file: Option<Vec<u8>>,
+}
+
+impl Scenario {
+    /// Logs the pending entries of `observatory`, and takes the exhibit that its stations then give.
+    fn new(name: &str, mut observatory: Observatory) -> Self {
+        observatory.log_entries();
+        Self {
+            name: format!("policy-{name}"),
+            pages: observatory.list_pages(),
+            policy: observatory.log.format_policy() + POLICY_LINES,
+            public_log: observatory.log.clone(),
+            observatory,
+            edit_proof: |_| {},
+            records_file: None,
+        }
+    }
+
+    /// Makes the proof lack the leaves that would show an omission.
+    fn hide_further_leaves(mut self) -> Self {
+        self.edit_proof = |items| {
+            for item in items {
+                if let LogProofItem::Seal(seal) = item {
+                    seal.further_leaves.clear();
+                }
+            }
+        };
+        self
+    }
+
+    /// Adds a case without the policy, in which the exhibit must be accepted and show `claim`, one with the
+    /// policy, and one with the log too.
+    fn add_cases(
+        self,
+        cases: &mut CaseWriter<'_>,
+        claim: &'static str,
+        [under_policy, under_log]: [Expected; 2],
+    ) {
+        let [exhibit, policy, log, records] = ["", ".policy", ".log", ".records"]
+            .map(|suffix| PathBuf::from(self.name.clone() + suffix));
+        let directory = cases.directory.join(&exhibit);
+        self.observatory.write_exhibit(&directory, self.pages);
+        let archive = tempfile::tempdir().unwrap();
+        let mut items = self.observatory.collect_proof(&directory, archive.path());
+        (self.edit_proof)(&mut items);
+        write_proof(&directory, items);
+        fs::write(cases.directory.join(&policy), self.policy).unwrap();
+        write_log(&self.public_log, &cases.directory.join(&log));
+        let records = self.records_file.map(|bytes| {
+            fs::write(cases.directory.join(&records), bytes).unwrap();
+            records
+        });
+        for ((expected_exit_code, expected_text), policy, log) in [
+            ((0, claim), None, None),
+            (under_policy, Some(policy.clone()), None),
+            (under_log, Some(policy), Some(log)),
+        ] {
+            cases.cases.push(Case {
+                directory: exhibit.clone(),
+                root: self.observatory.get_root(),
+                records: records.clone(),
+                site: Some("weir"),
+                policy,
+                log,
+                expected_exit_code,
+                expected_text,
+            });
+        }
+    }
+}
+
+pub fn add_cases(cases: &mut CaseWriter<'_>) {
+    let honest = Observatory::new();
+    Scenario::new("honest", honest.clone()).add_cases(
+        cases,
+        "nothing is proved",
+        [
+            (0, "144 verified rows, dated 2027-01-15T08:00:00.000Z to 2027-01-18T07:00:00.000Z, existed by 2027-01-18T08:01:00.999Z, each at most 6.1 h"),
+            (0, "is omitted as of 2027-01-28T08:01:00.000Z"),
+        ],
+    );
+    readings::add_cases(cases, &honest);
+    records::add_cases(cases, &honest);
+    logs::add_cases(cases, &honest);
+}

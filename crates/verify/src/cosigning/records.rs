@@ -1,0 +1,292 @@
+//! Which records an exhibit depends on, and whether each was cosigned when it claims to have existed.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ops::Range;
+
+use pastnet_evidence::{FieldValue, Hash, Record, RecordBody, Registry, Scope};
+use pastnet_log::{NumberSet, RecordEntry};
+use pastnet_protocol::{CellId, SensorId};
+use pastnet_rows::format_timestamp;
+use serde::Serialize;
+
+use super::PolicyChecker;
+use super::proof::LoggedRecords;
+
+/// The kinds whose times are checked although their entries do not show which sensors they affect.
+const COMMON_KINDS: [&str; 5] = [
+    "stations",
+    "cells",
+    "confirmation",
+    "operator",
+    "record_list",
+];
+/// The kinds that are listed if they were cosigned after the exhibit's start.
+const LISTED_KINDS: [&str; 11] = [
+    "sensor_range",
+    "declaration",
+    "withdrawal",
+    "end_of_service",
+    "amendment",
+    "series",
+    "site_series",
+    "site_link",
+    "revocation",
+    "replacement",
+    "recovery",
+];
+
+/// A record that can change the exhibit, and that is proved to exist only after its start.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct LaterRecord {
+    /// The time by which the record, and the attestation that it needs, had been cosigned.
+    pub cosigned_ms: u64,
+    pub id: String,
+    pub kind: String,
+    /// The time from which it states that it applies.
+    pub applies_from_ms: Option<u64>,
+}
+
+/// Selects the records, or their entries, that can affect an exhibit's devices.
+pub(super) struct RecordSelector<'a> {
+    pub registry: &'a Registry,
+    pub devices: BTreeSet<SensorId>,
+    homes: BTreeSet<SensorId>,
+    cells: BTreeSet<CellId>,
+    /// The relevant records of `registry`.
+    relevant_ids: HashSet<Hash>,
+}
+
+fn has_sensor(numbers: &NumberSet, sensors: &BTreeSet<SensorId>) -> bool {
+    let mut runs = numbers.list_runs();
+    runs.any(|run| {
+        (sensors
+            .range(SensorId(*run.start())..=SensorId(*run.end()))
+            .next())
+        .is_some()
+    })
+}
+
+impl<'a> RecordSelector<'a> {
+    pub fn new(registry: &'a Registry, sensors: &[SensorId], sites: &BTreeSet<&String>) -> Self {
+        let site_devices = sites.iter().flat_map(|site| {
+            let voided = registry.list_void_site_devices(site).into_keys();
+            registry.list_site_devices(site).into_iter().chain(voided)
+        });
+        let defined = site_devices.filter(|id| registry.was_sensor_defined(*id));
+        let devices = BTreeSet::from_iter(defined.chain(sensors.iter().copied()));
+        let homes = sensors.iter().flat_map(|id| registry.list_site_homes(*id));
+        let homes = BTreeSet::from_iter(homes.chain(devices.iter().copied()));
+        let mut selector = Self {
+            registry,
+            devices,
+            cells: homes.iter().map(|id| id.cell()).collect(),
+            homes,
+            relevant_ids: HashSet::new(),
+        };
+        let entries = Vec::from_iter(registry.list_records().map(RecordEntry::from_record));
+        // The longest chain is the attestation of a withdrawal of a declaration.
+        for _ in 0..3 {
+            let relevant = entries.iter().filter(|entry| selector.is_relevant(entry));
+            selector.relevant_ids = relevant.map(|entry| entry.id).collect();
+        }
+        selector
+    }
+
+    pub fn is_relevant(&self, entry: &RecordEntry) -> bool {
+        let is_of_cell = || entry.cell.is_some_and(|cell| self.cells.contains(&cell));
+        let names_record = || (entry.references.iter()).any(|id| self.relevant_ids.contains(id));
+        let is_member = |station| {
+            (self.cells.iter()).any(|cell| self.registry.get_tenure(*cell, station).is_some())
+        };
+        match entry.kind.as_str() {
+            "parameters" | "delivery_limit" | "migration" | "revocation" => true,
+            "replacement" | "recovery" | "root_list" => is_of_cell(),
+            "withdrawal" | "activation" => names_record(),
+            "attestation" => is_of_cell() && names_record(),
+            "series" | "site_series" => has_sensor(&entry.sensors, &self.homes),
+            "declaration" if entry.station.is_some_and(is_member) => true,
+            _ => has_sensor(&entry.sensors, &self.devices),
+        }
+    }
+
+    /// Returns whether the registry has the record of `entry`, or a definition that reissues it.
+    pub fn holds_record(&self, entry: &RecordEntry) -> bool {
+        self.registry.get_record(&entry.id).is_some()
+            || (self.registry.get_superseding_record(&entry.id)).is_some_and(|successor| {
+                entry.kind == "sensor_range" && successor.get_body().get_kind() == entry.kind
+            })
+    }
+
+    fn is_checked(&self, record: &Record) -> bool {
+        let is_needed = COMMON_KINDS.contains(&record.get_body().get_kind())
+            || self.relevant_ids.contains(&record.id())
+            || record.get_superseded_id().is_some();
+        is_needed && self.registry.is_record_effective(record)
+    }
+
+    fn list_relevant_records(&self) -> impl Iterator<Item = &'a Record> {
+        (self.registry.list_records()).filter(|record| self.relevant_ids.contains(&record.id()))
+    }
+}
+
+/// The inputs of the rules for records.
+pub(super) struct RecordChecker<'a> {
+    pub checker: &'a PolicyChecker<'a>,
+    pub selector: &'a RecordSelector<'a>,
+    pub logged: &'a LoggedRecords,
+    /// The first verified timestamp of each sensor that has one.
+    pub first_verified_ms: BTreeMap<SensorId, u64>,
+    /// From the exhibit's start to its end.
+    pub period_ms: Range<u64>,
+}
+
+fn describe_record(record: &Record) -> String {
+    let entry = RecordEntry::from_record(record);
+    format!("{} {:.12}", get_kind_name(&entry), hex::encode(entry.id))
+}
+
+/// Returns the effect of a series record, and the kind of any other.
+pub(super) fn get_kind_name(entry: &RecordEntry) -> &str {
+    match entry.effect.as_str() {
+        "" => &entry.kind,
+        "exclude" => "exclusion",
+        effect => effect,
+    }
+}
+
+/// Returns whether `field` can take a device out of a site's total without a loss of coverage.
+fn can_remove_device(field: &FieldValue) -> bool {
+    use FieldValue::{Site, SiteId, Variable, VariableId};
+    matches!(field, Site(_) | SiteId(_) | Variable(..) | VariableId(..))
+}
+
+impl RecordChecker<'_> {
+    /// Returns an objection for each record that is unlogged or late.
+    pub fn list_objections(&self) -> Vec<String> {
+        let (registry, mut claims) = (self.selector.registry, self.collect_relative_claims());
+        let describe_fault = |record: &Record| {
+            let Some(cosigned_ms) = self.logged.find_cosigned_ms(record) else {
+                return Some(format!("the {} is not cosigned", describe_record(record)));
+            };
+            let claims_ms = (self.list_claims_ms(record).into_iter())
+                .chain(claims.remove(&record.id()).into_iter().flatten())
+                .filter(|time_ms| *time_ms < self.period_ms.end);
+            let claimed_ms = claims_ms.fold(record.get_issued_at_ms(), u64::min);
+            let deadline_ms = self.checker.get_deadline_ms(claimed_ms);
+            (cosigned_ms > deadline_ms.max(self.period_ms.start)).then(|| {
+                format!(
+                    "the {} claims to date from {}, but was cosigned only by {}",
+                    describe_record(record),
+                    format_timestamp(claimed_ms),
+                    format_timestamp(cosigned_ms)
+                )
+            })
+        };
+        let checked = (registry.list_records()).filter(|record| self.selector.is_checked(record));
+        let mut objections = Vec::from_iter(checked.filter_map(describe_fault));
+        let devices = Vec::from_iter(self.selector.devices.iter().copied());
+        objections.extend(
+            registry
+                .check_disclosure(&devices)
+                .err()
+                .map(|it| it.to_string()),
+        );
+        objections
+    }
+
+    fn find_first_time_ms(&self, sensor: SensorId) -> Option<u64> {
+        let installed_ms = (self.selector.registry.get_sensor(sensor)).map(|it| it.installed_at_ms);
+        let verified_ms = self.first_verified_ms.get(&sensor).copied();
+        installed_ms.into_iter().chain(verified_ms).min()
+    }
+
+    /// Lists the past times that `record` defines.
+    fn list_claims_ms(&self, record: &Record) -> Vec<u64> {
+        let list_first_times = |is_defined: &dyn Fn(CellId) -> bool| {
+            let sensors = self
+                .checker
+                .ranges
+                .keys()
+                .filter(|id| is_defined(id.cell()));
+            Vec::from_iter(sensors.filter_map(|id| self.find_first_time_ms(*id)))
+        };
+        match record.get_body() {
+            _ if record.get_superseded_id().is_some() => vec![0],
+            RecordBody::Activation(activation) => vec![activation.at_ms],
+            RecordBody::Parameters(_) => list_first_times(&|_| true),
+            RecordBody::Cells(cells) => list_first_times(&|id| cells.iter().any(|it| it.id == id)),
+            RecordBody::Amendment(amendment) => {
+                let is_removal = amendment.sensors.iter().any(|amended| {
+                    self.selector.devices.contains(&amended.sensor)
+                        && amended.changes.iter().any(can_remove_device)
+                });
+                Vec::from_iter(amendment.corrected_from_ms.filter(|_| is_removal))
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns, by id, the times that definitions and revocations claim because of other records.
+    fn collect_relative_claims(&self) -> BTreeMap<Hash, Vec<u64>> {
+        let registry = self.selector.registry;
+        let mut claims = BTreeMap::<Hash, Vec<u64>>::new();
+        let mut definitions = BTreeMap::<SensorId, Vec<(&Record, bool)>>::new();
+        for record in self.selector.list_relevant_records() {
+            let body = record.get_body();
+            if let RecordBody::Sensors(batch) = body {
+                for (id, sensor) in batch.list_ids().zip(&batch.sensors) {
+                    if self.selector.devices.contains(&id) {
+                        (definitions.entry(id).or_default()).push((record, sensor.is_some()));
+                    }
+                }
+            }
+            if matches!(
+                body,
+                RecordBody::Sensors(_) | RecordBody::Sites(_) | RecordBody::Amendment(_)
+            ) && !registry.is_record_effective(record)
+                && let Some(revocation) = registry.get_revocation(record.get_signer())
+            {
+                (claims.entry(revocation.id()).or_default())
+                    .extend(self.logged.find_cosigned_ms(record));
+            }
+        }
+        for (device, records) in definitions {
+            let defining = records.iter().filter(|(_, is_definition)| *is_definition);
+            let times_ms = defining.filter_map(|(record, _)| self.logged.find_cosigned_ms(record));
+            let claimed_ms = times_ms.chain(self.find_first_time_ms(device)).min();
+            for (record, is_definition) in records {
+                if is_definition || registry.is_root_key(record.get_signer()) {
+                    claims.entry(record.id()).or_default().extend(claimed_ms);
+                }
+            }
+        }
+        claims
+    }
+
+    /// Lists the records of [`LISTED_KINDS`] that were cosigned after the exhibit's start, earliest first.
+    pub fn list_later_records(&self) -> Vec<LaterRecord> {
+        let registry = self.selector.registry;
+        let find_later_record = |record: &Record| {
+            let entry = RecordEntry::from_record(record);
+            let attested_ms = match record.scope() {
+                Scope::Cell(cell) => (registry.list_stored_times(&entry.id, cell))
+                    .filter(|(attestation, _)| self.selector.is_checked(attestation))
+                    .filter_map(|(attestation, _)| self.logged.find_cosigned_ms(attestation))
+                    .min(),
+                Scope::Global => None,
+            };
+            let cosigned_ms = (self.logged.find_cosigned_ms(record)?).max(attested_ms.unwrap_or(0));
+            let is_listed = LISTED_KINDS.contains(&entry.kind.as_str())
+                && registry.is_record_effective(record)
+                && cosigned_ms > self.period_ms.start;
+            is_listed.then(|| LaterRecord {
+                cosigned_ms,
+                id: hex::encode(entry.id),
+                kind: get_kind_name(&entry).to_owned(),
+                applies_from_ms: Some(entry.from_ms).filter(|from_ms| *from_ms > 0),
+            })
+        };
+        let records = self.selector.list_relevant_records();
+        Vec::from_iter(BTreeSet::from_iter(records.filter_map(find_later_record)))
+    }
+}
