@@ -36,7 +36,7 @@ def test_every_test_exhibit(page: Page, tmp_path: Path, shard_index: int) -> Non
         if exhibit.is_dir():
             name = str(tmp_path / exhibit.name)
             exhibit = Path(shutil.make_archive(name, "zip", exhibit.parent, exhibit.name))
-        files = {"records": CASES_DIRECTORY / case["records"]} if case["records"] else {}
+        files = {it: CASES_DIRECTORY / case[it] for it in ("records", "policy", "log") if case[it]}
         verdict = check_agreement(page, Inputs(exhibit, case["root"], case["site"], files))
         assert verdict == VERDICTS[case["expected_exit_code"]], case
 

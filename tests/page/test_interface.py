@@ -89,6 +89,12 @@ def test_missing_exhibit_is_explained(page: Page) -> None:
     assert page.inner_text("#exhibit-error") == "Choose the exhibit's ZIP file."
 
 
+def test_log_needs_a_policy(page: Page) -> None:
+    fill_form(page, Inputs(ACCEPTED.exhibit, FINGERPRINT, files={"log": GOLDEN_DIRECTORY / "v1"}))
+    page.click("#check")
+    assert page.inner_text("#policy-error").startswith("Choose the policy too.")
+
+
 def test_file_changed_after_its_choice_is_unreadable(page: Page, tmp_path: Path) -> None:
     exhibit = Path(shutil.copy(ACCEPTED.exhibit, tmp_path))
     assert check_in_page(page, Inputs(exhibit, FINGERPRINT)).verdict == "Accepted"

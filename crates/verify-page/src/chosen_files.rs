@@ -10,7 +10,7 @@ use pastnet_evidence::{Hash, SignatureVerifier};
 use pastnet_verify::file_system::{FileSystem, SeekableFile};
 use serde::Deserialize;
 
-use crate::host::read_file_at;
+use crate::host::{get_time_ms, read_file_at};
 
 #[derive(Deserialize)]
 pub struct ChosenFile {
@@ -99,6 +99,10 @@ impl FileSystem for ChosenFiles {
 
     fn is_directory(&self, path: &Path) -> bool {
         self.directories.contains_key(path)
+    }
+
+    fn get_time_ms(&self) -> u64 {
+        get_time_ms()
     }
 
     fn create_signature_verifier(&self) -> SignatureVerifier {

@@ -15,6 +15,7 @@ unsafe extern "C" {
     /// Returns the number of bytes read, or -1 for an error.
     fn read_file(file_index: usize, offset: u64, buffer: *mut u8, length: usize) -> isize;
     fn write_response(buffer: *const u8, length: usize);
+    pub safe fn get_time_ms() -> u64;
     fn read_cache_keys(buffer: *mut u8, length: usize);
     fn write_cache_keys(buffer: *const u8, length: usize);
 }

@@ -5,7 +5,7 @@ import type { ChosenFile, Inputs } from "./messages";
 
 const FINGERPRINT_LENGTH = 64;
 /** The inputs whose id is the name of an option that takes a file or a directory. */
-const FILE_OPTIONS = ["records", "timestamp-roots"];
+const FILE_OPTIONS = ["records", "policy", "log", "timestamp-roots"];
 
 export class InputError extends Error {
   constructor(
@@ -57,6 +57,10 @@ export function readInputs(): Inputs {
   for (const name of FILE_OPTIONS) {
     const path = addFiles(name, name);
     if (path) options.push(`--${name}=${path}`);
+  }
+  const isChosen = (inputId: string) => getElement<HTMLInputElement>(inputId).value !== "";
+  if (isChosen("log") && !isChosen("policy")) {
+    throw new InputError("policy", "Choose the policy too. It says which log and which cosigners you trust.");
   }
   return { arguments: [exhibitPath, ...options], files, exhibitPath, fingerprint };
 }

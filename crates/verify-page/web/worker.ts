@@ -81,6 +81,7 @@ async function runVerifier(request: Request): Promise<void> {
     },
     write_cache_keys: (pointer: number, length: number) =>
       sendResponse({ type: "cacheKeys", bytes: getMemory(pointer, length).slice() }),
+    get_time_ms: () => BigInt(Date.now()),
     write_response: (pointer: number, length: number) =>
       sendResponse(JSON.parse(new TextDecoder().decode(getMemory(pointer, length)))),
   };

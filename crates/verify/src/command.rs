@@ -177,7 +177,7 @@ fn verify(
         policy: policy.transpose()?.map(|policy| PolicyOptions {
             policy,
             log,
-            now_ms: jiff::Timestamp::now().as_millisecond().max(0) as u64,
+            now_ms: file_system.get_time_ms(),
         }),
         records_files: records_files.collect::<Result<_>>()?,
         timestamp_roots: timestamp_roots.transpose()?,

@@ -1,4 +1,4 @@
-//! The verifier's only access to its inputs: local files, or those that a browser's user has chosen.
+//! The verifier's only access to its inputs and to the time: those of the operating system, or of a browser.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -26,6 +26,11 @@ pub trait FileSystem: Sync {
     fn has_entry(&self, path: &Path) -> bool;
 
     fn is_directory(&self, path: &Path) -> bool;
+
+    /// Returns the Unix time, against which the age of a log is measured.
+    fn get_time_ms(&self) -> u64 {
+        jiff::Timestamp::now().as_millisecond().max(0) as u64
+    }
 
     /// Returns the verifier of the evidence's signatures, whose cache [`crate::SignatureShard`] can fill.
     fn create_signature_verifier(&self) -> SignatureVerifier {
