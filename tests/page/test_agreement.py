@@ -18,6 +18,7 @@ CASES = json.loads((CASES_DIRECTORY / "cases.json").read_text())
 GOLDEN_DIRECTORY = Path(__file__).resolve().parents[2] / "crates/exhibit/tests/golden"
 GOLDEN_FINGERPRINT = (GOLDEN_DIRECTORY / "root.txt").read_text().strip()
 SHARD_COUNT = 8
+MAX_ZIP_BYTES = 64 << 20
 
 
 def check_agreement(page: Page, inputs: Inputs) -> str:
@@ -33,7 +34,8 @@ def test_every_test_exhibit(page: Page, tmp_path: Path, shard_index: int) -> Non
     assert len(CASES) >= SHARD_COUNT
     for case in CASES[shard_index::SHARD_COUNT]:
         exhibit = CASES_DIRECTORY / case["directory"]
-        if exhibit.is_dir():
+        # Some cases have sparse files that are too large to compress.
+        if exhibit.is_dir() and all(it.stat().st_size < MAX_ZIP_BYTES for it in exhibit.iterdir()):
             name = str(tmp_path / exhibit.name)
             exhibit = Path(shutil.make_archive(name, "zip", exhibit.parent, exhibit.name))
         files = {it: CASES_DIRECTORY / case[it] for it in ("records", "policy", "log") if case[it]}
