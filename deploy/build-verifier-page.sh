@@ -11,11 +11,12 @@ target=wasm32-unknown-unknown web_directory=crates/verify-page/web output_direct
 mkdir -p "$output_directory"
 require_dashboard_packages
 
-# A prebuilt standard library would give other bytes. Cargo hashes the path of a source that is outside the workspace.
+# A prebuilt standard library would give other bytes. Cargo hashes its source's path relative to the sysroot.
 require_rust_source
 ln -sfn "$RUST_SOURCE_DIRECTORY" "$output_directory/library"
 compiler_flags=(
     -Ctarget-feature=+simd128
+    "--sysroot=$output_directory"
     "--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}/registry/src=registry"
     "--remap-path-prefix=$REPOSITORY=."
 )
