@@ -50,5 +50,5 @@ when it stores a tree head. The one in Debian 14's `torchwood` 0.9.0 works.
 
 ## Figures
 
-A decade of the basin is 3,766,800 entries. Its audit, which also recomputes every tile, took 8.9 s and 7.4 s of CPU in an unoptimized build on a loaded machine, and a further day 0.03 s.
+A decade of the basin is 3,766,800 entries. Its audit, which also recomputes every tile, took 8.9 s and 7.4 s of CPU with the `dev` profile on a loaded machine, and a further day 0.03 s.
 That is one thread, and far below the goals of a minute and a second, so nothing was tuned.

@@ -138,6 +138,7 @@ def test_a_district_follows_the_log_of_an_upgraded_archive_over_http(tmp_path: P
             assert other_id not in "".join(outputs)
             assert "It can change the past" in outputs[-1]
             assert record_id not in run_audit(cluster, url)
+            assert record_id in run_audit(cluster, url, "--exhibit", "exhibit")
             run_audit(cluster, "mirror", "--state", "other.json")
             files = [path for path in Path(find_log(cluster)).rglob("*") if path.is_file()]
             assert not any(

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use pastnet_archive::LogReader;
-use pastnet_evidence::Hash;
 use pastnet_log::{
     CosignedTimes, Entry, Error, KeyKind, Policy, RecordEntry, SealEntry, SignedHead, TILE_WIDTH,
     Tile, TileKind, TreeBuilder, VerifierKey, select_records, verify_consistency,
@@ -33,8 +32,16 @@ pub struct AuditState {
     pub tree_head: String,
     /// The numbers of the watched sensors, ascending.
     pub sensors: Vec<u32>,
-    /// The entries of the records about them, in hexadecimal.
-    records: Vec<String>,
+    /// The records about them.
+    records: Vec<SavedRecord>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct SavedRecord {
+    index: u64,
+    #[serde(with = "hex")]
+    entry: Vec<u8>,
+    cosigned_by_ms: Option<u64>,
 }
 
 /// A record about the watched sensors.
@@ -44,6 +51,8 @@ pub struct LoggedRecord {
     pub entry: RecordEntry,
     /// The time by which the policy's quorum had cosigned it.
     pub cosigned_by_ms: Option<u64>,
+    /// False if a previous audit of the same sensors has returned it.
+    pub is_new: bool,
 }
 
 #[derive(Debug)]
@@ -56,10 +65,8 @@ pub struct AuditReport {
     pub times: Option<CosignedTimes>,
     /// The size of the previous audit's tree head.
     pub previous_size: Option<u64>,
-    /// The new records about the sensors, or all if the previous audit watched other sensors.
+    /// All records about the sensors, by ascending index.
     pub records: Vec<LoggedRecord>,
-    /// The ids of all records about the sensors, new or not.
-    pub watched_ids: Vec<Hash>,
     /// The new seals with readings of the sensors that were overdue under the policy at the previous audit.
     pub late_seals: Vec<(u64, SealEntry)>,
     pub state: AuditState,
@@ -152,19 +159,25 @@ pub async fn audit_log(
     }
 
     let known = state.filter(|_| is_continued).into_iter();
-    let mut entries = Vec::new();
-    for text in known.flat_map(|state| &state.records) {
-        if let Entry::Record(record) = Entry::decode(&hex::decode(text)?)? {
-            entries.push(record);
+    let mut records = Vec::new();
+    for saved in known.flat_map(|state| &state.records) {
+        if let Entry::Record(entry) = Entry::decode(&saved.entry)? {
+            records.push(LoggedRecord {
+                index: saved.index,
+                entry,
+                cosigned_by_ms: saved.cosigned_by_ms,
+                is_new: false,
+            });
         }
     }
-    let known_count = entries.len();
-    let (indices, new_entries): (Vec<u64>, Vec<_>) = new_records.into_iter().unzip();
-    entries.extend(new_entries);
-    let selected = select_records(&entries, &Vec::from_iter(sensors.iter().copied()));
-    let (mut records, mut first_head) = (Vec::new(), None);
-    for &position in selected.iter().filter(|it| **it >= known_count) {
-        let index = indices[position - known_count];
+    let (indices, mut entries): (Vec<u64>, Vec<_>) = new_records.into_iter().unzip();
+    // The known records follow, and are all selected again.
+    entries.extend(records.iter().map(|record| record.entry.clone()));
+    let mut first_head = None;
+    for position in select_records(&entries, &Vec::from_iter(sensors.iter().copied())) {
+        let Some(&index) = indices.get(position) else {
+            break;
+        };
         if let Some(policy) = policy
             && first_head.is_none_or(|(size, _)| size <= index)
         {
@@ -174,17 +187,21 @@ pub async fn audit_log(
             index,
             entry: entries[position].clone(),
             cosigned_by_ms: first_head.map(|(_, time_ms)| time_ms),
+            is_new: true,
         });
     }
-    let encode_entry = |it: &usize| hex::encode(Entry::Record(entries[*it].clone()).encode());
+    let save_record = |record: &LoggedRecord| SavedRecord {
+        index: record.index,
+        entry: Entry::Record(record.entry.clone()).encode(),
+        cosigned_by_ms: record.cosigned_by_ms,
+    };
     Ok(AuditReport {
         state: AuditState {
             key: key.to_string(),
             tree_head: head.to_string(),
             sensors: numbers,
-            records: selected.iter().map(encode_entry).collect(),
+            records: records.iter().map(save_record).collect(),
         },
-        watched_ids: selected.iter().map(|it| entries[*it].id).collect(),
         key,
         head,
         log_size,

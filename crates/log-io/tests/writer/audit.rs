@@ -163,14 +163,14 @@ async fn each_new_record_and_late_seal_of_the_sensors_is_reported_once() {
         log.append(&[], time_ms + 5000);
         let reader = open_log(&log, &Process::default());
         let report = audit(&reader, state.as_ref(), time_ms).await.unwrap();
-        let ids = Vec::from_iter(report.records.iter().map(|it| it.entry.id[0]));
+        let records = Vec::from_iter(report.records.iter().filter(|it| it.is_new));
+        let ids = Vec::from_iter(records.iter().map(|it| it.entry.id[0]));
         assert_eq!(
             (ids, Vec::from_iter(report.late_seals.iter().map(|it| it.0))),
             expected
         );
         assert!(
-            report
-                .records
+            records
                 .iter()
                 .all(|it| it.cosigned_by_ms == Some(time_ms + 999))
         );

@@ -11,7 +11,7 @@ use pastnet_archive::LogReader;
 use pastnet_client::rows::format_timestamp;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{Registry, RootFingerprint};
-use pastnet_log::{Policy, RecordEntry};
+use pastnet_log::{Policy, select_records};
 use pastnet_log_io::{AuditReport, AuditState, LoggedRecord, Mirror, audit_log};
 use pastnet_protocol::{MAX_TIMESTAMP_MS, SensorId};
 use pastnet_verify::{read_header, read_registry};
@@ -114,35 +114,53 @@ fn save_state(path: &Path, state: &AuditState) -> Result<()> {
     Ok(std::fs::File::open(directory)?.sync_all()?)
 }
 
-/// Returns whether `record` is news to the holder of `exhibits`, if these have all watched sensors.
-fn is_unknown(record: &RecordEntry, exhibits: &[(Vec<SensorId>, Registry)]) -> bool {
-    let is_member = |(sensors, registry): &(Vec<SensorId>, Registry)| {
-        let mut tenures = sensors
-            .iter()
-            .flat_map(|id| registry.list_tenures(id.cell()));
-        tenures.any(|tenure| Some(tenure.station) == record.station)
-    };
-    !(exhibits.iter()).any(|(_, registry)| registry.holds_or_supersedes(&record.id))
-        && (record.station.is_none() || exhibits.iter().any(is_member))
+/// Returns the records that an exhibit of their sensors lacks, and the new ones about the other sensors.
+fn select_reported_records<'a>(
+    report: &'a AuditReport,
+    exhibits: &[(Vec<SensorId>, Registry)],
+) -> Vec<&'a LoggedRecord> {
+    let records = &report.records;
+    let entries = Vec::from_iter(records.iter().map(|record| record.entry.clone()));
+    let mut others = BTreeSet::from_iter(report.state.sensors.iter().copied().map(SensorId));
+    let mut indices = BTreeSet::new();
+    for (sensors, registry) in exhibits {
+        sensors.iter().for_each(|sensor| _ = others.remove(sensor));
+        let tenures = (sensors.iter()).flat_map(|sensor| registry.list_tenures(sensor.cell()));
+        let members = BTreeSet::from_iter(tenures.map(|tenure| tenure.station));
+        let is_missing = |index: &usize| {
+            let LoggedRecord { entry, is_new, .. } = &records[*index];
+            // Even a new exhibit can lack a record that names nothing, so that is reported once.
+            let is_due = match entry.station {
+                Some(station) => members.contains(&station),
+                None => *is_new || !entry.sensors.is_empty() || !entry.references.is_empty(),
+            };
+            is_due && !registry.holds_or_supersedes(&entry.id)
+        };
+        indices.extend((select_records(&entries, sensors).into_iter()).filter(is_missing));
+    }
+    if !others.is_empty() {
+        let selected = select_records(&entries, &Vec::from_iter(others)).into_iter();
+        indices.extend(selected.filter(|index| records[*index].is_new));
+    }
+    // An attestation is reported only if it gives effect to a record that is not reported itself.
+    let mut unreported_ids = BTreeSet::from_iter(entries.iter().map(|entry| entry.id));
+    (indices.iter()).for_each(|index| _ = unreported_ids.remove(&entries[*index].id));
+    let reported = indices.into_iter().map(|index| &records[index]);
+    Vec::from_iter(reported.filter(|LoggedRecord { entry, .. }| {
+        entry.kind != "attestation"
+            || entry
+                .references
+                .iter()
+                .any(|id| unreported_ids.contains(id))
+    }))
 }
 
 fn print_report(report: &AuditReport, exhibits: &[(Vec<SensorId>, Registry)]) {
     let (size, sensor_count) = (report.head.get_size(), report.state.sensors.len());
-    let exhibited = BTreeSet::from_iter(exhibits.iter().flat_map(|exhibit| &exhibit.0));
-    let mut records = Vec::from_iter(&report.records);
-    if exhibited.len() == sensor_count {
-        records.retain(|record| is_unknown(&record.entry, exhibits));
+    let records = select_reported_records(report, exhibits);
+    for record in &records {
+        println!("{}", describe_record(record));
     }
-    // An attestation is reported only if it gives effect to a record of an earlier report.
-    let ids = BTreeSet::from_iter(records.iter().map(|record| record.entry.id));
-    let watched_ids = BTreeSet::from_iter(&report.watched_ids);
-    records.retain(|LoggedRecord { entry, .. }| {
-        let is_earlier = |id| watched_ids.contains(id) && !ids.contains(id);
-        entry.kind != "attestation" || entry.references.iter().any(is_earlier)
-    });
-    records
-        .iter()
-        .for_each(|it| println!("{}", describe_record(it)));
     for (index, seal) in &report.late_seals {
         println!(
             "Late seal: entry {index} has readings from {} on, and was logged after the policy's delay. `verify --policy` does not accept them.",
