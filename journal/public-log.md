@@ -52,3 +52,6 @@ when it stores a tree head. The one in Debian 14's `torchwood` 0.9.0 works.
 
 A decade of the basin is 3,766,800 entries. Its audit, which also recomputes every tile, took 8.9 s and 7.4 s of CPU with the `dev` profile on a loaded machine, and a further day 0.03 s.
 That is one thread, and far below the goals of a minute and a second, so nothing was tuned.
+
+With the longest cycle of a minute and one of four cosigners silent, three seals had their quorum 18, 59 and 18 s after they were archived.
+Each of the three rules against a fork was removed in turn, and each time one test failed.
