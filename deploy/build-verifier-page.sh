@@ -11,19 +11,22 @@ target=wasm32-unknown-unknown web_directory=crates/verify-page/web output_direct
 mkdir -p "$output_directory"
 require_dashboard_packages
 
-# A prebuilt standard library would give other bytes. Cargo hashes its source's path relative to the sysroot.
+# A prebuilt standard library would give other bytes. Cargo hashes its source's path relative to the sysroot,
+# also for its build scripts, so the output directory is the sysroot of both the target and the host.
 require_rust_source
 ln -sfn "$RUST_SOURCE_DIRECTORY" "$output_directory/library"
+ln -sfn "$(rustc --print sysroot)/lib" "$output_directory/lib"
 compiler_flags=(
-    -Ctarget-feature=+simd128
     "--sysroot=$output_directory"
     "--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}/registry/src=registry"
     "--remap-path-prefix=$REPOSITORY=."
 )
-CARGO_ENCODED_RUSTFLAGS=$(IFS=$'\x1f' && echo "${compiler_flags[*]}") RUSTC_BOOTSTRAP=1 CC_wasm32_unknown_unknown=clang \
-    __CARGO_TESTS_ONLY_SRC_ROOT=$output_directory/library \
+flag_list=$(printf "'%s'," "${compiler_flags[@]}")
+unset RUSTFLAGS CARGO_ENCODED_RUSTFLAGS
+RUSTC_BOOTSTRAP=1 CC_wasm32_unknown_unknown=clang __CARGO_TESTS_ONLY_SRC_ROOT=$output_directory/library \
     cargo build --quiet --locked --package pastnet-verify-page --target $target --target-dir "$output_directory" \
-    --profile dist --config profile.dist.strip=true -Zbuild-std=std,panic_abort
+    --profile dist --config profile.dist.strip=true -Zbuild-std=std,panic_abort -Ztarget-applies-to-host -Zhost-config \
+    --config "host.rustflags=[$flag_list]" --config "target.$target.rustflags=[$flag_list '-Ctarget-feature=+simd128']"
 
 bundle_script() {
     crates/gateway/dashboard/node_modules/.bin/esbuild --bundle --log-level=warning "$web_directory/$1"

@@ -43,4 +43,4 @@ because a parser's error can quote line breaks. The report appears only if accep
 
 The observatory is a party, so its gateway does not serve the page, and exhibits do not enclose it. A committed page would be 9 MB, and stale after each change of the verifier. It is therefore a release file
 that anyone can rebuild. The build always compiles the standard library, so that a prebuilt one cannot change the bytes.
-Linking its source into the workspace was not enough, and two directories gave two hashes: Cargo hashes that source's path relative to the sysroot. The output directory is therefore the sysroot.
+Linking its source into the workspace was not enough, and two directories gave two hashes: Cargo hashes that source's path relative to the sysroot. The output directory is therefore the sysroot, of the host too, since that library's build scripts enter the hashes.
