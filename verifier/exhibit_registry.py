@@ -736,6 +736,11 @@ class Registry:
         ]
         return range(stays[0][0], stays[-1][1]) if stays else range(0)
 
+    def list_sites(self, sensor: int, times_ms: range) -> set[str]:
+        """Returns the sites that sensor has in times_ms, which is not empty."""
+        later = (item for from_ms, item in self.list_versions(sensor) if from_ms in times_ms)
+        return {item.site for item in (self.find_sensor(sensor, times_ms.start), *later)}
+
     def is_cancelled(self, sensor: int) -> bool:
         """Returns whether the latest root-signed entry of sensor is a disclosed null."""
         entries = [

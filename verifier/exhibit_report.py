@@ -13,7 +13,7 @@ from exhibit_totals import SiteTotals
 from exhibit_verdicts import Page, Verdict
 from exhibit_voided import VoidedDevices, parse_only_row
 
-TEMPLATE_HASH = "c4933a9664d0e5ff291d2b87734cbd4a0c9e66717b6a3998875ea23bc69eaccd"
+TEMPLATE_HASH = "e6b42bacfe3bbdecb4853e33083419d8e4e4d8bd8ab1f222dd7d7a678a640dd0"
 LABELS = "case_reference", "preparer", "fingerprint_source", "verifier_source"
 ENTITIES = str.maketrans({"&": "&amp;", "<": "&lt;", ">": "&gt;", '"': "&quot;"})
 Row = Mapping[str, object]
@@ -153,6 +153,14 @@ class Report:
                 for item in totals
             ],
             "devices": [*devices],
+            "absences": [
+                {
+                    "sensor": registry.find_sensor(item["sensor"]).name,
+                    "from": self.format_time(item["from_ms"]),
+                    "until": self.format_time(item["to_ms"]),
+                }
+                for item in self.claim.get("absences", [])
+            ],
             "compromises": [
                 item | {"from": self.format_time(item["compromise_ms"])}
                 for item in devices

@@ -218,6 +218,7 @@ LABELS = "case_reference", "preparer", "fingerprint_source", "verifier_source"
 CLAIM = dict.fromkeys(LABELS, Omissible(str)) | {
     "version": U32,
     "ranges": [RANGE],
+    "absences": Omissible([RANGE]),
     "sites": Omissible([str]),
     "totals": Nullable(TOTALS),
     "time_zone": Omissible({"name": str, "offsets": [(U64, range(-(1 << 31), 1 << 31))]}),

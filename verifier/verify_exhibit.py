@@ -280,6 +280,15 @@ class Exhibit:
         self.record_pages = [Quorum(page, self.registry) for page in record_pages]
         if self.version < 6:
             self.claim.pop("voided_pages", None)
+            self.claim.pop("absences", None)
+        self.absences = [(it["sensor"], get_range(it)) for it in self.claim.get("absences", [])]
+        for sensor, times_ms in self.absences:
+            parts = range(times_ms.start), times_ms, range(times_ms.stop, NEVER)
+            is_at_sites = [
+                not self.registry.list_sites(sensor, part).isdisjoint(sites) for part in parts
+            ]
+            is_valid = all(parts) and is_at_sites == [True, False, True]
+            require(is_valid, f"an absence of sensor {sensor} is not between two stays")
         self.warnings: set[str] = set()
         self.limits = WITHOUT_POLICY
         self.complete_times = {sensor: times_ms.stop for sensor, times_ms in self.ranges.items()}
@@ -347,6 +356,9 @@ class Exhibit:
                 self.warnings.add(f"the evidence of sensor {sensor.name!r} starts after the period")
 
     def check_site(self, registry: Registry, site: str, until_ms: int) -> None:
+        for sensor, times_ms in self.absences:
+            has_site = registry.list_versions(sensor) and site in registry.list_sites(sensor, times_ms)
+            require(not has_site, f"a stay of sensor {sensor} at site {site!r} is left out")
         for sensor in registry.list_devices(site):
             is_later = registry.find_sensor(sensor).installed_at_ms >= until_ms
             stay = intersect_ranges(
@@ -359,7 +371,8 @@ class Exhibit:
             )
 
     def read_pages(self) -> Iterator[Page]:
-        """Yields the verified pages, which must tile the ranges."""
+        """Yields the verified pages, which must tile the ranges apart from the absences."""
+        absences = self.absences[::-1]
         with self.files.open_file(self.evidence_file) as file:
             pages = decode_pages(file) if self.version > 5 else parse_page_lines(file)
             for sensor, times_ms in self.ranges.items():
@@ -377,6 +390,12 @@ class Exhibit:
                         print(f"  not complete from {format_time(max(page.as_of_ms, from_ms))} on")
                     yield page
                     from_ms = page.range.stop
+                    absent_sensor, absence = absences[-1] if absences else (None, range(0))
+                    if (absent_sensor, absence.start) == (sensor, from_ms) and absence.stop < to_ms:
+                        from_ms = absences.pop()[1].stop
+                        self.last_certified.pop(sensor, None)
+                        print(f"  not from {format_time(absence.start)} to {format_time(from_ms)}")
+            require(not absences, "an absence is not between two pages")
             require(not any(pages), f"{self.evidence_file} has a page outside the ranges")
 
     def update_completeness(self, page: Page, verdicts: dict[Reading, Verdict]) -> None:
@@ -679,6 +698,15 @@ def check_moved_devices(
     exhibit: Exhibit, newer: Registry, listed_ids: dict[int, set[str]]
 ) -> Iterator[str]:
     """Describes each moved device whose time at its site is unconfirmed, or longer under newer."""
+    for sensor, times_ms in exhibit.absences:
+        registries = [item for item in (exhibit.registry, newer) if item.list_versions(sensor)]
+        starts = (from_ms for item in registries for from_ms, _ in item.list_versions(sensor))
+        for time_ms in {max(from_ms, times_ms.start) for from_ms in starts}:
+            described = [item.find_sensor(sensor, time_ms) for item in registries]
+            labels = [(item.site, item.name, item.variables) for item in described]
+            is_claimed = time_ms < min(times_ms.stop, exhibit.complete_times[sensor])
+            if is_claimed and labels[0] != labels[-1]:
+                yield f"the newer records describe device {sensor} differently during its absence"
     for site, sensor in exhibit.moved_devices:
         if sensor in exhibit.ranges:
             extents = (item.find_site_extent(sensor, site) for item in (exhibit.registry, newer))

@@ -171,6 +171,10 @@ pub async fn export_archived_exhibit(
             SensorReader::open(archive, sensors[0].cell(), sensors, range_ms.clone()).await?;
         reader.prefer_checkpoints_before_recoveries(registry.clone());
         let mut uncovered_sensors: BTreeSet<&SensorId> = sensors.iter().collect();
+        // The next read can continue a single sensor after its absence.
+        if sensors.len() > 1 {
+            exporter.writer.end_sensors()?;
+        }
         while let Some(evidence) = reader.read_next().await? {
             uncovered_sensors.remove(&evidence.range.sensor);
             let page = exporter
@@ -182,7 +186,6 @@ pub async fn export_archived_exhibit(
                 _ => exporter.writer.write_interleaved_page(page)?,
             }
         }
-        exporter.writer.end_sensors()?;
         for sensor in uncovered_sensors
             .into_iter()
             .filter_map(|id| registry.get_sensor(*id))

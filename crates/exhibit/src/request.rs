@@ -128,22 +128,30 @@ pub(crate) struct Plan {
     pub may_disclose: bool,
     /// In the order of the pages. Each group ascends.
     pub sensor_groups: Vec<Vec<SensorId>>,
-    /// For each device that has also been at other sites, the time from its first to its last at those of `header`.
-    site_extents_ms: BTreeMap<SensorId, Range<u64>>,
+    /// For each device that has also been at other sites, its times at those of `header`.
+    site_ranges_ms: BTreeMap<SensorId, Vec<Range<u64>>>,
 }
 
 impl Plan {
-    /// Splits the groups by the range that is read of their sensors, and leaves out those without one.
+    /// Splits the groups by the ranges that are read of their sensors, and leaves out those without one.
+    /// The ranges of a sensor that has several follow each other.
     pub fn list_reads(&self) -> Vec<(&[SensorId], Range<u64>)> {
-        let get_range_ms = |sensor: &SensorId| {
-            let extent_ms = self.site_extents_ms.get(sensor).unwrap_or(&self.range_ms);
-            self.range_ms.start.max(extent_ms.start)..self.range_ms.end.min(extent_ms.end)
+        let list_ranges_ms = |sensor: &SensorId| {
+            let ranges_ms = (self.site_ranges_ms.get(sensor))
+                .map_or(std::slice::from_ref(&self.range_ms), Vec::as_slice);
+            let parts_ms = (ranges_ms.iter())
+                .map(|it| self.range_ms.start.max(it.start)..self.range_ms.end.min(it.end));
+            Vec::from_iter(parts_ms.filter(|it| !it.is_empty()))
         };
-        let runs = (self.sensor_groups.iter()).flat_map(|sensors| {
-            sensors.chunk_by(|left, right| get_range_ms(left) == get_range_ms(right))
+        let runs = self.sensor_groups.iter().flat_map(|sensors| {
+            sensors.chunk_by(|left, right| {
+                let ranges_ms = list_ranges_ms(left);
+                ranges_ms.len() < 2 && ranges_ms == list_ranges_ms(right)
+            })
         });
-        let reads = runs.map(|sensors| (sensors, get_range_ms(&sensors[0])));
-        reads.filter(|(_, range_ms)| !range_ms.is_empty()).collect()
+        Vec::from_iter(runs.flat_map(|sensors| {
+            (list_ranges_ms(&sensors[0]).into_iter()).map(move |range_ms| (sensors, range_ms))
+        }))
     }
 
     /// Returns the request of a counter's totals, which decide how far around them the evidence must reach.
@@ -234,8 +242,10 @@ impl ExhibitRequest {
         let sensors = Vec::from_iter(group_indices.keys().copied());
         select_records(registry, BTreeSet::new(), &sensors, self.may_disclose)?;
         let devices = sensors.iter().filter(|id| !self.sensors.contains(id));
-        let extents_ms = devices.map(|id| (*id, registry.get_site_extent_ms(*id, &header.sites)));
-        let site_extents_ms = extents_ms.filter(|(_, it)| *it != (0..u64::MAX)).collect();
+        let ranges_ms = devices.map(|id| (*id, header.list_site_ranges_ms(registry, *id)));
+        let site_ranges_ms = ranges_ms
+            .filter(|(_, it)| !it.contains(&(0..u64::MAX)))
+            .collect();
         let mut groups: BTreeMap<usize, Vec<SensorId>> = BTreeMap::new();
         for (sensor, group_index) in group_indices {
             groups.entry(group_index).or_default().push(sensor);
@@ -244,7 +254,7 @@ impl ExhibitRequest {
             header,
             range_ms,
             may_disclose: self.may_disclose,
-            site_extents_ms,
+            site_ranges_ms,
             sensor_groups: groups.into_values().collect(),
         })
     }
@@ -356,7 +366,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "assertion")]
     fn exhibit_of_a_site_omits_the_absence_of_a_device() {
         assert_eq!(
             list_read_ranges_ms(&["weir", "ditch", "weir"]),

@@ -62,6 +62,7 @@ pub struct ExhibitWriter {
     open_sensors: BTreeMap<SensorId, (SensorRange, Option<FileEncoder>)>,
     ranges: Vec<SensorRange>,
     subjects: LogSubjects,
+    absences: Vec<SensorRange>,
     listed_record_ids: BTreeSet<Hash>,
     /// For each sensor, the record ids that all summaries of its last page name.
     common_record_ids: BTreeMap<SensorId, Vec<Hash>>,
@@ -100,13 +101,14 @@ impl ExhibitWriter {
             open_sensors: BTreeMap::new(),
             ranges: Vec::new(),
             subjects: LogSubjects::default(),
+            absences: Vec::new(),
             listed_record_ids: BTreeSet::new(),
             common_record_ids: BTreeMap::new(),
             may_disclose,
         })
     }
 
-    /// Appends a page. A sensor's pages must follow each other and adjoin in time.
+    /// Appends a page. A sensor's pages must follow each other, and adjoin in time apart from its [`Header::absences`].
     pub fn write_page(&mut self, page: EvidencePage) -> Result<()> {
         if !self.open_sensors.contains_key(&page.range.sensor) {
             self.end_sensors()?;
@@ -138,10 +140,18 @@ impl ExhibitWriter {
             }
         };
         ensure!(
-            range.to_ms == page.range.from_ms,
+            range.to_ms == page.range.from_ms
+                || !is_interleaved && range.to_ms < page.range.from_ms,
             "page {:?} does not continue {range:?}",
             page.range
         );
+        if range.to_ms < page.range.from_ms {
+            (self.absences).push(SensorRange::new(
+                range.sensor,
+                range.to_ms,
+                page.range.from_ms,
+            ));
+        }
         range.to_ms = page.range.to_ms;
         self.subjects.add_page(&page);
         (self.listed_record_ids)
@@ -224,6 +234,7 @@ impl ExhibitWriter {
         let header = Header {
             version: VERSION,
             ranges: self.ranges,
+            absences: self.absences,
             ..header
         };
         // Without a site's later devices, a verifier could not tell that they are later.

@@ -62,6 +62,7 @@ pub(crate) fn check_pages(
 ) -> Result<u64> {
     let mut tiling = Tiling {
         remaining: &header.ranges,
+        absences: &header.absences,
         covered_until_ms: None,
     };
     let (mut last_verified, mut rows) = (
@@ -252,10 +253,11 @@ fn read_line(input: &mut dyn BufRead) -> Result<Option<UncheckedPage>> {
     Ok((!line.is_empty()).then_some(UncheckedPage::Line(line)))
 }
 
-/// Checks that the pages cover the claimed ranges in order, without a hole or an overlap.
+/// Checks that the pages cover the claimed ranges in order, without an overlap, and without a hole but the absences.
 struct Tiling<'a> {
     remaining: &'a [SensorRange],
-    /// The end of the last page of `remaining[0]`.
+    absences: &'a [SensorRange],
+    /// The end of the last page of `remaining[0]`, or of the absence that follows it.
     covered_until_ms: Option<u64>,
 }
 
@@ -276,7 +278,14 @@ impl Tiling<'_> {
             expected.covers(&page) && expected.from_ms == page.from_ms,
             "evidence is missing or out of order: expected a page at the start of {expected:?}, found {page:?}"
         );
-        self.covered_until_ms = Some(page.to_ms).filter(|to_ms| *to_ms < expected.to_ms);
+        let mut end_ms = page.to_ms;
+        if let [absence, later @ ..] = self.absences
+            && (absence.sensor, absence.from_ms) == (page.sensor, end_ms)
+            && absence.to_ms < expected.to_ms
+        {
+            (end_ms, self.absences) = (absence.to_ms, later);
+        }
+        self.covered_until_ms = Some(end_ms).filter(|to_ms| *to_ms < expected.to_ms);
         if self.covered_until_ms.is_none() {
             self.remaining = &self.remaining[1..];
         }
@@ -284,6 +293,10 @@ impl Tiling<'_> {
     }
 
     fn finish(self) -> Result<()> {
+        ensure!(
+            self.absences.is_empty(),
+            "an absence is not between two pages"
+        );
         match self.get_uncovered_range() {
             Some(range) => anyhow::bail!("evidence is missing: no page covers {range:?}"),
             None => Ok(()),

@@ -61,6 +61,12 @@ impl GapFinder {
         self.previous_ms = to_ms;
     }
 
+    /// Searches nothing in `range_ms`, which follows all readings so far.
+    pub fn skip_range(&mut self, range_ms: &Range<u64>) {
+        self.close_interval(range_ms.start, 0);
+        (self.previous_ms, self.previous_index) = (range_ms.end, None);
+    }
+
     /// Ends the search at `to_ms`.
     pub fn finish(mut self, to_ms: u64) -> Vec<Gap> {
         self.close_interval(to_ms, 0);

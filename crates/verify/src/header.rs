@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
+use pastnet_evidence::Registry;
 use pastnet_evidence::read::SensorRange;
 use pastnet_protocol::SensorId;
+use pastnet_rows::list_descriptions;
 use serde::{Deserialize, Serialize};
 
 use crate::files::Unreadable;
 use crate::format::{EvidencePage, VERSION};
+use crate::totals::ranges::collect_ranges;
 use crate::totals::{TotalKind, TotalsRequest, UtcOffsets};
 
 /// The longest free text, in characters.
@@ -30,6 +33,9 @@ pub struct Header {
     pub sites: Vec<String>,
     /// In the order of the pages and rows.
     pub ranges: Vec<SensorRange>,
+    /// The times inside `ranges` that have no page, because their sensor was at none of `sites`. In the order of the pages.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub absences: Vec<SensorRange>,
     pub totals: Option<TotalsRequest>,
     /// Pages without excerpts, which name the records that the evidence's pages do not.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -61,6 +67,7 @@ impl Header {
         }
         if version < 6 {
             header.voided_pages.clear();
+            header.absences.clear();
         }
         let sensors: BTreeSet<_> = header.ranges.iter().map(|range| range.sensor).collect();
         ensure!(!sensors.is_empty(), "the exhibit covers no sensor");
@@ -88,6 +95,31 @@ impl Header {
         let start_ms = self.ranges.iter().map(|range| range.from_ms).min();
         let end_ms = self.ranges.iter().map(|range| range.to_ms).max();
         start_ms.unwrap_or(0)..end_ms.unwrap_or(0)
+    }
+
+    /// Returns the times at which `sensor` has one of `sites`, as ranges that ascend and do not adjoin.
+    pub fn list_site_ranges_ms(
+        &self,
+        registry: &Registry,
+        sensor: SensorId,
+    ) -> Vec<std::ops::Range<u64>> {
+        let descriptions = list_descriptions(registry, sensor);
+        let at_sites = descriptions.filter(|(_, it)| self.sites.contains(&it.site));
+        Vec::from_iter(collect_ranges(at_sites.map(|(range_ms, _)| range_ms)))
+    }
+
+    /// Fails unless each absence lies between two times at which its sensor has one of `sites`, and has none itself.
+    pub(crate) fn check_absences(&self, registry: &Registry) -> Result<()> {
+        for absence in &self.absences {
+            let ranges_ms = self.list_site_ranges_ms(registry, absence.sensor);
+            ensure!(
+                (ranges_ms.windows(2))
+                    .any(|pair| pair[0].end <= absence.from_ms && absence.to_ms <= pair[1].start)
+                    && absence.from_ms < absence.to_ms,
+                "the exhibit leaves out {absence:?}, which is not between two stays at its sites"
+            );
+        }
+        Ok(())
     }
 
     /// Checks the fields that need neither the ranges nor the registry.

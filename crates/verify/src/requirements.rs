@@ -187,6 +187,32 @@ impl Requirements {
         })
     }
 
+    /// Fails if `sensor` has a required site in an absence, or is itself required in `required_ms` then.
+    fn check_absences(
+        &self,
+        registry: &Registry,
+        sensor: &SensorFindings,
+        required_ms: &Range<u64>,
+    ) -> Result<()> {
+        let site_ranges_ms = list_descriptions(registry, sensor.id)
+            .filter_map(|(range_ms, it)| self.sites.contains(&it.site).then_some(range_ms));
+        let own_range_ms = (self.sensors.contains(&sensor.sensor)).then(|| required_ms.clone());
+        for range_ms in site_ranges_ms.chain(own_range_ms) {
+            let mut absences_ms = sensor.absences_ms.iter();
+            if let Some(absence_ms) =
+                absences_ms.find(|it| !intersect_ranges(it, &range_ms).is_empty())
+            {
+                anyhow::bail!(
+                    "it leaves out sensor {:?} from {} to {}",
+                    sensor.sensor,
+                    format_timestamp(absence_ms.start),
+                    format_timestamp(absence_ms.end)
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// `registry` is the newest one that is known.
     pub(crate) fn check(
         &self,
@@ -233,6 +259,7 @@ impl Requirements {
         let is_required = |sensor: &&SensorFindings| self.is_required(registry, sensor);
         for sensor in findings.sensors.iter().filter(is_required) {
             let mut required_ms = from_ms.unwrap_or(0)..to_ms.unwrap_or(0);
+            self.check_absences(registry, sensor, &required_ms)?;
             if let Some(extent_ms) = findings.moved_devices.get(&sensor.id)
                 && !self.sensors.contains(&sensor.sensor)
             {

@@ -157,6 +157,7 @@ impl Exhibit {
             "exhibit version {} predates the attestations of two rounds in {REGISTRY_FILE}",
             header.version
         );
+        header.check_absences(&registry)?;
         for site in &header.sites {
             check_site(
                 &registry,

@@ -1,6 +1,7 @@
 //! Good and bad exhibits. The tests check them with the Rust verifier, and the example
 //! `generate_cases` writes them out for other verifiers.
 
+mod absences;
 mod aliases;
 pub mod builder;
 mod cell_records;
@@ -212,6 +213,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     site_records::add_cases(&mut writer);
     renewed::add_cases(&mut writer);
     voided::add_cases(&mut writer);
+    absences::add_cases(&mut writer);
     service_start::add_cases(&mut writer);
     writer.add_case(
         "dispute",

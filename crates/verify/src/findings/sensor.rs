@@ -75,6 +75,9 @@ pub struct SensorFindings {
     pub ended_at_ms: Option<u64>,
     pub from_ms: u64,
     pub to_ms: u64,
+    /// The times between those that the exhibit leaves out, because the sensor was at none of its sites.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub absences_ms: Vec<Range<u64>>,
     /// `to_ms`, or the earlier time at which a page's summaries were made. The exhibit does not
     /// exclude further readings from then on.
     pub complete_until_ms: u64,
@@ -119,6 +122,8 @@ pub(super) struct SensorAccumulator<'a> {
     pub findings: SensorFindings,
     descriptions: Vec<(Range<u64>, &'a Sensor)>,
     last_verified_ms: Option<u64>,
+    /// The end of the last page.
+    covered_until_ms: u64,
     gaps: GapFinder,
     period_rows: PeriodRowCounter,
     pub skipped_indices: SkippedIndexFinder,
@@ -152,6 +157,7 @@ impl<'a> SensorAccumulator<'a> {
                 .or(replaced_ms.filter(|time_ms| *time_ms < u64::MAX)),
             from_ms: range.from_ms,
             to_ms: range.to_ms,
+            absences_ms: Vec::new(),
             complete_until_ms: range.to_ms,
             row_counts: Verdict::NAMES.into_iter().map(|name| (name, 0)).collect(),
             omitted_row_count: 0,
@@ -176,6 +182,7 @@ impl<'a> SensorAccumulator<'a> {
             findings,
             descriptions: list_descriptions(registry, id).collect(),
             last_verified_ms: None,
+            covered_until_ms: range.from_ms,
             gaps: GapFinder::new(0, get_max_hold_ms(definition)),
             period_rows: PeriodRowCounter::new(period_ms, get_max_hold_ms(definition)),
             skipped_indices: SkippedIndexFinder::default(),
@@ -186,6 +193,13 @@ impl<'a> SensorAccumulator<'a> {
 
     pub fn add_page(&mut self, page: &CheckedPage) {
         let findings = &mut self.findings;
+        let absence_ms =
+            std::mem::replace(&mut self.covered_until_ms, page.range.to_ms)..page.range.from_ms;
+        if !absence_ms.is_empty() {
+            self.gaps.skip_range(&absence_ms);
+            self.skipped_indices = SkippedIndexFinder::default();
+            findings.absences_ms.push(absence_ms);
+        }
         findings.latest_as_of_ms = findings.latest_as_of_ms.max(page.as_of_ms);
         if page.as_of_ms < page.range.to_ms {
             findings.complete_until_ms =

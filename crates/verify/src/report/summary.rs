@@ -197,6 +197,15 @@ fn collect_lists(
     });
     let (voided_devices, unknown_devices) =
         voided_devices.partition(|row| row.contains_key("name"));
+    let absences = findings.sensors.iter().flat_map(|sensor| {
+        (sensor.absences_ms.iter()).map(|it| {
+            create_row!(
+                sensor = sensor.sensor,
+                from = format_time(it.start),
+                until = format_time(it.end)
+            )
+        })
+    });
     let reasons = count_period_rows(&findings.sensors).into_iter().skip(1);
     let records = list_series_records(registry, findings);
     BTreeMap::from([
@@ -209,6 +218,7 @@ fn collect_lists(
             findings.totals.iter().map(describe_totals).collect(),
         ),
         ("devices", list_sensors(&describe_device)),
+        ("absences", absences.collect()),
         (
             "compromises",
             list_sensors(&|it| Some(create_row!(from = format_time(it.compromise_time_ms?)))),

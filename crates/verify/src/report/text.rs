@@ -78,6 +78,10 @@ fn describe_sensor(sensor: &SensorFindings) -> Vec<(&'static str, String)> {
         let count = stretch.row_count;
         ("Off schedule", format!("{count} verified rows, {interval}, within a quarter sample period of the previous reading"))
     }));
+    lines.extend(sensor.absences_ms.iter().map(|absence_ms| {
+        let interval = describe_interval(absence_ms.start, absence_ms.end);
+        ("Left out", format!("{interval}, at another site"))
+    }));
     if sensor.omitted_row_count > 0 {
         let count = sensor.omitted_row_count;
         lines.push((
