@@ -1,4 +1,4 @@
-"""The rule of counters.md. Values are integers in units of 10^-18 of the register's unit."""
+"""The rule of counters.md and its definitions. Values are in 10^-18 of the register's unit."""
 
 import re
 from bisect import bisect_left, bisect_right

@@ -87,6 +87,8 @@ VERSION_5_FILES = ["exhibit_counter.py", "exhibit_schema.py", "exhibit_renewal.p
 VERSION_6_FILES = [
     "exhibit_frozen_counter.py",
     "counters.md",
+    "counter-definitions.md",
+    "counter-guide.md",
     "exhibit_sites.py",
     "exhibit_units.py",
 ]

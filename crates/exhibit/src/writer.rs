@@ -35,6 +35,8 @@ const ENCLOSED_TEXTS: [&str; ENCLOSED_FILES.len()] = [
     include_str!("../../../verifier/exhibit_renewal.py"),
     include_str!("../../../verifier/exhibit_frozen_counter.py"),
     include_str!("../../../docs/counters.md"),
+    include_str!("../../../docs/counter-definitions.md"),
+    include_str!("../../../docs/counter-guide.md"),
     include_str!("../../../verifier/exhibit_sites.py"),
     include_str!("../../../verifier/exhibit_units.py"),
     include_str!("../../../verifier/exhibit_report.py"),

@@ -31,7 +31,7 @@ pub const REPORT_FILE: &str = "report.html";
 pub const TEMPLATE_FILE: &str = "report.template";
 pub const MANIFEST_FILE: &str = "SHA256SUMS";
 /// The second verifier and the format description. Only their hashes are checked.
-pub const ENCLOSED_FILES: [&str; 29] = [
+pub const ENCLOSED_FILES: [&str; 31] = [
     "verify_exhibit.py",
     "exhibit-format.md",
     "evidence-format.md",
@@ -48,6 +48,8 @@ pub const ENCLOSED_FILES: [&str; 29] = [
     "exhibit_renewal.py",
     "exhibit_frozen_counter.py",
     "counters.md",
+    "counter-definitions.md",
+    "counter-guide.md",
     "exhibit_sites.py",
     "exhibit_units.py",
     "exhibit_report.py",
