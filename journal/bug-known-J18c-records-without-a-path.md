@@ -19,7 +19,7 @@ Such a request names no time range, and the void summaries can be of any range o
   that leaf's hash. It also lists the sensor's unsealed readings in the clear.
 
 So the summaries must not become void. `exhibit` now hands each summary's digest and signature to a quorum, and `replace-station` asks the members that gave it a final list.
-A member refuses those of a revoked signer, so `exhibit` warns if it has lost the race. The case is `tests/checks/known-bugs.sh --fixed J18c`.
+A member refuses those of a revoked signer, so `exhibit` warns if it has lost the race. The case is `tests/checks/known-bugs.sh --kind fixed J18c`.
 
 - The quota is for each signer, not for each reader: most deployments have one reader key. A reader that uses it up leaves other exhibits where they were before, with a warning.
 - Successors do not copy these files. An exhibit needs `k + 1` valid summaries, and the first signers to be replaced find the most holders.

@@ -30,4 +30,4 @@ A replacement now takes effect at the successor's start.
 had decided to release before the second definition arrived. Readings are lost only if `migrate` too stalls between its read and its write, for as long as that machine needs to add a sensor.
 A cell's member still takes the id of a relay, which has no evidence to lose.
 
-**Tests.** The cases `silent-meter-*`, `*-confirmed-cell` and `void-device-*` of both verifiers, `crates/evidence/tests/colliding_ids.rs`, `crates/pastnet/tests/outbox.rs`, and `tests/checks/known-bugs.sh --fixed J27b`.
+**Tests.** The cases `silent-meter-*`, `*-confirmed-cell` and `void-device-*` of both verifiers, `crates/evidence/tests/colliding_ids.rs`, `crates/pastnet/tests/outbox.rs`, and `tests/checks/known-bugs.sh --kind fixed J27b`.

@@ -98,6 +98,7 @@ pub async fn export_exhibit(
         start_progress(&client.get_registry(), &plan),
     );
     for (sensors, range_ms) in plan.list_reads() {
+        exporter.writer.skip_absence(sensors[0], range_ms.start);
         let query = Query {
             keep_evidence: true,
             ..Query::new(sensors.to_vec(), range_ms.start, range_ms.end)
@@ -171,9 +172,9 @@ pub async fn export_archived_exhibit(
             SensorReader::open(archive, sensors[0].cell(), sensors, range_ms.clone()).await?;
         reader.prefer_checkpoints_before_recoveries(registry.clone());
         let mut uncovered_sensors: BTreeSet<&SensorId> = sensors.iter().collect();
-        // The next read can continue a single sensor after its absence.
-        if sensors.len() > 1 {
-            exporter.writer.end_sensors()?;
+        match sensors {
+            [sensor] => exporter.writer.skip_absence(*sensor, range_ms.start),
+            _ => exporter.writer.end_sensors()?,
         }
         while let Some(evidence) = reader.read_next().await? {
             uncovered_sensors.remove(&evidence.range.sensor);

@@ -110,12 +110,22 @@ impl ExhibitWriter {
         })
     }
 
-    /// Appends a page. A sensor's pages must follow each other, and adjoin in time apart from its [`Header::absences`].
+    /// Appends a page. A sensor's pages must follow each other and adjoin in time.
     pub fn write_page(&mut self, page: EvidencePage) -> Result<()> {
         if !self.open_sensors.contains_key(&page.range.sensor) {
             self.end_sensors()?;
         }
         self.add_page(page, false)
+    }
+
+    /// If the last page is of `sensor`, adds the time from its end until `resumed_ms` to [`Header::absences`].
+    pub fn skip_absence(&mut self, sensor: SensorId, resumed_ms: u64) {
+        if let Some((range, _)) = self.open_sensors.get_mut(&sensor)
+            && range.to_ms < resumed_ms
+        {
+            (self.absences).push(SensorRange::new(sensor, range.to_ms, resumed_ms));
+            range.to_ms = resumed_ms;
+        }
     }
 
     /// Like [`Self::write_page`], but the pages of several sensors may alternate until
@@ -142,18 +152,10 @@ impl ExhibitWriter {
             }
         };
         ensure!(
-            range.to_ms == page.range.from_ms
-                || !is_interleaved && range.to_ms < page.range.from_ms,
+            range.to_ms == page.range.from_ms,
             "page {:?} does not continue {range:?}",
             page.range
         );
-        if range.to_ms < page.range.from_ms {
-            (self.absences).push(SensorRange::new(
-                range.sensor,
-                range.to_ms,
-                page.range.from_ms,
-            ));
-        }
         range.to_ms = page.range.to_ms;
         self.subjects.add_page(&page);
         (self.listed_record_ids)
