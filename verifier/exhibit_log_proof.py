@@ -141,8 +141,19 @@ class Tally:
 class ReadingChecker:
     """Compares the verdicts of the pages with the seals that were cosigned in time."""
 
-    def __init__(self, proof: LogProof, policy: Policy, ranges: dict[int, range]) -> None:
+    def __init__(
+        self,
+        proof: LogProof,
+        policy: Policy,
+        ranges: dict[int, range],
+        absences: list[tuple[int, range]],
+    ) -> None:
         self.proof, self.policy, self.ranges = proof, policy, ranges
+        # By sensor: the parts of its range that are outside its absences.
+        self.parts = {sensor: [times_ms] for sensor, times_ms in ranges.items()}
+        for sensor, absence in absences:
+            parts = self.parts[sensor]
+            parts[-1:] = range(parts[-1].start, absence.start), range(absence.stop, parts[-1].stop)
         self.names: dict[int, str] = {}
         self.proved, self.before_start = Tally(), Tally()
         self.faults: dict[tuple[int, str], Tally] = defaultdict(Tally)
@@ -169,7 +180,9 @@ class ReadingChecker:
                 ]
             )
             readings = [
-                item for item in excerpt.entries if item.timestamp_ms in self.ranges[sensor]
+                item
+                for item in excerpt.entries
+                if any(item.timestamp_ms in part for part in self.parts[sensor])
             ]
             self.expected_counts |= {(sensor, index): len(readings) for index in indices}
             readings = [item for item in readings if item.timestamp_ms in page.range]

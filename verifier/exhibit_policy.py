@@ -80,10 +80,11 @@ class LogChecker:
         return forked_sizes
 
     def check_seal(self, index: int, entry: SealEntry) -> None:
-        for sensor, times_ms in self.readings.ranges.items():
+        for sensor, parts in self.readings.parts.items():
             ends_ms = [
                 end_ms
                 for item in entry.list_ranges(sensor)
+                for times_ms in parts
                 if (end_ms := min(item.stop, times_ms.stop, self.as_of_ms))
                 > max(item.start, times_ms.start)
             ]

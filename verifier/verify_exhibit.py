@@ -836,7 +836,8 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
     exhibit = Exhibit(arguments.path, arguments.root)
     if policy:
         content = exhibit.files.read_file("log-proof.bin") if exhibit.version > 5 else MAGIC
-        cosigned = ReadingChecker(LogProof(content, policy, arguments.root), policy, exhibit.ranges)
+        proof = LogProof(content, policy, arguments.root)
+        cosigned = ReadingChecker(proof, policy, exhibit.ranges, exhibit.absences)
     records = [record for text, _, _ in files for record in parse_records(text, arguments.root)]
     newer = Registry(exhibit.records + records, arguments.root)
     try:

@@ -275,7 +275,8 @@ impl ExhibitWriter {
         for (name, text) in ENCLOSED_FILES.into_iter().zip(ENCLOSED_TEXTS) {
             fs::write(directory.join(name), text)?;
         }
-        self.subjects.ranges = header.ranges;
+        self.subjects.ranges =
+            Vec::from_iter((header.ranges.iter()).flat_map(|it| header.remove_absences(*it)));
         self.subjects.record_ids = records.iter().map(Record::id).collect();
         Ok(UnprovedExhibit {
             output_directory: self.output_directory,

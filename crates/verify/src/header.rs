@@ -97,6 +97,16 @@ impl Header {
         start_ms.unwrap_or(0)..end_ms.unwrap_or(0)
     }
 
+    /// Returns the parts of `range` that are outside `absences`, ascending.
+    pub fn remove_absences(&self, range: SensorRange) -> Vec<SensorRange> {
+        let absences = self.absences.iter().filter(|it| it.sensor == range.sensor);
+        let absent_ms = collect_ranges(absences.map(|it| it.from_ms..it.to_ms));
+        let range_ms = range.from_ms..range.to_ms.max(range.from_ms);
+        Vec::from_iter(
+            (absent_ms.gaps(&range_ms)).map(|it| SensorRange::new(range.sensor, it.start, it.end)),
+        )
+    }
+
     /// Returns the times at which `sensor` has one of `sites`, as ranges that ascend and do not adjoin.
     pub fn list_site_ranges_ms(
         &self,

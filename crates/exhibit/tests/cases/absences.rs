@@ -5,7 +5,6 @@ use std::path::Path;
 use pastnet_evidence::FieldValue;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::test_support::*;
-use pastnet_exhibit::ExhibitWriter;
 use pastnet_verify::totals::TotalKind;
 use pastnet_verify::{Findings, Header};
 
@@ -53,12 +52,8 @@ fn write_gauge(directory: &Path, gauge: &Gauge, resumed_ms: u64) -> Findings {
         totals: Some(gauge.totals.clone()),
         ..Header::default()
     };
-    let mut writer = ExhibitWriter::create(directory, false).unwrap();
-    for times_ms in [(START_MS, LEFT_MS), (resumed_ms, gauge.to_ms)] {
-        writer.skip_absence(SENSOR, times_ms.0);
-        writer.write_page(create_page(times_ms)).unwrap();
-    }
-    writer.finish(&gauge.cell.registry, header).unwrap()
+    let pages = [(START_MS, LEFT_MS), (resumed_ms, gauge.to_ms)].map(create_page);
+    try_write_exhibit(directory, &gauge.cell, header, pages.into()).unwrap()
 }
 
 pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {

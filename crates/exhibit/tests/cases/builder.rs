@@ -139,9 +139,10 @@ pub fn try_write_exhibit(
     pages: Vec<EvidencePage>,
 ) -> anyhow::Result<Findings> {
     let mut writer = ExhibitWriter::create(directory, false)?;
-    pages
-        .into_iter()
-        .try_for_each(|page| writer.write_page(page))?;
+    for page in pages {
+        writer.skip_absence(page.range.sensor, page.range.from_ms);
+        writer.write_page(page)?;
+    }
     writer.finish(&cell.registry, header)
 }
 

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail};
 use pastnet_evidence::hash_leaf;
+use pastnet_evidence::read::SensorRange;
 use pastnet_log::{
     CosignedTimes, Entry, Error, HEAD_PATH, LogScanner, RecordEntry, SealEntry, SignedHead,
     TILE_WIDTH, Tile, TileCache, TreeHead, decode_heads, format_heads_path, verify_inclusion,
@@ -240,7 +241,10 @@ impl<'a> LogChecker<'a> {
                     .range(cell)
                     .take_while(|(id, _)| id.cell() == seal.cell);
                 for (sensor, (range_ms, pages)) in of_cell {
-                    if let Some(overlap_ms) = find_overlap_ms(&seal, *sensor, range_ms)
+                    let range = SensorRange::new(*sensor, range_ms.start, range_ms.end);
+                    let mut parts = checker.header.remove_absences(range).into_iter().rev();
+                    if let Some(overlap_ms) = parts
+                        .find_map(|it| find_overlap_ms(&seal, *sensor, &(it.from_ms..it.to_ms)))
                         && !pages.leaves.contains_key(&index)
                     {
                         further.seals.push((index, *sensor, overlap_ms));

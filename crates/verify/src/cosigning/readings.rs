@@ -162,6 +162,8 @@ impl PolicyChecker<'_> {
         );
         let mut result = CosignedPages::default();
         let mut facts = vec![LoggedFacts::default(); readings.len()];
+        let sensor_ranges =
+            (self.header).remove_absences(*self.ranges.get(&sensor).unwrap_or(&range));
         for excerpt in excerpts.chain(self.list_further_leaves(sensor)) {
             let entries = self.proof.list_entries(excerpt, &registry.fingerprint());
             let Some(cosigned_ms) = entries.iter().map(|it| it.cosigned_ms).min() else {
@@ -172,9 +174,12 @@ impl PolicyChecker<'_> {
                 find_signing_time_ms(registry, excerpt, usize::from(quorum.k) + 1, false);
             let is_repeated = result.leaves.contains_key(&entries[0].index);
             let (mut coverage, mut next_index) = (LeafCoverage::default(), 0);
-            let sensor_range = self.ranges.get(&sensor).unwrap_or(&range);
             for (sealed, received_s) in list_leaf_entries(&excerpt.leaf) {
-                coverage.expected_count += u64::from(sensor_range.contains(sealed.timestamp_ms));
+                coverage.expected_count += u64::from(
+                    sensor_ranges
+                        .iter()
+                        .any(|it| it.contains(sealed.timestamp_ms)),
+                );
                 if !range.contains(sealed.timestamp_ms) {
                     continue;
                 }

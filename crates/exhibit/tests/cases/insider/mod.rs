@@ -10,10 +10,12 @@ mod records;
 use std::fs;
 use std::path::PathBuf;
 
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Amendment, FieldValue, RecordBody, SensorAmendment};
 use pastnet_log::test_support::MemoryLog;
 use pastnet_verify::format::{EvidencePage, LogProofItem};
 
-use self::observatory::{Observatory, write_log, write_proof};
+use self::observatory::{HOUR_COUNT, METER, Observatory, get_time_ms, write_log, write_proof};
 use super::{Case, CaseWriter};
 
 /// [`pastnet_evidence::test_support::START_MS`] is the log's start. No tree head is stale under it.
@@ -106,7 +108,36 @@ impl Scenario {
     }
 }
 
+/// The first meter is at another site from hour 15 to 33. Two seals span its moves, and two lie between.
+fn add_absence_cases(cases: &mut CaseWriter<'_>) {
+    let mut observatory = Observatory::create_empty();
+    for (hour, site) in [(15, "ditch"), (33, "weir")] {
+        observatory.advance_time(get_time_ms(0) + u64::from(hour));
+        let record = observatory.add_root_record(RecordBody::Amendment(Amendment {
+            sensors: vec![SensorAmendment {
+                sensor: METER,
+                changes: vec![FieldValue::Site(site.to_owned())],
+            }],
+            corrected_from_ms: Some(get_time_ms(hour)),
+            reason: "moved".to_owned(),
+        }));
+        observatory.attest_record(&record);
+    }
+    observatory.run_hours(0..HOUR_COUNT, true);
+    observatory.wait_for_attack();
+    let mut scenario = Scenario::new("absence", observatory);
+    let range = SensorRange::new(METER, scenario.pages[2].range.from_ms, get_time_ms(15));
+    scenario.pages[2] = scenario.observatory.create_page(range, &[]);
+    scenario.edit_proof = |items| {
+        let has_further_leaf =
+            |it: &_| matches!(it, LogProofItem::Seal(seal) if !seal.further_leaves.is_empty());
+        assert!(!items.iter().any(has_further_leaf));
+    };
+    scenario.add_cases(cases, "712800.000000 m3", [ACCEPTED; 2]);
+}
+
 pub fn add_cases(cases: &mut CaseWriter<'_>) {
+    add_absence_cases(cases);
     let honest = Observatory::new();
     Scenario::new("honest", honest.clone()).add_cases(
         cases,

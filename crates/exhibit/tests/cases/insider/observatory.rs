@@ -343,7 +343,9 @@ impl Observatory {
         read_pages(exhibit)
             .iter()
             .for_each(|page| subjects.add_page(page));
-        subjects.ranges = pastnet_verify::read_header(exhibit).unwrap().ranges;
+        let header = pastnet_verify::read_header(exhibit).unwrap();
+        subjects.ranges =
+            Vec::from_iter((header.ranges.iter()).flat_map(|it| header.remove_absences(*it)));
         let records = decode_records(&fs::read(exhibit.join(REGISTRY_FILE)).unwrap()).unwrap();
         subjects.record_ids = records.iter().map(Record::id).collect();
         let runtime = tokio::runtime::Builder::new_current_thread()
