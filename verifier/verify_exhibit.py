@@ -359,8 +359,8 @@ class Exhibit:
 
     def check_site(self, registry: Registry, site: str, until_ms: int) -> None:
         for sensor, times_ms in self.absences:
-            has_site = registry.list_versions(sensor) and site in registry.list_sites(sensor, times_ms)
-            require(not has_site, f"a stay of sensor {sensor} at site {site!r} is left out")
+            sites = registry.list_sites(sensor, times_ms) if registry.list_versions(sensor) else ()
+            require(site not in sites, f"a stay of sensor {sensor} at site {site!r} is left out")
         for sensor in registry.list_devices(site):
             is_later = registry.find_sensor(sensor).installed_at_ms >= until_ms
             stay = intersect_ranges(
