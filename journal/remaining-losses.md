@@ -10,9 +10,9 @@ A slot whose present keys a sensor lacks gives it no share, so it is unavailable
 | `J15`, `old-firmware`, `feed8-1`, `stations2-4` | The sensor evicts, skips or withholds before any station can act. Each has its own entry |
 | `old-firmware-corrupt-frame` | Its receipt quotes only the link tag, which only the origin can check, and in an outage the relay cannot reach that. A receipt after two equal copies would halve the rate at which such a sensor frees its buffer, and so skip samples in every outage |
 | `first-reading-with-new-keys`, `old-spare-sensor` | [A thief sends the same blocks](bug-stations2-4-idle-sensor.md). Later firmware sends a key proof first |
-| `sample-during-rekeying` | The sensor leaves the tags out, so no witness exists |
+| `sample-during-rekeying` | The sensor leaves the tags out, so no witness exists. [Pacing](paced-rekeying.md) prevents that after three or four lost members |
 
-The last two rows could be narrowed by sending at most `f - 1` rekey messages ahead of a key proof. Successors would have to ack with inherited link keys meanwhile. That was not built.
+With five or more new members, no quorum can ack after `f - 1` messages. Successors would have to ack with inherited link keys, which was not built.
 
 The test of `old-spare-sensor` ran the present firmware, and failed only because it demanded a seal of the key proof's closing block. That block has no value, and by design precedes every proof.
 
@@ -45,6 +45,5 @@ the first index of the new ones. But the thief can replay an overheard one, so i
 
 ## None of these
 
-**`upgrade-with-five-successors`** needs stations of release 0.4.0 and one member that is down, and is within the budget. The readings verify if that member returns. Seals prove the messages of only the `f` oldest members unconditionally.
-A conditional proof looks sufficient: if `r` older slots have testified, either one is honest, or at most `k - r` successors are captured, and then the seals prove the message of each successor that has `f + k - r - 1` later ones.
-That changes who may vouch, and an earlier rule of this kind was forged, so it needs a model check first. It was not built.
+**`upgrade-with-five-successors`** needs stations of release 0.4.0, and a sensor that is out of reach for ten days before their upgrade. [Conditional proofs](bug-upgrade-with-five-successors.md) ended its other cause.
+A search of all seals for such sensors would end this one, and would delay the first start by a time that grows with the history. It was not built.

@@ -34,6 +34,7 @@ use self::series::forks::AlarmQueues;
 pub(crate) use self::series::forks::{PROOF_BITS, SuspectWindow};
 pub use self::series::horizon::Horizon;
 pub(crate) use self::series::inheritance::{EarlierSecret, InheritedState};
+pub use self::series::key_proof::ConditionalKeyProofs;
 pub(crate) use self::series::observations::Observation;
 pub(crate) use self::series::orphans::OrphanAction;
 pub(crate) use self::series::prefetch::RowAccess;
@@ -102,6 +103,7 @@ pub(crate) struct CellState {
     rules: Rules,
     secret: SlotSecret,
     inherited: InheritedState,
+    conditional_proofs: ConditionalKeyProofs,
     horizon: Horizon,
     /// The time of the rows being inserted. Each method of [`Ledger`] that can insert one sets it.
     arrival: Arrival,
@@ -146,6 +148,7 @@ impl Ledger {
             rules,
             secret,
             inherited: InheritedState::default(),
+            conditional_proofs: ConditionalKeyProofs::default(),
             horizon: Horizon::default(),
             arrival: Arrival::default(),
             counters: Counters::default(),

@@ -19,7 +19,7 @@ pub use self::inherited_secrets::InheritedSecrets;
 pub use self::key_proof_file::{KeyProofFile, KeyProofs};
 pub use self::listing::list_statements;
 pub use self::recent_statements::RecentStatements;
-pub use self::sealed_key_proofs::derive_key_proofs;
+pub use self::sealed_key_proofs::{derive_conditional_proofs, derive_key_proofs};
 pub use self::voided_certificates::list_affected_certificates;
 pub use self::voided_proofs::{Restoration, VoidedProofFile, VoidedProofs, holds_certificates};
 pub use self::voided_seals::{

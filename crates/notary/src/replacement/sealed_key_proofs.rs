@@ -14,6 +14,7 @@ use pastnet_storage::SegmentReader;
 use super::KeyProofs;
 use crate::Result;
 use crate::context::{Context, SlotIo};
+use crate::ledger::ConditionalKeyProofs;
 
 /// The seal intervals that are searched. With the defaults they exceed the delivery limit.
 const SEARCHED_INTERVALS: u64 = 256;
@@ -40,10 +41,46 @@ pub fn derive_key_proofs(
     station: StationId,
     sensors: Vec<SensorId>,
 ) -> Result<KeyProofs> {
-    let (context, segments) = (io.context, io.store.segments());
-    let (Some(last_seal), Some(successions)) =
-        (io.store.last_seal(), list_successions(context, station))
-    else {
+    let successions = list_successions(io.context, station).unwrap_or_default();
+    search_seals(io, &successions, io.context.quorum(), sensors)
+}
+
+/// Returns the proofs for this station's own keys of `sensors` that hold if some older slots are captured.
+///
+/// Each captured older slot leaves one fewer among this successor and the later ones.
+pub fn derive_conditional_proofs(
+    io: &SlotIo<'_>,
+    sensors: &[SensorId],
+) -> Result<ConditionalKeyProofs> {
+    let (context, quorum) = (io.context, io.context.quorum());
+    let successions =
+        list_successions(context, context.membership.get_own_station()).unwrap_or_default();
+    let successor_slots = SlotSet::from_iter(successions.iter().map(|it| it.slot));
+    let mut proofs = ConditionalKeyProofs {
+        older_slots: SlotSet::from_count(quorum.slot_count()) - successor_slots,
+        received_s: BTreeMap::new(),
+    };
+    for captured_count in 1..=quorum.k.min(proofs.older_slots.len() as u8) {
+        let k = quorum.k - captured_count;
+        let found = search_seals(io, &successions, Quorum { k, ..quorum }, sensors.to_vec())?;
+        let entries =
+            (found.into_iter()).map(|(sensor, time_s)| ((sensor, captured_count), time_s));
+        proofs.received_s.extend(entries);
+    }
+    Ok(proofs)
+}
+
+/// Returns the proofs for the first of `successions`, if at most `quorum.k` of their slots are captured,
+/// and the other slots include the remaining captured ones.
+fn search_seals(
+    io: &SlotIo<'_>,
+    successions: &[Succession],
+    quorum: Quorum,
+    sensors: Vec<SensorId>,
+) -> Result<KeyProofs> {
+    let segments = io.store.segments();
+    let has_enough_successions = successions.len() >= quorum.size() && !sensors.is_empty();
+    let Some(last_seal) = io.store.last_seal().filter(|_| has_enough_successions) else {
         return Ok(Vec::new());
     };
     // A file from before the horizon may be unverified.
@@ -52,6 +89,7 @@ pub fn derive_key_proofs(
     ids.retain(|id| id.is_signed);
     // Every stored seal existed by then. The timestamps correct a clock that was behind.
     let stored_ms = (ids.iter().map(|id| id.last_ms)).fold(last_seal.stored_ms, u64::max);
+    ids.retain(|id| id.last_ms >= successions[0].since_ms);
     let mut signers = BTreeMap::from_iter(sensors.into_iter().map(|it| (it, BTreeSet::new())));
     let (mut proofs, mut signed_ms) = (Vec::new(), 0);
     let mut add_proofs = |reader: SegmentReader<'_>| {
@@ -62,9 +100,9 @@ pub fn derive_key_proofs(
         let time_s = u32::try_from(signed_ms.min(stored_ms) / 1000).unwrap_or(u32::MAX);
         signers.retain(|sensor, indices| {
             if let Ok(Some(leaf)) = reader.read_leaf(*sensor) {
-                indices.extend(list_signer_indices(&successions, &stations, leaf.last_ms));
+                indices.extend(list_signer_indices(successions, &stations, leaf.last_ms));
             }
-            let is_proven = has_honest_witness(&successions, indices, context.quorum());
+            let is_proven = has_honest_witness(successions, indices, quorum);
             proofs.extend(is_proven.then_some((*sensor, time_s)));
             !is_proven
         });
@@ -153,6 +191,66 @@ fn has_honest_witness(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Counts the cases that `has_honest_witness` accepts for `assumed_count` captured older slots, and those
+    /// of them in which, with `actual_count` such slots, no honest signer required an honest successor's testimony.
+    fn count_accepted_and_unsound_cases(assumed_count: u8, actual_count: usize) -> (u32, u32) {
+        const QUORUM: Quorum = Quorum { f: 3, k: 2 };
+        let (mut accepted_count, mut unsound_count) = (0, 0);
+        // Every order of up to six replacements, apart from the names of the slots.
+        let mut orders = vec![vec![0_u8]];
+        while let Some(slots) = orders.pop() {
+            let next_slots = (0..=slots.iter().max().unwrap() + 1).filter(|_| slots.len() < 6);
+            orders.extend(next_slots.map(|slot| [&slots[..], &[slot]].concat()));
+            let successions =
+                Vec::from_iter(slots.iter().zip(0..).map(|(slot, key_epoch)| Succession {
+                    key_epoch,
+                    slot: SlotId(*slot),
+                    station: StationId(key_epoch),
+                    since_ms: 0,
+                }));
+            let list_known =
+                |count: usize| SlotSet::from_iter(slots[..count].iter().copied().map(SlotId));
+            let quorum = Quorum {
+                k: QUORUM.k - assumed_count,
+                ..QUORUM
+            };
+            for signer_bits in 0..1 << slots.len() {
+                let signers =
+                    BTreeSet::from_iter((0..slots.len()).filter(|it| signer_bits >> it & 1 == 1));
+                if !has_honest_witness(&successions, &signers, quorum) {
+                    continue;
+                }
+                for captured in (0..1 << QUORUM.slot_count()).map(SlotSet::from_bits) {
+                    let older_count = (captured - list_known(slots.len())).len();
+                    // Any `q` slots include one of `f` given ones.
+                    let is_proof = |index: &usize| {
+                        !captured.contains(SlotId(slots[*index]))
+                            && (list_known(index + 1) - captured).len() >= QUORUM.f.into()
+                    };
+                    if captured.len() <= QUORUM.k.into() && older_count >= actual_count {
+                        accepted_count += 1;
+                        unsound_count += u32::from(!signers.iter().any(is_proof));
+                    }
+                }
+            }
+        }
+        (accepted_count, unsound_count)
+    }
+
+    #[test]
+    fn conditional_proof_holds_for_every_capture_that_meets_its_condition_and_not_for_all_others() {
+        for captured_count in 0..=2 {
+            let (accepted_count, unsound_count) =
+                count_accepted_and_unsound_cases(captured_count, captured_count.into());
+            assert!(accepted_count > 0 && unsound_count == 0, "{captured_count}");
+        }
+        for captured_count in 0..2 {
+            assert!(
+                count_accepted_and_unsound_cases(captured_count + 1, captured_count.into()).1 > 0
+            );
+        }
+    }
 
     #[test]
     fn seals_are_a_key_proof_only_if_every_possible_honest_signer_knew_enough_successions() {

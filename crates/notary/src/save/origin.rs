@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTES};
 use super::gaps::{GapReporter, find_gap};
 use super::intake::{Intake, may_transmit_downlink};
+use super::rekey::RekeyPacing;
 use super::split::{is_split, write_split_frame};
 use super::spooled::{
     OrphanOutcome, classify_rechecked_frame, convert_orphaned_frame, is_misdirected, remove_request,
@@ -210,6 +211,7 @@ pub struct Origin {
     next: Batch,
     intake: Intake,
     gap_reporter: GapReporter,
+    rekey_pacing: RekeyPacing,
     flush_ms: u64,
     last_flush_ms: u64,
     /// True if the last window had a small batch, so that this one probably has too.
@@ -286,6 +288,7 @@ impl Origin {
         let is_recovering = context.live_slots.len() < context.quorum().size();
         let message_count = match is_recovering && !frame.ack_request().needs_fragments {
             _ if !may_transmit_downlink(frame, relay) => 0,
+            _ if (self.rekey_pacing).hold_message(context, &io.saver.rekeys, frame) => 0,
             true => context.membership.slot_count(),
             false => 1,
         };

@@ -2,13 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pastnet_evidence::{Hash, RecordBody, Registry, RekeyMessage, Scope, SlotId};
+use pastnet_evidence::{Hash, RecordBody, Registry, RekeyMessage, Scope, SlotId, SlotSet};
 use pastnet_protocol::{CellId, Frame, SensorId};
+
+use super::MIN_CHALLENGE;
+use crate::context::Context;
+
+/// An origin holds a message back for this long at most, because captured members can withhold the ack.
+const MAX_HOLD_MS: u64 = 15_000;
 
 #[derive(Default)]
 pub struct Rekeys {
     /// By sensor and the key epoch that the message applies to.
     messages: BTreeMap<(SensorId, u16), RekeyMessage>,
+    /// By the key epoch that a message applies to, its slot, and the timestamp until which that slot
+    /// checks the witnesses of the previous keys with an inherited secret, or 0.
+    successions: BTreeMap<u16, (SlotId, u64)>,
     /// The `rekeys` records that [`Self::load`] has read.
     record_ids: BTreeSet<Hash>,
     /// The first key epoch in which sensors hold this notary's keys.
@@ -32,8 +41,15 @@ impl Rekeys {
         if self.record_ids.len() == known_count {
             return;
         }
-        (self.messages, self.first_own_epoch) = Default::default();
+        (self.messages, self.successions, self.first_own_epoch) = Default::default();
         for (key_epoch, rekeys) in registry.list_rekeys(cell) {
+            let mut tenures = registry.list_tenures(cell).iter();
+            let holder = tenures.find(|it| it.slot == rekeys.slot && it.until_ms.is_none());
+            let secrets = holder.map(|holder| registry.list_inherited_secrets(cell, holder));
+            let until_ms = (secrets.into_iter().flatten())
+                .find(|secret| secret.tenure.generation + 1 == rekeys.generation)
+                .map_or(0, |secret| secret.timestamps.end);
+            self.successions.insert(key_epoch, (rekeys.slot, until_ms));
             for entry in &rekeys.messages {
                 (self.messages).insert((entry.sensor, key_epoch), entry.clone());
             }
@@ -64,5 +80,45 @@ impl Rekeys {
     /// Iterates over the sensors that have a message with this notary's keys.
     pub fn list_rekeyed_sensors(&self) -> impl Iterator<Item = SensorId> {
         self.rekeyed_sensors.iter().copied()
+    }
+}
+
+/// Lets an ack come between a sensor's rekey messages. See `journal/paced-rekeying.md`.
+///
+/// Firmware 0.5 gives a rekeyed slot no tags until an ack has proved its time, and goes on sampling. After
+/// `f` messages without an ack its readings therefore never verify. It does not encrypt, and each of its
+/// requests until that ack is a challenge.
+#[derive(Default)]
+pub struct RekeyPacing {
+    /// When this origin first held back each message of [`Rekeys`].
+    held_since_ms: BTreeMap<(SensorId, u16), u64>,
+}
+
+impl RekeyPacing {
+    /// Returns true if the next message for the sender of `frame` waits for a quorum or for an ack. None
+    /// does unless inherited secrets prove the readings meanwhile.
+    pub fn hold_message(
+        &mut self,
+        context: &Context<'_>,
+        rekeys: &Rekeys,
+        frame: &Frame<'_>,
+    ) -> bool {
+        let (quorum, now) = (context.quorum(), context.now);
+        let key = (frame.sensor(), frame.key_epoch());
+        let pending = rekeys.successions.range(frame.key_epoch()..);
+        if frame.is_encrypted()
+            || !rekeys.messages.contains_key(&key)
+            || (pending.clone()).any(|(_, (_, until_ms))| now.wall_ms >= *until_ms)
+        {
+            return false;
+        }
+        let pending_slots = SlotSet::from_iter(pending.map(|(_, (slot, _))| *slot));
+        let awaits_ack = frame.key_epoch() >= u16::from(quorum.f) - 1
+            && frame.header().attempt >= MIN_CHALLENGE
+            && pending_slots.len() < quorum.f.into();
+        context.live_slots.len() < quorum.size()
+            || (awaits_ack
+                && now.monotonic_ms - *self.held_since_ms.entry(key).or_insert(now.monotonic_ms)
+                    < MAX_HOLD_MS)
     }
 }

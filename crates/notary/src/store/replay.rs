@@ -13,8 +13,9 @@ use crate::ledger::{Arrival, Row, Source};
 use crate::message::decode_value;
 use crate::packed::iterate_items;
 use crate::replacement::{
-    RefillMarkers, VoidedProofs, derive_key_proofs, holds_certificates, list_affected_certificates,
-    list_unchecked_retirements, list_voided_seals, mark_retirement_checked,
+    RefillMarkers, VoidedProofs, derive_conditional_proofs, derive_key_proofs, holds_certificates,
+    list_affected_certificates, list_unchecked_retirements, list_voided_seals,
+    mark_retirement_checked,
 };
 use crate::save::Saver;
 use crate::{FatalError, Result};
@@ -86,6 +87,12 @@ fn restore_key_proofs(io: &mut SlotIo<'_>) -> Result<()> {
         }
     };
     io.store.ledger.restore_key_proofs(&proofs);
+    // An earlier reading would be late.
+    let earliest_ms =
+        (io.context.now.wall_ms).saturating_sub(io.context.registry.get_max_delay_ms());
+    let sensors = io.store.ledger.list_sensors_without_key_proof(earliest_ms);
+    let conditional_proofs = derive_conditional_proofs(io, &sensors)?;
+    io.store.ledger.set_conditional_proofs(conditional_proofs);
     io.store.save_key_proofs()
 }
 

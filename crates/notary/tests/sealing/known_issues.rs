@@ -394,7 +394,6 @@ fn backlog_of_the_upgrade_is_certified_without_the_newest_member() {
 }
 
 #[test]
-#[should_panic(expected = "the acked backlog is not sealed")]
 fn backlog_of_the_upgrade_is_certified_without_the_oldest_member() {
     assert_backlog_of_the_upgrade_is_certified(5);
 }

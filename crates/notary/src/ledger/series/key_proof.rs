@@ -5,6 +5,9 @@
 //! thief, which thus had the sensor by then. An earlier reading needs the testimony of `k + 1` slots,
 //! because the first honest one of those has vouched with keys that no thief had.
 
+use std::collections::BTreeMap;
+
+use pastnet_evidence::SlotSet;
 use pastnet_protocol::SensorId;
 
 use super::Series;
@@ -50,7 +53,46 @@ impl KeyProof {
     }
 }
 
+/// The key proofs that the seals give only if some of the older slots are captured. A reading for which
+/// that many have testified is safe either way: if one of them is honest, it has vouched first.
+#[derive(Default)]
+pub struct ConditionalKeyProofs {
+    /// The slots whose holders' keys the sensors got before this station's.
+    pub older_slots: SlotSet,
+    /// By sensor and the number of captured older slots, as in [`KeyProof`].
+    pub received_s: BTreeMap<(SensorId, u8), u32>,
+}
+
+impl ConditionalKeyProofs {
+    /// Like [`KeyProof::allows_vouch`].
+    pub(super) fn allows_vouch(&self, sensor: SensorId, row: &Row, rules: &Rules) -> bool {
+        let older_count = (row.trusted & self.older_slots).len() as u8;
+        (self.received_s.range((sensor, 0)..=(sensor, older_count))).any(|(_, received_s)| {
+            let proof = KeyProof {
+                is_required: true,
+                received_s: Some(*received_s),
+            };
+            row.timestamp_ms >= proof.get_start_ms(rules)
+        })
+    }
+}
+
 impl Ledger {
+    pub fn set_conditional_proofs(&mut self, proofs: ConditionalKeyProofs) {
+        self.state.conditional_proofs = proofs;
+    }
+
+    /// Returns the sensors for whose readings at `timestamp_ms` this slot's witness does not suffice.
+    pub fn list_sensors_without_key_proof(&self, timestamp_ms: u64) -> Vec<SensorId> {
+        let lacks_proof = |it: &&Series| it.key_proof.get_start_ms(self.rules()) > timestamp_ms;
+        Vec::from_iter(
+            self.series
+                .iter()
+                .filter(lacks_proof)
+                .map(|series| series.sensor),
+        )
+    }
+
     /// Records that a rekey message holds this slot's keys for `sensor`.
     pub fn require_key_proof(&mut self, sensor: SensorId) {
         self.update_series(sensor, |series, _| series.key_proof.require());

@@ -7,7 +7,7 @@ pub mod compact;
 pub mod forks;
 pub mod horizon;
 pub mod inheritance;
-mod key_proof;
+pub mod key_proof;
 pub mod observations;
 pub mod orphans;
 mod packing;

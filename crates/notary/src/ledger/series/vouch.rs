@@ -256,6 +256,7 @@ impl Series {
                 }
                 Some(&number @ 1..) => self.check_inherited_vouch(state, (row, number), wall_ms),
                 _ if self.key_proof.allows_vouch(row, rules) => Ok(0),
+                _ if (state.conditional_proofs).allows_vouch(self.sensor, row, rules) => Ok(0),
                 _ => Err(VouchOutcome::AwaitingTestimony),
             };
             let delayed_s = match permission {

@@ -1,0 +1,24 @@
+# An ack between rekey messages
+
+## The problem
+
+Firmware 0.5.0 gives a rekeyed slot no tags until an ack has proved its time. An origin answered each request with the next message at once, and an ack takes a batch longer. After a recovery
+the third message thus often overtook the first ack, and a sample in between had at most four witnesses. Later firmware postpones that sample.
+
+## Options
+
+The table counts the readings that never verify, of about 2,650, on five seeds: 30 sensors at 2 s, and 45 s from the loss to the recovery.
+
+| Option | Three lost, satellite | Four lost, cellular | Four lost, satellite |
+|---|---|---|---|
+| Every request gets the next message | 8 to 15 | 2 to 4 | 35 to 66 |
+| Hold a message while the sensor sends challenges, except for a quarter of the retries. Two seeds | 0 | 1 | Not run |
+| **Hold it for up to 15 s** | 0 | 0 | 0 |
+
+The hold must end, because two captured members can deny the ack until the sensor has the further keys. With two that send invalid shares, 22 to 48 readings still lose their proof, against 44 to 75.
+**Wrong guess:** that retries show a withheld ack. The relay's negative acks for the dead origins cause several within a second.
+
+Without a quorum an origin sends no message. The old keys are then worth more than the new ones: successors check all their witnesses with inherited secrets. So nothing is held if a predecessor
+is declared or its range has ended, and nothing for a sensor that encrypts, which has later firmware.
+
+With five lost members only four slots can ack after two messages, so the third must follow. Waiting for the quorum still helps there: `old-firmware-after-five-lost` lost 4 of 48 proofs on both seeds that were run, and now 1 on one seed in five.
