@@ -73,6 +73,7 @@ The mean station sent 53% of the time and computed 3.6%. The last four cells hav
 
 - **The drain is 18 to 27 times its limit, and bound by bytes.** In the last cells the busiest uplink is full, while the mean station sends 56% of the time. The limit assumes that a cell's links share the bytes by their
   rates, but every member sends about as much, so the narrowest decide. Both must change: fewer bytes for a short backlog, which still goes mostly as whole frames, and fewer of them from a narrow link.
-  The share of whole frames is inferred from the design, and not measured here.
+  In one simulated cell of 490 sensors on mixed links, after 300 s, saves of whole frames took five times the bytes of stretches. But 95% of all readings were acked, so the sensors themselves
+  repeat that backlog. Stretches for shorter spools would not replace those saves: an origin would have to save a repeated block by its digest, or with one slot's witness.
 - **A cell past its links' limit still fails reads,** although it now keeps certifying.
 - **Normal service is within twice its limit.** The rest is three timers, which buy bytes.
