@@ -151,6 +151,26 @@ async fn a_restored_machine_appends_nothing_until_a_mirror_supplies_the_cosigned
     world.check_log((0..300).chain(900..1300)).await;
 }
 
+/// The majority confirms the restored tree head, and one refusal cannot be told from a lie.
+#[tokio::test]
+#[should_panic(expected = "cosigner.example/0 refuses the log")]
+async fn a_restored_machine_keeps_a_cosigner_that_alone_signed_the_lost_entries() {
+    let (world, mut writer, mirror, _) = create_backups().await;
+    let [archive_backup, mirror_backup] = [&world.archive, &mirror].map(copy_files);
+    world.set_behaviors([Honest, Down, Down, Down]);
+    run_cycle(&mut writer, 300..301).await.unwrap();
+    restore_files(&world.archive, &archive_backup);
+    restore_files(&mirror, &mirror_backup);
+    world.set_behaviors([Honest; 4]);
+    let mut writer = world.start_writer(&Process::default(), &mirror);
+    // To append nothing until a mirror supplies the entry would also be right.
+    if let Ok(cosigning) = run_cycle(&mut writer, 900..902).await
+        && let Some((name, cause)) = cosigning.failures.first()
+    {
+        panic!("{name} refuses the log: {cause}");
+    }
+}
+
 #[tokio::test]
 async fn a_lost_or_damaged_end_is_repaired_from_the_other_copy() {
     for is_archive in [true, false] {

@@ -3,10 +3,11 @@
 use std::fs;
 use std::path::Path;
 
+use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::test_support::*;
 use pastnet_log::test_support::MemoryLog;
-use pastnet_log::{CosignerKey, HEAD_PATH, LogKey};
-use pastnet_verify::format::{LOG_PROOF_FILE, LogProofItem};
+use pastnet_log::{CosignerKey, HEAD_PATH, LogKey, RecordEntry, TreeBuilder};
+use pastnet_verify::format::{LOG_PROOF_FILE, LogProofItem, decode_log_proof};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -24,6 +25,7 @@ pub fn add_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
     add_copy_cases(cases, honest);
     add_cosigner_cases(cases);
     add_mutated_cases(cases);
+    add_long_case(cases, 140);
 }
 
 /// Returns another history in a log of its own, which `edit_log` has prepared and whose times are backdated.
@@ -159,6 +161,63 @@ fn add_cosigner_cases(cases: &mut CaseWriter<'_>) {
     let notice = (0, "are proved to exist only by 2027-01-28T08:01:00.999Z");
     scenario.add_cases(cases, TRUE_TOTAL, [notice; 2]);
     assert_eq!(ATTACK_MS, START_MS + (72 + 240) * HOUR_MS);
+}
+
+/// Adds an exhibit of hourly seals with hourly tree heads, and checks that its proof keeps one a day.
+fn add_long_case(cases: &mut CaseWriter<'_>, day_count: u32) {
+    let (mut observatory, mut pages) = (Observatory::create_empty(), Vec::new());
+    observatory.remove_records(|it| {
+        RecordEntry::from_record(it)
+            .sensors
+            .contains(SECOND_METER.0)
+    });
+    observatory.pending_entries.retain(|it| {
+        observatory
+            .cell
+            .registry
+            .get_record(&it.get_key())
+            .is_some()
+    });
+    observatory.log_entries();
+    for day in 0..day_count {
+        for hour in 24 * day..24 * (day + 1) {
+            observatory.advance_time(get_time_ms(hour + 1));
+            observatory.add_seal(&[(METER, create_flow(hour..hour + 1, "1"))]);
+            observatory.log_entries();
+        }
+        let from_ms = get_time_ms(24 * day) - 2 * HOUR_MS * u64::from(day == 0);
+        pages.push(
+            observatory.create_page(SensorRange::new(METER, from_ms, observatory.now_ms), &[]),
+        );
+        observatory.excerpts.clear();
+        observatory.segments.clear();
+        let tiles = TreeBuilder::list_partial_tiles(observatory.log.get_size());
+        let is_current = |path: &str| tiles.iter().any(|tile| tile.format_path() == path);
+        (observatory.log.files).retain(|path, _| !path.contains(".p/") || is_current(path));
+    }
+    (observatory.sensors, observatory.period_ms.end) = (vec![METER], observatory.now_ms);
+    let mut scenario = Scenario::new("hourly-seals", observatory);
+    scenario.pages = pages;
+    scenario.policy = scenario.policy.replace("delay 1d", "delay 26h");
+    scenario.add_cases(cases, "(coverage 1.000000)", [ACCEPTED; 2]);
+
+    let bytes = fs::read(
+        cases
+            .directory
+            .join("policy-hourly-seals")
+            .join(LOG_PROOF_FILE),
+    )
+    .unwrap();
+    let items = decode_log_proof(&bytes).unwrap().map(Result::unwrap);
+    let head_count = items
+        .filter(|item| matches!(item, LogProofItem::Head(_)))
+        .count();
+    assert_eq!(head_count, day_count as usize + 1);
+    assert!(
+        bytes.len() < 360 * 24 * day_count as usize,
+        "the proof has {} bytes",
+        bytes.len()
+    );
 }
 
 /// Changes bytes of an honest proof. Every verifier must give the exit code of the Rust verifier.

@@ -71,7 +71,7 @@ pub struct Observatory {
     /// The entries that the next tree head adds.
     pub pending_entries: Vec<Entry>,
     /// Every seal that was ever made, as the archive has it.
-    segments: Vec<Segment>,
+    pub segments: Vec<Segment>,
     pub sensors: Vec<SensorId>,
     pub period_ms: Range<u64>,
 }

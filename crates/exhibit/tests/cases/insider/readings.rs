@@ -24,6 +24,7 @@ pub fn add_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
     add_signature_cases(cases, honest);
     add_prepared_cases(cases);
     add_honest_cases(cases, honest);
+    add_certificate_cases(cases);
 }
 
 fn add_replacement_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
@@ -199,6 +200,34 @@ fn add_prepared_cases(cases: &mut CaseWriter<'_>) {
     insider.log_entries();
     insider.wait_for_attack();
     Scenario::new("entry-with-other-times", insider).add_cases(cases, "72 verified", [UNLOGGED; 2]);
+}
+
+/// A certificate that the stations keep beside a seal with a later receipt has no entry.
+fn add_certificate_cases(cases: &mut CaseWriter<'_>) {
+    let mut observatory = Observatory::create_empty();
+    let reading = TestReading::at_time(0, START_MS);
+    let (received_s, readings) = (reading.received_s, [reading.clone()]);
+    let testimony = observatory.cell.sign_testimony(0..5, &readings);
+    observatory.add_seal(&[(SENSOR, vec![reading.with_received_s(received_s + 60)])]);
+    observatory.run_hours(0..HOUR_COUNT, true);
+    let mut add_cases = |name, observatory: &Observatory, expected| {
+        let mut page =
+            observatory.create_page(SensorRange::new(SENSOR, START_MS, END_MS), &readings);
+        (page.excerpts).extend(testimony.iter().cloned().map(Into::into));
+        let mut scenario = Scenario::new(name, observatory.clone());
+        scenario.pages.push(page);
+        scenario.add_cases(cases, "1 verified", [expected; 2]);
+    };
+    add_cases("kept-certificate", &observatory, ACCEPTED);
+
+    // Only the certificate precedes the declared time.
+    let declaration = Declaration {
+        subject: Subject::Sensors(vec![SENSOR]),
+        at_ms: START_MS + 30_000,
+        reason: "stolen".to_owned(),
+    };
+    observatory.add_root_record(RecordBody::Declaration(declaration));
+    add_cases("kept-certificate-that-decides", &observatory, LATE);
 }
 
 fn add_honest_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
