@@ -163,6 +163,9 @@ class RecordChecker:
                 times_ms.append(0)
             if kind == "activation":
                 times_ms.append(value["at_ms"])
+            elif kind == "attestation" and self.is_checked(record):
+                for record_id in value["records"]:
+                    claims[record_id].append(value["at_ms"])
             elif kind in ("parameters", "cells"):
                 cells = {item["id"] for item in value} if kind == "cells" else self.cells
                 times_ms += [first_times[item] for item in self.sensors if item >> 20 in cells]

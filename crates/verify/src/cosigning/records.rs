@@ -226,13 +226,20 @@ impl RecordChecker<'_> {
         }
     }
 
-    /// Returns, by id, the times that definitions and revocations claim because of other records.
+    /// Returns, by id, the times that records claim because of other records.
     fn collect_relative_claims(&self) -> BTreeMap<Hash, Vec<u64>> {
         let registry = self.selector.registry;
         let mut claims = BTreeMap::<Hash, Vec<u64>>::new();
         let mut definitions = BTreeMap::<SensorId, Vec<(&Record, bool)>>::new();
         for record in self.selector.list_relevant_records() {
             let body = record.get_body();
+            if let RecordBody::Attestation(attestation) = body
+                && registry.is_record_effective(record)
+            {
+                for id in &attestation.records {
+                    claims.entry(*id).or_default().push(attestation.at_ms);
+                }
+            }
             if let RecordBody::Sensors(batch) = body {
                 for (id, sensor) in batch.list_ids().zip(&batch.sensors) {
                     if self.selector.devices.contains(&id) {

@@ -109,6 +109,17 @@ fn add_rating_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
         [listed; 2],
     );
 
+    // Only the attestation was logged in time. The rating's issue time was then in the future.
+    let mut insider = Observatory::create_empty();
+    let rating = add_rating(&mut insider, ATTACK_MS);
+    let entry = insider.pending_entries.pop().unwrap();
+    insider.attest_record(&rating);
+    insider.run_hours(0..HOUR_COUNT, true);
+    insider.wait_for_attack();
+    insider.pending_entries.push(entry);
+    Scenario::new("rating-logged-after-its-attestation", insider)
+        .add_cases(cases, TRUE_TOTAL, [LATE; 2]);
+
     // Under an entry of other sensors, the recipient would not find the rating while it stays hidden.
     let mut insider = Observatory::create_empty();
     let rating = add_rating(&mut insider, START_MS);
