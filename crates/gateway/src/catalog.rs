@@ -223,6 +223,12 @@ impl Catalog {
         !self.scope.is_unlimited()
     }
 
+    /// Returns whether `registry` has the catalog's records of `sensors`, which are of one cell.
+    pub fn has_same_records(&self, registry: &Registry, sensors: &[SensorId]) -> bool {
+        let list_ids = |it: &Registry| it.list_relevant_record_ids(sensors[0].cell(), sensors);
+        self.registry.len() == registry.len() || list_ids(&self.registry) == list_ids(registry)
+    }
+
     pub fn has_sensor(&self, sensor: SensorId) -> bool {
         self.sensors_by_id.binary_search(&sensor).is_ok()
     }

@@ -27,6 +27,7 @@ mod streaming;
 mod timestamp_client;
 mod tokens;
 mod view;
+mod workers;
 mod write_timeout;
 
 pub use config::{CONFIG_FILE_NAME, Config};

@@ -21,7 +21,7 @@ pub const BULK_READING_COUNT: u64 = 200_000;
 /// How long a request waits for a permit before it gets status 429.
 pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The sensors of an exhibit or of totals, and the readings that they can have taken in the range: 15
+/// The sensors of an exhibit or of its records, and the readings that they can have taken in the range: 15
 /// years of one 10 s sensor.
 pub const MAX_SENSORS: usize = 1024;
 pub const MAX_EXPECTED_READINGS: u64 = 50_000_000;

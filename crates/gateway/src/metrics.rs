@@ -24,6 +24,7 @@ pub struct Metrics {
     registry: Registry,
     requests: IntCounterVec,
     request_seconds: CounterVec,
+    rollup_days: IntCounterVec,
     pub archive: ArchiveMetrics,
 }
 
@@ -79,6 +80,12 @@ impl Default for Metrics {
                 "request_seconds_total",
                 "Time until the response headers, by route.",
                 &["route"],
+            ),
+            rollup_days: add_counter(
+                &registry,
+                "rollup_days_total",
+                "Days that answers took from the history table's rollups.",
+                &[],
             ),
             archive: ArchiveMetrics {
                 archived_objects: add_counter(
@@ -136,6 +143,10 @@ impl Default for Metrics {
 }
 
 impl Metrics {
+    pub fn record_rollup_days(&self, day_count: usize) {
+        (self.rollup_days.with_label_values::<&str>(&[])).inc_by(day_count as u64);
+    }
+
     pub fn record_request(&self, route: &str, status: u16, duration: Duration) {
         (self
             .requests

@@ -11,13 +11,14 @@ use std::time::Duration;
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use pastnet_client::rows::{RowWriter, SeriesFilter};
+use pastnet_client::rows::{ParquetPart, RowWriter, SeriesFilter};
 use pastnet_client::{Client, Query};
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry};
 use pastnet_health::Health;
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_replica::{Attestation, Cell, ChunkReader, Detail, LimitedScan, PageReader};
+use pastnet_verify::totals::{PartTotal, TotalsRequest};
 
 use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
@@ -133,6 +134,10 @@ impl View {
         Arc::new(health.limit_to_sensors(&catalog.registry, &catalog.cells, &present))
     }
 
+    pub fn record_rollup_days(&self, day_count: usize) {
+        self.gateway.metrics.record_rollup_days(day_count);
+    }
+
     pub async fn acquire_permit(&self, is_bulk: bool) -> ApiResult<ReadPermit> {
         self.gateway.acquire_permit(is_bulk).await
     }
@@ -209,6 +214,45 @@ impl View {
                  within the site's `spans`, or ask the observatory"
             ))),
         }
+    }
+
+    /// Returns a registry, and for each of the ascending `sites` the days of `request` that are current under it.
+    /// A site with any row outside the scope has none, because a day does not state which rows it depends on.
+    pub async fn read_daily_volumes(
+        &self,
+        sites: &[String],
+        request: &TotalsRequest,
+        attestation: &mut Attestation,
+    ) -> ApiResult<(Arc<Registry>, Vec<Vec<PartTotal>>)> {
+        let (registry, mut site_days) = (self.gateway.replica)
+            .read_daily_volumes(sites, request, attestation)
+            .await?;
+        for (site, days) in sites
+            .iter()
+            .zip(&mut site_days)
+            .filter(|_| self.is_limited())
+        {
+            let devices = registry.list_site_sensors(site).into_iter();
+            if self
+                .check_site_rows(&registry, site, devices.map(|id| (id, 0..u64::MAX)))
+                .is_err()
+            {
+                days.clear();
+            }
+        }
+        Ok((registry, site_days))
+    }
+
+    /// See [`pastnet_replica::Replica::find_divisible_end_ms`].
+    pub async fn find_divisible_end_ms(
+        &self,
+        ranges: &[SensorRange],
+        detail: Detail,
+        attestation: &mut Attestation,
+    ) -> ApiResult<u64> {
+        Ok((self.gateway.replica)
+            .find_divisible_end_ms(ranges, detail, attestation)
+            .await?)
     }
 
     /// Reads the `ranges` of a total of `site` whole, or fails like [`Self::check_site_rows`].
@@ -331,5 +375,15 @@ impl<W: Write + Send> ScopedWriter<W> {
 
     pub fn finish(self) -> io::Result<W> {
         self.writer.finish()
+    }
+
+    pub fn append_part(&mut self, part: ParquetPart) -> io::Result<()> {
+        self.writer.append_part(part)
+    }
+}
+
+impl ScopedWriter<io::Sink> {
+    pub fn finish_part(self) -> io::Result<ParquetPart> {
+        self.writer.finish_part()
     }
 }

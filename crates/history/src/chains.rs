@@ -18,6 +18,17 @@ pub struct Chain {
     pub max_delay_ms: u64,
 }
 
+impl Chain {
+    /// Returns the timestamp and the index of its first and its last reading, or `None` for the default.
+    pub(crate) fn get_ends(&self) -> Option<[(u64, u32); 2]> {
+        let last_index = self.indices.clone().next_back()?;
+        Some([
+            (self.first_ms, self.indices.start as u32),
+            (self.range_ms.end, last_index as u32),
+        ])
+    }
+}
+
 /// Appends `later` to `chains`, as part of the last one if it continues that.
 pub fn append_chain(chains: &mut Vec<Chain>, mut later: Chain) {
     match chains.last_mut() {

@@ -10,7 +10,7 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use pastnet_evidence::Registry;
 use pastnet_protocol::SensorId;
-use pastnet_rows::{DAY_MS, Interval, Statistics, convert_to_f64};
+use pastnet_rows::{DAY_MS, Interval, Outline, Statistics, convert_to_f64};
 use pastnet_totals::{ExactSums, Overlap, Total, TotalKind};
 
 use crate::column::{Row, Value, create_row};
@@ -40,6 +40,9 @@ pub struct DailyStatistics {
     pub is_complete: bool,
     /// Not finished, so that the next day's can be appended.
     pub statistics: Statistics,
+    pub outline: Option<Outline>,
+    /// Whether a reading of the day has a channel that the description does not list, and that has no row.
+    pub has_unlisted_channel: bool,
 }
 
 /// One site's total of one variable in one day.
@@ -142,13 +145,14 @@ impl DailyStatistics {
             tainted_count,
             unverifiable_count,
             pending_count,
-            encode_value(&self.statistics),
+            encode_value(&(self.statistics, self.outline, self.has_unlisted_channel)),
         ]
     }
 
     pub(crate) fn from_row(row: &Row) -> Result<Self> {
         let fields = Fields(Table::DailyStatistics, row);
-        let mut statistics: Statistics = fields.decode_state()?;
+        let (mut statistics, outline, has_unlisted_channel): (Statistics, _, _) =
+            fields.decode_state()?;
         statistics.excluded_count = fields.get_number("excluded_count");
         statistics.offset_count = fields.get_number("offset_count");
         Ok(Self {
@@ -159,6 +163,8 @@ impl DailyStatistics {
             range_ms: fields.get_number("start_time")..fields.get_number("end_time"),
             is_complete: fields.get_number("is_complete") != 0,
             statistics,
+            outline,
+            has_unlisted_channel,
         })
     }
 }

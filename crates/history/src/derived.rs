@@ -6,7 +6,9 @@ use std::ops::Range;
 use anyhow::Result;
 use pastnet_evidence::{Reading, Verdict};
 use pastnet_protocol::{CellId, SensorId};
-use pastnet_rows::{SensorSeries, SpanEvaluator, Statistics, VerdictSet};
+use pastnet_rows::{
+    OutlineBuilder, SensorSeries, SpanEvaluator, Statistics, VerdictSet, get_channel_value,
+};
 use rayon::prelude::*;
 
 use crate::chains::{Chain, list_chains};
@@ -82,6 +84,10 @@ fn list_statistics_rows(
     };
     let unknown_ms =
         source.list_unknown_ranges(sensor, &(first.range_ms.start..last.range_ms.end))?;
+    let variable_count = device.variables.len();
+    let may_have_unlisted_channel =
+        source.manifest.cells[&sensor.cell()].channel_count > variable_count;
+    let has_unlisted_channel = |it: &Reading| get_channel_value(it, variable_count).is_some();
     for mut evaluator in SpanEvaluator::list_all(&SensorSeries::new(registry, sensor)) {
         let span = evaluator.span.clone();
         for day in days
@@ -92,11 +98,12 @@ fn list_statistics_rows(
                 select_readings(readings, &day.range_ms),
                 device.sample_period_ms,
             );
-            if let Some(statistics) = Statistics::compute_corrected(
+            let mut outline = OutlineBuilder::default();
+            if let Some(statistics) = Statistics::visit_corrected(
                 readings,
                 &mut evaluator,
-                VerdictSet::VERIFIED,
-                period_ms,
+                (VerdictSet::VERIFIED, period_ms),
+                |reading, value| outline.add_row(reading, value),
             ) {
                 let daily = DailyStatistics {
                     sensor,
@@ -107,6 +114,9 @@ fn list_statistics_rows(
                     is_complete: day.is_whole
                         && !unknown_ms.iter().any(|it| overlaps(it, &day.range_ms)),
                     statistics,
+                    outline: outline.finish(),
+                    has_unlisted_channel: may_have_unlisted_channel
+                        && readings.iter().any(has_unlisted_channel),
                 };
                 rows.push(daily.into_row(&device.name, day.date, period_ms));
             }
@@ -247,7 +257,7 @@ pub fn update_derived_files(
         let mut rows = old_rows.transpose()?.unwrap_or_default();
         rows.retain(|row| !outdated.contains(&get_row_sensor(row)));
         rows.extend(derived.rows.remove(&table).unwrap_or_default());
-        rows.sort_by_key(get_row_sensor);
+        rows.sort_by_key(|row| get_row_sensor(row));
         if !rows.is_empty() {
             files.push(IndexedFile::stage_rows(
                 source.store,

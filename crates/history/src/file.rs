@@ -13,6 +13,7 @@ use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::SchemaDescriptor;
 use pastnet_evidence::Hash;
 use pastnet_protocol::SensorId;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::column::{ColumnData, EncodedColumn, Row, Value, decode_column, encode_column};
@@ -269,21 +270,19 @@ impl IndexedFile {
 
     /// Returns the rows of `sensors`, which ascend, or else all rows.
     pub fn read_rows(&self, store: &Store, sensors: Option<&[SensorId]>) -> Result<Vec<Row>> {
-        let mut rows = Vec::new();
-        for index in &self.groups {
-            if sensors.is_none_or(|sensors| index.has_any_sensor(sensors)) {
-                rows.extend(self.read_group(store, index)?.decode_rows()?);
-            }
-        }
-        if let Some(sensors) = sensors {
-            rows.retain(|row| sensors.binary_search(&get_row_sensor(row)).is_ok());
-        }
-        Ok(rows)
+        let groups = (self.groups.par_iter())
+            .filter(|index| sensors.is_none_or(|sensors| index.has_any_sensor(sensors)))
+            .map(|index| self.read_group(store, index)?.decode_sensor_rows(sensors));
+        Ok(groups
+            .collect::<Result<Vec<_>>>()?
+            .into_iter()
+            .flatten()
+            .collect())
     }
 }
 
 /// Returns the sensor of a row of a partition's table.
-pub fn get_row_sensor(row: &Row) -> SensorId {
+pub fn get_row_sensor(row: &[Value]) -> SensorId {
     SensorId(row[0].get_integer().unwrap_or_default() as u32)
 }
 
@@ -308,15 +307,31 @@ impl Group<'_> {
     }
 
     pub fn decode_rows(&self) -> Result<Vec<Row>> {
-        let columns =
-            (0..self.layout.columns.len()).map(|it| Ok(self.decode_column(it)?.into_values()));
-        let mut columns: Vec<_> = columns.collect::<Result<_>>()?;
-        let decode_row = |_| {
-            (columns
-                .iter_mut()
-                .map(|it| it.next().unwrap_or(Value::Null)))
-            .collect()
+        self.decode_sensor_rows(None)
+    }
+
+    /// Returns the rows of `sensors`, which ascend, or else all rows.
+    fn decode_sensor_rows(&self, sensors: Option<&[SensorId]>) -> Result<Vec<Row>> {
+        let is_selected = match sensors {
+            None => vec![true; self.index.row_count as usize],
+            Some(sensors) => (self.decode_column(0)?.into_values())
+                .map(|value| sensors.binary_search(&get_row_sensor(&[value])).is_ok())
+                .collect(),
         };
-        Ok((0..self.index.row_count).map(decode_row).collect())
+        let (column_count, row_count) = (
+            self.layout.columns.len(),
+            is_selected.iter().filter(|it| **it).count(),
+        );
+        let mut rows = Vec::from_iter((0..row_count).map(|_| Row::with_capacity(column_count)));
+        for column in (0..column_count).filter(|_| row_count > 0) {
+            let values = self.decode_column(column)?.into_values().zip(&is_selected);
+            for (row, (value, _)) in rows
+                .iter_mut()
+                .zip(values.filter(|(_, is_selected)| **is_selected))
+            {
+                row.push(value);
+            }
+        }
+        Ok(rows)
     }
 }

@@ -4,6 +4,8 @@
 //! and a checkpoint proves completeness only as of its own time. So the table can lack late readings, and a
 //! caller that states a later as-of time must keep to [`HistoryReader::list_chains`], and ask the cell for the rest.
 
+mod rollups;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,6 +26,8 @@ use crate::manifest::{IndexCache, Manifest, ManifestKey, Partition, overlaps};
 use crate::readings::{ReadingSource, SensorReadings, sort_ties};
 use crate::schema::Table;
 use crate::store::Store;
+
+pub use rollups::CurrentReadings;
 
 /// One manifest. Its methods block, so an asynchronous caller needs `spawn_blocking` or `block_in_place`.
 #[derive(Clone)]
@@ -310,7 +314,7 @@ impl HistoryReader {
                     .get_integer()
                     .is_some_and(|it| range_ms.contains(&(it as u64)))
             };
-            let rows = (rows.transpose()?.iter().flatten().filter(is_in_range))
+            let rows = (rows.transpose()?.par_iter().flatten().filter(is_in_range))
                 .map(convert_row)
                 .collect::<Result<Vec<_>>>()?;
             let part_ms = intersect_ranges(&partition.get_range_ms(), range_ms);

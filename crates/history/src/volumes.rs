@@ -202,8 +202,8 @@ impl VolumeJob<'_> {
             error: None,
         };
         match (self.integrate(inputs, dependency_ms)?, self.days) {
-            (Ok((totals, unknown_ms)), days) => {
-                for (day, total) in days.iter().zip(totals.periods) {
+            (Ok((mut totals, unknown_ms)), days) => {
+                for (day, total) in days.iter().zip(std::mem::take(&mut totals.periods)) {
                     let (mut volume, start_ms) = (create_volume(total), day.range_ms.start);
                     volume.is_complete =
                         day.is_whole && !unknown_ms.iter().any(|it| overlaps(it, &day.range_ms));
@@ -212,11 +212,7 @@ impl VolumeJob<'_> {
                         .is_some_and(|it| it.end == u64::MAX);
                     volume.is_complete &=
                         !is_open || volume.total.covered_ms == day.range_ms.end - start_ms;
-                    volume.continued_exception_count = (totals.counter.exceptions.iter())
-                        .filter(|it| {
-                            it.from.timestamp_ms < start_ms && start_ms < it.to.timestamp_ms
-                        })
-                        .count();
+                    volume.continued_exception_count = totals.count_exceptions_at(start_ms);
                     rows.push(volume.into_row(day.date));
                 }
             }

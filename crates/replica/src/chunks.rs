@@ -11,7 +11,7 @@ use pastnet_protocol::SensorId;
 use crate::attestation::Attestation;
 use crate::error::ReplicaResult;
 use crate::read::PageReader;
-use crate::{Detail, Replica};
+use crate::{Detail, LimitedScan, Replica};
 
 const MAX_CHUNK_READINGS: usize = 128;
 
@@ -31,6 +31,7 @@ pub struct Chunk {
 pub struct ChunkReader {
     replica: Arc<Replica>,
     detail: Detail,
+    max_chunk_readings: usize,
     /// The requested ranges, from those of the present sensor on.
     ranges: VecDeque<SensorRange>,
     /// Each but the first repeats the remainder of a page of the previous one.
@@ -59,6 +60,7 @@ impl Replica {
         ChunkReader {
             replica: self.clone(),
             detail,
+            max_chunk_readings: MAX_CHUNK_READINGS,
             readers: vec![self.read_ranges(ranges.clone(), detail)],
             ranges,
             page: None,
@@ -71,7 +73,53 @@ impl Replica {
     }
 }
 
+impl Replica {
+    /// Returns a time up to which the ascending `ranges` of one sensor can be divided and read separately,
+    /// without changing the order of their readings. An uncertified reading's index need not fit its time.
+    pub async fn find_divisible_end_ms(
+        self: &Arc<Self>,
+        ranges: &[SensorRange],
+        detail: Detail,
+        attestation: &mut Attestation,
+    ) -> ReplicaResult<u64> {
+        let (registry, sensor) = (self.client.get_registry(), ranges[0].sensor);
+        let Some(definition) = registry
+            .get_sensor(sensor)
+            .filter(|_| !detail.needs_stations(&registry, sensor))
+        else {
+            return Ok(0);
+        };
+        let uncertified = self
+            .collect_uncertified(ranges, detail, attestation)
+            .await?;
+        let Some(end_ms) = uncertified.iter().map(|it| it.timestamp_ms).min() else {
+            return Ok(u64::MAX);
+        };
+        let scan = LimitedScan {
+            sensor,
+            definition,
+            range_ms: 0..end_ms,
+            is_descending: true,
+            count: 1,
+            detail,
+        };
+        let last = scan
+            .collect_readings(self, attestation, Reading::is_certified)
+            .await?
+            .pop();
+        let is_ordered = last.is_none_or(|last| uncertified.iter().all(|it| last.index < it.index));
+        Ok(if is_ordered { end_ms } else { 0 })
+    }
+}
+
 impl ChunkReader {
+    pub fn with_chunk_size(self, max_chunk_readings: usize) -> Self {
+        Self {
+            max_chunk_readings,
+            ..self
+        }
+    }
+
     /// Returns the next chunk, which may be empty, and adds each new page to `attestation`.
     pub async fn read_chunk(
         &mut self,
@@ -173,7 +221,10 @@ impl ChunkReader {
 
     fn take_chunk(&mut self, starts_page: bool) -> Option<Chunk> {
         let (range, remaining) = self.current.as_mut()?;
-        let (range, readings) = (*range, Vec::from_iter(remaining.take(MAX_CHUNK_READINGS)));
+        let (range, readings) = (
+            *range,
+            Vec::from_iter(remaining.take(self.max_chunk_readings)),
+        );
         (self.current).take_if(|(_, remaining)| remaining.as_slice().is_empty());
         self.last_returned = readings.last().cloned().or(self.last_returned.take());
         Some(Chunk {

@@ -22,6 +22,7 @@ mod positions;
 mod pruning;
 mod read;
 mod recovery;
+mod rollups;
 mod run;
 mod scan;
 mod segment_transfer;
@@ -70,6 +71,7 @@ pub use pastnet_client::rows::{
     RowValues, SpanEvaluator, Statistics, VerdictSet, get_channel_value, get_verdict_index,
     split_claimed_value,
 };
+pub use pastnet_history::DailyStatistics;
 
 /// The file with the key that authenticates the replica, beside its directory.
 const KEY_FILE_NAME: &str = "replica.key";

@@ -37,7 +37,7 @@ pub enum Detail {
 }
 
 impl Detail {
-    fn needs_stations(self, registry: &Registry, sensor: SensorId) -> bool {
+    pub(crate) fn needs_stations(self, registry: &Registry, sensor: SensorId) -> bool {
         self == Self::AllRows
             || self == Self::DefaultRows && registry.find_cell_declaration(sensor).is_some()
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pastnet_client::rows::{DAY_MS, intersect_ranges};
+use pastnet_client::rows::intersect_ranges;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, ReadingFacts, Registry, Verdict, VerdictContext};
 use pastnet_protocol::SensorId;
@@ -295,13 +295,7 @@ impl Snapshot<'_> {
         length_ms: u64,
         mut visit: impl FnMut(u64, Vec<Statistics>),
     ) {
-        let table_ms = (self.cell.lock_state().series.get(sensor))
-            .filter(|_| length_ms == DAY_MS)
-            .map(|it| it.select_table_ranges(range_ms));
-        // The caller reads the rows of a day without a rollup.
-        let mut rollups = self
-            .load_table_days(sensor, &table_ms.unwrap_or_default())
-            .unwrap_or_default();
+        let mut rollups = std::collections::BTreeMap::new();
         // A rebuilt rollup has the series' version, which must not change meanwhile.
         let (mut database, state) = (self.cell.lock_database(), self.cell.lock_state());
         let Some(series) = (state.series.get(sensor))
@@ -317,13 +311,6 @@ impl Snapshot<'_> {
         // A read of a lagging range states its time, or asks the stations.
         let lagging = state.lagging.get(&sensor).into_iter().flatten();
         excluded_ms.extend(lagging.map(|(range_ms, _)| range_ms.clone()));
-        rollups.retain(|start_ms, _| {
-            series
-                .table_ranges_ms
-                .gaps(&(*start_ms..start_ms + DAY_MS))
-                .next()
-                .is_none()
-        });
         let (versions, version) = (series.entry_versions.narrow(range_ms), series.version);
         drop(state);
         let terms = CellTerms::new(&self.registry, self.cell.id);

@@ -3,11 +3,10 @@
 //! Only chains come from the table: final readings with consecutive indices, between which no other can be
 //! verified. So its age does not matter. Each read checks again that the present manifest has such a chain.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use pastnet_client::rows::{DAY_MS, intersect_ranges, list_descriptions};
+use pastnet_client::rows::intersect_ranges;
 use pastnet_evidence::{KEY_PERIOD_MS, Reading, Registry};
 use pastnet_history::{Chain, HistoryReader};
 use pastnet_protocol::SensorId;
@@ -15,7 +14,7 @@ use rangemap::RangeSet;
 
 use crate::history::Coverage;
 use crate::series::Series;
-use crate::{Cell, Snapshot, Statistics, lock_mutex};
+use crate::{Cell, Snapshot, lock_mutex};
 
 /// What the archiver has told the replica.
 #[derive(Clone, Default)]
@@ -219,52 +218,6 @@ impl Snapshot<'_> {
             *range_ms = range_ms.start.min(first_ms.start)..range_ms.end.max(last_ms.end);
         }
         parts
-    }
-
-    /// Returns, by its start, each channel's raw statistics of each UTC day in `table_ms` for which the table has them.
-    pub(crate) fn load_table_days(
-        &self,
-        sensor: SensorId,
-        table_ms: &RangeSet<u64>,
-    ) -> Result<BTreeMap<u64, Vec<Statistics>>> {
-        let mut days = BTreeMap::new();
-        let (Some(reader), Some(first_ms), Some(last_ms)) = (
-            self.cell.get_table_reader(),
-            table_ms.first(),
-            table_ms.last(),
-        ) else {
-            return Ok(days);
-        };
-        let hull_ms = first_ms.start..last_ms.end;
-        let served_ms = &find_chained_ms(&reader, &self.registry, sensor, &hull_ms)? & table_ms;
-        let rows = reader
-            .read_daily_statistics(self.get_records(), &[sensor], &hull_ms)?
-            .rows;
-        let mut adjusted_ms = Vec::new();
-        for row in rows {
-            let (day_ms, statistics) = (row.range_ms, row.statistics);
-            let description = list_descriptions(&self.registry, sensor)
-                .find(|(it, _)| it.start <= day_ms.start && day_ms.end <= it.end);
-            let variables = description.map_or(&[][..], |(_, it)| &it.variables);
-            if let Some(channel) = variables.iter().position(|it| it.name == row.variable)
-                && day_ms.start.is_multiple_of(DAY_MS)
-                && day_ms.end - day_ms.start == DAY_MS
-                && served_ms.gaps(&day_ms).next().is_none()
-            {
-                adjusted_ms.extend(
-                    (statistics.excluded_count + statistics.offset_count > 0)
-                        .then_some(day_ms.start),
-                );
-                let channels = days
-                    .entry(day_ms.start)
-                    .or_insert_with(|| vec![Statistics::default(); variables.len()]);
-                channels[channel] = statistics;
-            }
-        }
-        adjusted_ms
-            .iter()
-            .for_each(|start_ms| drop(days.remove(start_ms)));
-        Ok(days)
     }
 }
 

@@ -5,6 +5,7 @@ mod attributes;
 mod buckets;
 mod evaluator;
 mod interval;
+mod outline;
 #[cfg(feature = "parquet")]
 mod parquet;
 mod rating;
@@ -29,6 +30,7 @@ pub use attributes::{ROLLOVER_ATTRIBUTE, SAME_REGISTER_ATTRIBUTE, is_attribute, 
 pub use buckets::{Buckets, Extent};
 pub use evaluator::{Adjustments, ChannelEvaluator, Evaluation, Outcome};
 pub use interval::Interval;
+pub use outline::{Outline, OutlineBuilder};
 pub use rating::{
     RatingSide, Segment, are_stage_units_compatible, are_units_equal, compute_discharge,
     explain_discharge, get_unit_sizes,
@@ -328,6 +330,49 @@ impl<W: Write + Send> RowWriter<W> {
                 encoder.finish()
             }
         }
+    }
+}
+
+/// Encoded rows of a Parquet file, which several threads can produce.
+#[cfg(feature = "parquet")]
+pub struct ParquetPart {
+    groups: Vec<parquet::EncodedGroup>,
+    row_count: u64,
+    omitted_row_count: u64,
+}
+
+#[cfg(feature = "parquet")]
+impl RowWriter<io::Sink> {
+    /// Starts a part, which is encoded on the calling thread and kept in memory.
+    pub fn new_parquet_part() -> io::Result<Self> {
+        Ok(Self {
+            encoder: Encoder::Parquet(Box::new(parquet::ParquetEncoder::new_part()?)),
+            filter: RowFilter::default(),
+        })
+    }
+
+    pub fn finish_part(self) -> io::Result<ParquetPart> {
+        let Encoder::Parquet(encoder) = self.encoder else {
+            return Err(io::Error::other("only a Parquet writer has parts"));
+        };
+        Ok(ParquetPart {
+            groups: encoder.finish_part()?,
+            row_count: self.filter.row_count,
+            omitted_row_count: self.filter.omitted_row_count,
+        })
+    }
+}
+
+#[cfg(feature = "parquet")]
+impl<W: Write + Send> RowWriter<W> {
+    /// Writes the rows of `part` after those so far.
+    pub fn append_part(&mut self, part: ParquetPart) -> io::Result<()> {
+        let Encoder::Parquet(encoder) = &mut self.encoder else {
+            return Err(io::Error::other("only a Parquet writer has parts"));
+        };
+        self.filter.row_count += part.row_count;
+        self.filter.omitted_row_count += part.omitted_row_count;
+        encoder.append_groups(part.groups)
     }
 }
 

@@ -86,12 +86,29 @@ struct RowGroup {
 }
 
 type EncodedColumn = (Bytes, ColumnCloseResult);
+pub(super) type EncodedGroup = Vec<EncodedColumn>;
 
 pub(super) struct ParquetEncoder<W: Write + Send> {
     writer: SerializedFileWriter<W>,
     group: RowGroup,
     /// The threads that encode the earlier row groups, oldest first.
     threads: VecDeque<JoinHandle<ParquetResult<Vec<EncodedColumn>>>>,
+    /// The row groups of a part, which has no threads and no output.
+    part_groups: Option<Vec<EncodedGroup>>,
+}
+
+impl ParquetEncoder<io::Sink> {
+    pub(super) fn new_part() -> io::Result<Self> {
+        Ok(Self {
+            part_groups: Some(Vec::new()),
+            ..Self::new(io::sink())?
+        })
+    }
+
+    pub(super) fn finish_part(mut self) -> io::Result<Vec<EncodedGroup>> {
+        self.start_encoding()?;
+        Ok(self.part_groups.unwrap_or_default())
+    }
 }
 
 impl<W: Write + Send> ParquetEncoder<W> {
@@ -109,6 +126,7 @@ impl<W: Write + Send> ParquetEncoder<W> {
             writer: writer.map_err(convert_error)?,
             group: RowGroup::default(),
             threads: VecDeque::new(),
+            part_groups: None,
         })
     }
 
@@ -118,19 +136,33 @@ impl<W: Write + Send> ParquetEncoder<W> {
     }
 
     pub(super) fn finish(mut self) -> io::Result<W> {
-        if !self.group.rows.is_empty() {
-            self.start_encoding()?;
-        }
+        self.start_encoding()?;
         self.write_row_groups(0).map_err(convert_error)?;
         let mut output = self.writer.into_inner().map_err(convert_error)?;
         output.flush()?;
         Ok(output)
     }
 
+    pub(super) fn append_groups(&mut self, groups: Vec<EncodedGroup>) -> io::Result<()> {
+        self.start_encoding()?;
+        self.write_row_groups(0).map_err(convert_error)?;
+        groups
+            .into_iter()
+            .try_for_each(|it| self.write_row_group(it))
+            .map_err(convert_error)
+    }
+
     fn start_encoding(&mut self) -> io::Result<()> {
+        if self.group.rows.is_empty() {
+            return Ok(());
+        }
         let group = std::mem::take(&mut self.group);
         let columns = self.writer.schema_descr().columns().to_vec();
         let properties = self.writer.properties().clone();
+        if let Some(groups) = &mut self.part_groups {
+            groups.push(group.encode(&columns, &properties).map_err(convert_error)?);
+            return Ok(());
+        }
         let thread = std::thread::Builder::new().spawn(move || group.encode(&columns, &properties));
         self.threads.push_back(thread?);
         Ok(())
@@ -145,12 +177,16 @@ impl<W: Write + Send> ParquetEncoder<W> {
             let columns = thread
                 .join()
                 .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-            let mut group = self.writer.next_row_group()?;
-            (columns.into_iter())
-                .try_for_each(|(bytes, result)| group.append_column(&bytes, result))?;
-            group.close()?;
+            self.write_row_group(columns)?;
         }
         Ok(())
+    }
+
+    fn write_row_group(&mut self, columns: EncodedGroup) -> ParquetResult<()> {
+        let mut group = self.writer.next_row_group()?;
+        (columns.into_iter())
+            .try_for_each(|(bytes, result)| group.append_column(&bytes, result))?;
+        group.close().map(drop)
     }
 }
 

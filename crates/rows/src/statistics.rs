@@ -83,10 +83,22 @@ impl Statistics {
         verdicts: VerdictSet,
         sample_period_ms: u64,
     ) -> Option<Self> {
+        Self::visit_corrected(readings, evaluator, (verdicts, sample_period_ms), |_, _| {})
+    }
+
+    /// Like [`Self::compute_corrected`], and passes each row's reading and corrected value to `visit`.
+    pub fn visit_corrected<'a>(
+        readings: &'a [Reading],
+        evaluator: &mut SpanEvaluator<'_>,
+        (verdicts, sample_period_ms): (VerdictSet, u64),
+        mut visit: impl FnMut(&'a Reading, Option<Decimal>),
+    ) -> Option<Self> {
         let convert_outcome = |outcome: Outcome| outcome.to_decimal().map(convert_to_f64);
         let mut total = None;
         for reading in readings.iter().filter(|reading| !reading.is_omitted) {
-            let statistics = match evaluator.evaluate_numbers(reading) {
+            let row = evaluator.evaluate_numbers(reading);
+            row.inspect(|row| visit(reading, row.corrected.to_decimal()));
+            let statistics = match row {
                 None => continue,
                 Some(row) if row.corrected == Outcome::Excluded => Self {
                     excluded_count: 1,

@@ -42,7 +42,7 @@ pub use margins::{ExtraMargins, cover_dependencies};
 pub use missed_withdrawals::has_only_missed_withdrawals;
 pub use pastnet_rows::ROLLOVER_ATTRIBUTE;
 pub use pastnet_rows::VolumeUnit;
-pub use site::SiteIntegrator;
+pub use site::{PartTotal, SiteIntegrator};
 pub use sums::OverlappingMeters;
 pub use time_zone::{MAX_TIME_MS, UtcOffsets};
 pub use volume::ExactSums;
@@ -309,9 +309,44 @@ struct TotalRow<'a> {
     peak_flow: Option<Box<RawValue>>,
 }
 
-/// Iterates over the rows of `sites`, with times in `zone`. They serialize to JSON with exact numbers.
+/// The periods of one site, with the labels of their rows.
+#[derive(Clone, Copy)]
+pub struct SitePeriods<'a> {
+    pub site: &'a str,
+    pub variable: &'a str,
+    pub unit: VolumeUnit,
+    pub periods: &'a [Total],
+}
+
+impl SiteTotals {
+    fn get_periods(&self) -> SitePeriods<'_> {
+        SitePeriods {
+            site: &self.site,
+            variable: &self.variable,
+            unit: self.unit,
+            periods: &self.periods,
+        }
+    }
+}
+
+impl SitePeriods<'_> {
+    /// Returns the rows of [`format_csv`], without its header.
+    pub fn format_csv_rows(self, zone: &UtcOffsets) -> String {
+        list_rows(self, zone)
+            .map(|row| format_csv_row(row, COLUMN_NAMES.len()))
+            .collect()
+    }
+
+    pub fn format_json_lines(self, zone: &UtcOffsets) -> String {
+        let format_row =
+            |row| serde_json::to_string(&row).expect("a row has only strings and numbers") + "\n";
+        list_rows(self, zone).map(format_row).collect()
+    }
+}
+
+/// Iterates over the rows of `site`, with times in `zone`. They serialize to JSON with exact numbers.
 fn list_rows<'a>(
-    sites: &'a [SiteTotals],
+    site: SitePeriods<'a>,
     zone: &'a UtcOffsets,
 ) -> impl Iterator<Item = TotalRow<'a>> {
     let describe_overlap = |overlap: &Overlap| {
@@ -325,33 +360,31 @@ fn list_rows<'a>(
     };
     let create_number =
         |text: &String| RawValue::from_string(text.clone()).expect("a decimal is a JSON number");
-    sites.iter().flat_map(move |site| {
-        site.periods.iter().map(move |period| TotalRow {
-            site: &site.site,
-            variable: &site.variable,
-            from: zone.format_time(period.from_ms),
-            to: zone.format_time(period.to_ms),
-            total: period.total.as_ref().map(create_number),
-            unit: site.unit,
-            coverage: create_number(&period.coverage),
-            covered_ms: period.covered_ms,
-            gap_ms: period.to_ms - period.from_ms - period.covered_ms,
-            overlap_ms: period
-                .overlaps
-                .iter()
-                .map(|overlap| overlap.duration_ms)
-                .sum(),
-            overlaps: Vec::from_iter(period.overlaps.iter().map(describe_overlap)).join("; "),
-            partial_ms: period.partial_ms,
-            total_without_annotations: period.total_without_annotations.as_ref().map(create_number),
-            excluded_ms: period.excluded_ms,
-            outside_rating_ms: period.outside_rating_ms,
-            decreases: period.decrease_count,
-            total_max: period.total_max.as_ref().map(create_number),
-            estimated: period.estimated.as_ref().map(create_number),
-            exception_count: period.exception_count,
-            peak_flow: period.peak_flow.as_ref().map(create_number),
-        })
+    site.periods.iter().map(move |period| TotalRow {
+        site: site.site,
+        variable: site.variable,
+        from: zone.format_time(period.from_ms),
+        to: zone.format_time(period.to_ms),
+        total: period.total.as_ref().map(create_number),
+        unit: site.unit,
+        coverage: create_number(&period.coverage),
+        covered_ms: period.covered_ms,
+        gap_ms: period.to_ms - period.from_ms - period.covered_ms,
+        overlap_ms: period
+            .overlaps
+            .iter()
+            .map(|overlap| overlap.duration_ms)
+            .sum(),
+        overlaps: Vec::from_iter(period.overlaps.iter().map(describe_overlap)).join("; "),
+        partial_ms: period.partial_ms,
+        total_without_annotations: period.total_without_annotations.as_ref().map(create_number),
+        excluded_ms: period.excluded_ms,
+        outside_rating_ms: period.outside_rating_ms,
+        decreases: period.decrease_count,
+        total_max: period.total_max.as_ref().map(create_number),
+        estimated: period.estimated.as_ref().map(create_number),
+        exception_count: period.exception_count,
+        peak_flow: period.peak_flow.as_ref().map(create_number),
     })
 }
 
@@ -362,41 +395,47 @@ pub fn format_csv(sites: &[SiteTotals], zone: &UtcOffsets) -> String {
 
 /// Like [`format_csv`], with only the first `column_count` columns.
 pub fn format_csv_columns(sites: &[SiteTotals], zone: &UtcOffsets, column_count: usize) -> String {
+    let mut text = COLUMN_NAMES[..column_count].join(",") + "\n";
+    let rows = sites
+        .iter()
+        .flat_map(|site| list_rows(site.get_periods(), zone));
+    text.extend(rows.map(|row| format_csv_row(row, column_count)));
+    text
+}
+
+fn format_csv_row(row: TotalRow<'_>, column_count: usize) -> String {
     let format_number =
         |number: Option<Box<RawValue>>| number.map_or(String::new(), |number| number.to_string());
-    let format_row = |row: TotalRow<'_>| {
-        let fields: [String; COLUMN_NAMES.len()] = [
-            escape_csv(row.site),
-            escape_csv(row.variable),
-            row.from,
-            row.to,
-            format_number(row.total),
-            row.unit.to_string(),
-            row.coverage.to_string(),
-            row.covered_ms.to_string(),
-            row.gap_ms.to_string(),
-            row.overlap_ms.to_string(),
-            escape_csv(&row.overlaps),
-            row.partial_ms.to_string(),
-            format_number(row.total_without_annotations),
-            row.excluded_ms.to_string(),
-            row.outside_rating_ms.to_string(),
-            row.decreases.to_string(),
-            format_number(row.total_max),
-            format_number(row.estimated),
-            row.exception_count.to_string(),
-            format_number(row.peak_flow),
-        ];
-        fields[..column_count].join(",") + "\n"
-    };
-    let mut text = COLUMN_NAMES[..column_count].join(",") + "\n";
-    text.extend(list_rows(sites, zone).map(format_row));
-    text
+
+    let fields: [String; COLUMN_NAMES.len()] = [
+        escape_csv(row.site),
+        escape_csv(row.variable),
+        row.from,
+        row.to,
+        format_number(row.total),
+        row.unit.to_string(),
+        row.coverage.to_string(),
+        row.covered_ms.to_string(),
+        row.gap_ms.to_string(),
+        row.overlap_ms.to_string(),
+        escape_csv(&row.overlaps),
+        row.partial_ms.to_string(),
+        format_number(row.total_without_annotations),
+        row.excluded_ms.to_string(),
+        row.outside_rating_ms.to_string(),
+        row.decreases.to_string(),
+        format_number(row.total_max),
+        format_number(row.estimated),
+        row.exception_count.to_string(),
+        format_number(row.peak_flow),
+    ];
+    fields[..column_count].join(",") + "\n"
 }
 
 /// Returns the rows of `sites` as JSON Lines.
 pub fn format_json_lines(sites: &[SiteTotals], zone: &UtcOffsets) -> String {
-    let format_row =
-        |row| serde_json::to_string(&row).expect("a row has only strings and numbers") + "\n";
-    list_rows(sites, zone).map(format_row).collect()
+    sites
+        .iter()
+        .map(|site| site.get_periods().format_json_lines(zone))
+        .collect()
 }

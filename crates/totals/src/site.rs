@@ -1,5 +1,7 @@
 //! Integrates one site's readings, device by device.
 
+mod parts;
+
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
@@ -24,8 +26,10 @@ use super::ranges::{
 };
 use super::sums::Coverage;
 use super::track::{CurrentDevice, Track};
-use super::volume::{ExactSums, Volume, format_ratio};
+use super::volume::ExactSums;
 use super::{Overlap, SiteTotals, Total, TotalKind, TotalsRequest};
+
+pub use parts::PartTotal;
 
 const HOUR_MS: u64 = 3_600_000;
 /// A report lists the totals of at most this many periods.
@@ -615,7 +619,7 @@ impl<'a> SiteIntegrator<'a> {
         range_ms: Range<u64>,
     ) -> Total {
         let measure_ms = |set_ms: &_| measure_overlap_ms(set_ms, &range_ms);
-        let format_volume = |volume: &Volume| Volume::format_sum([volume], self.request.unit);
+
         let sum = self.annotated.sums.compute_sum(&range_ms);
         let overlaps =
             (sum.overlaps.iter()).map(|(&(counted, ignored), (extent_ms, duration_ms))| Overlap {
@@ -627,33 +631,20 @@ impl<'a> SiteIntegrator<'a> {
             });
         let covered_ms = measure_ms(&coverage.covered_ms);
         let has_total = |coverage: &Coverage| measure_ms(&coverage.counted_ms) > 0;
-        let total = has_total(&coverage.annotated).then(|| format_volume(&sum.volume));
+
         let unannotated = self.unannotated.as_ref().map(|track| {
             (coverage.unannotated.as_ref())
                 .filter(|coverage| has_total(coverage))
                 .map(|_| track.sums.compute_sum(&range_ms).volume)
         });
-        let total_without_annotations = match &unannotated {
-            None => total.clone(),
-            Some(volume) => volume.as_ref().map(format_volume),
-        };
         let estimated = Estimate::compute_share(&counter.estimates, &range_ms);
         let overlaps_range = |exception: &&CounterException| {
             exception.from.timestamp_ms < range_ms.end && range_ms.start < exception.to.timestamp_ms
         };
-        Total {
-            total_max: (total.is_some() && !sum.is_unbounded)
-                .then(|| Volume::format_sum([&sum.volume, &sum.excess], self.request.unit)),
-            estimated: estimated.as_ref().map(format_volume),
+        self.format_total(Total {
             exception_count: counter.exceptions.iter().filter(overlaps_range).count(),
-            peak_flow: sum
-                .peak
-                .map(|peak| peak.format_volume(HOUR_MS, self.request.unit)),
             from_ms: range_ms.start,
             to_ms: range_ms.end,
-            total,
-            total_without_annotations,
-            coverage: format_ratio(covered_ms.into(), (range_ms.end - range_ms.start).into()),
             covered_ms,
             partial_ms: measure_ms(&coverage.annotated.partial_ms),
             excluded_ms: measure_ms(&coverage.excluded_ms),
@@ -668,6 +659,7 @@ impl<'a> SiteIntegrator<'a> {
                 unannotated,
                 peak: sum.peak,
             },
-        }
+            ..Total::default()
+        })
     }
 }

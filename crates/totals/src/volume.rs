@@ -167,6 +167,11 @@ impl Volume {
         }
     }
 
+    /// Returns whether any flow has been added.
+    pub fn has_terms(&self) -> bool {
+        !(self.terms.is_empty() && self.fractions.is_empty())
+    }
+
     pub fn add_volume(&mut self, other: &Self) {
         for &(key, product) in &other.terms {
             self.add_term(key, product);

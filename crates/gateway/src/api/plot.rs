@@ -2,12 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use std::pin::pin;
+
 use axum::Json;
-use pastnet_client::rows::{Buckets, Extent, SensorSeries, SeriesFilter, intersect_ranges};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use pastnet_client::rows::{
+    Buckets, ChannelSpan, EffectiveEntry, Extent, SensorSeries, SeriesFilter, intersect_ranges,
+};
+use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Hash, Reading, Verdict};
 use pastnet_protocol::Decimal;
-use pastnet_replica::{Detail, SpanEvaluator, count_expected_readings, get_verdict_index};
+use pastnet_replica::{
+    Attestation, DailyStatistics, Detail, HOUR_MS, SpanEvaluator, count_expected_readings,
+    create_range, get_verdict_index,
+};
 use pastnet_verify::totals::get_max_hold_ms;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use utoipa::{IntoParams, ToSchema};
@@ -16,14 +26,21 @@ use super::exhibit::{TimeZoneParameter, take_time_zone};
 use super::listings::Variable;
 use super::selection::{SensorParameter, resolve_one_sensor};
 use super::series_records::{SeriesRecord, describe_series_records};
+use super::summaries::find_day_span;
 use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
 use crate::parameters::{Parameters, RangeParameters, VerdictName};
 use crate::view::View;
+use crate::workers::get_worker_count;
 
 const MAX_BUCKET_COUNT: usize = 1024;
 const LATEST_POINT_COUNT: usize = 10;
+/// With fewer, points for whole days would be visibly coarser than the buckets.
+const MIN_DAY_COUNT: usize = 300;
+/// A day with a longer interval between two values is read as rows, so that a long gap is shown.
+const MAX_HIDDEN_GAP_MS: u64 = 6 * HOUR_MS;
+const MAX_PREFETCHED_READINGS: u64 = 100_000;
 
 #[derive(Clone, Copy, Debug)]
 struct Point {
@@ -55,7 +72,8 @@ struct Plot<'a> {
 }
 
 impl Plot<'_> {
-    fn add_reading(&mut self, reading: &Reading) -> Option<()> {
+    /// Returns the point of `reading` without a qualifier, and the qualifier.
+    fn create_point(&mut self, reading: &Reading) -> Option<(Point, Option<String>)> {
         let timestamp_ms = reading.timestamp_ms;
         let span_index = (self.evaluators.iter())
             .position(|evaluator| evaluator.span.range_ms.contains(&timestamp_ms))?;
@@ -68,10 +86,62 @@ impl Plot<'_> {
             value: row.value,
             claimed_value: row.claimed_value,
             corrected_value: row.corrected_value,
-            qualifier_index: row.qualifier.map(|text| self.count_qualifier(text)),
+            qualifier_index: None,
             rating: row.rating,
             verdict: reading.verdict,
         };
+        Some((point, row.qualifier))
+    }
+
+    /// Adds the rows of a day that [`select_days`] has returned.
+    fn add_day(
+        &mut self,
+        DailyStatistics {
+            statistics,
+            outline,
+            ..
+        }: &DailyStatistics,
+    ) -> Option<()> {
+        let (outline, row_count) = (
+            outline.as_ref()?,
+            statistics.count + statistics.missing_count,
+        );
+        let [minimum, maximum] = outline
+            .get_extreme_readings()
+            .map(|it| self.create_point(&it));
+        let ((minimum, qualifier), (maximum, _)) = (minimum?, maximum?);
+        let qualifier_index = qualifier.map(|text| self.count_qualifier(text, row_count));
+        let verdict_index = get_verdict_index(Verdict::Verified);
+        self.verdict_counts[verdict_index] += row_count;
+        self.missing_count += statistics.missing_count;
+        let extent = Extent {
+            first_ms: outline.first_ms,
+            last_ms: outline.first_ms + outline.duration_ms,
+            minimum: minimum.corrected_value?.to_f64(),
+            maximum: maximum.corrected_value?.to_f64(),
+            points: [minimum, maximum].map(|point| Point {
+                qualifier_index,
+                ..point
+            }),
+        };
+        (self.buckets).add_extent((minimum.span_index, Some(verdict_index)), extent);
+        Some(())
+    }
+
+    fn add_readings(&mut self, readings: &[Reading]) {
+        for reading in readings {
+            self.add_reading(reading);
+        }
+    }
+
+    fn add_reading(&mut self, reading: &Reading) -> Option<()> {
+        let (mut point, qualifier) = self.create_point(reading)?;
+        point.qualifier_index = qualifier.map(|text| self.count_qualifier(text, 1));
+        let Point {
+            timestamp_ms,
+            span_index,
+            ..
+        } = point;
         let verdict_index = get_verdict_index(point.verdict);
         self.verdict_counts[verdict_index] += 1;
         self.latest.truncate(LATEST_POINT_COUNT - 1);
@@ -85,8 +155,8 @@ impl Plot<'_> {
         })
     }
 
-    /// Counts one row with the qualifier `text`, and returns its index in `qualifiers`.
-    fn count_qualifier(&mut self, text: String) -> usize {
+    /// Counts `row_count` rows with the qualifier `text`, and returns its index in `qualifiers`.
+    fn count_qualifier(&mut self, text: String, row_count: u64) -> usize {
         // Readings ascend in time, so the last ones are the likeliest.
         let index = (self
             .qualifiers
@@ -96,7 +166,7 @@ impl Plot<'_> {
             self.qualifiers.push((text, 0));
             self.qualifiers.len() - 1
         });
-        self.qualifiers[index].1 += 1;
+        self.qualifiers[index].1 += row_count;
         index
     }
 
@@ -120,6 +190,69 @@ impl Plot<'_> {
         points.dedup_by_key(|point| (point.timestamp_ms, point.index, point.value));
         (points, gaps)
     }
+}
+
+/// Returns, ascending, those of one sensor's `days` whose outlines stand for their rows in `spans`. All rows
+/// of such a day have one qualifier. The last rows are left out, because the plot lists them.
+fn select_days(
+    series: &SensorSeries<'_>,
+    spans: &[ChannelSpan<'_>],
+    mut days: Vec<DailyStatistics>,
+) -> Vec<DailyStatistics> {
+    let ranges_ms = Vec::from_iter(series.entries().iter().map(EffectiveEntry::get_range_ms));
+    let record_times_ms = BTreeSet::from_iter(ranges_ms.iter().flat_map(|it| [it.start, it.end]));
+    days.retain(|day| {
+        let (day_ms, statistics) = (&day.range_ms, &day.statistics);
+        let has_record = || ranges_ms.iter().any(|it| it.contains(&day_ms.start));
+        day.outline
+            .as_ref()
+            .is_some_and(|it| it.max_interval_ms <= MAX_HIDDEN_GAP_MS)
+            && find_day_span(spans, day).is_some()
+            && record_times_ms
+                .range(day_ms.start + 1..day_ms.end)
+                .next()
+                .is_none()
+            && (statistics.missing_count + statistics.excluded_count == 0 || !has_record())
+    });
+    days.sort_by_key(|day| day.range_ms.start);
+    let mut row_count = 0;
+    while row_count < LATEST_POINT_COUNT as u64
+        && let Some(day) = days.pop()
+    {
+        row_count += day.statistics.count;
+    }
+    if days.len() < MIN_DAY_COUNT
+        || !days.is_sorted_by(|left, right| left.range_ms.end <= right.range_ms.start)
+    {
+        days.clear();
+    }
+    days
+}
+
+/// Returns the readings of each of `ranges`, which are short. Each costs a row group of the history table.
+fn prefetch_ranges(
+    view: &View,
+    ranges: Vec<SensorRange>,
+    attestation: &Attestation,
+) -> impl Stream<Item = ApiResult<(Vec<Reading>, Attestation)>> + use<> {
+    let (view, attestation) = (view.clone(), attestation.clone());
+    let read_range = move |range| {
+        let (mut pages, mut attestation) = (
+            view.read_ranges([range], Detail::Values),
+            attestation.clone(),
+        );
+        let task = tokio::spawn(async move {
+            let mut readings = Vec::new();
+            while let Some(page) = pages.read_page(&mut attestation).await? {
+                readings.extend(page.series.into_iter().flat_map(|series| series.readings));
+            }
+            Ok((readings, attestation))
+        });
+        async { task.await.map_err(ApiError::internal)? }
+    };
+    stream::iter(ranges)
+        .map(read_range)
+        .buffered(get_worker_count())
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -220,7 +353,8 @@ pub async fn get_plot(view: View, mut parameters: Parameters) -> ApiResult {
     let mut plot = Plot {
         evaluators: Vec::from_iter(
             spans
-                .into_iter()
+                .iter()
+                .cloned()
                 .map(|span| SpanEvaluator::new(&sensor_series, span)),
         ),
         ..Default::default()
@@ -229,13 +363,52 @@ pub async fn get_plot(view: View, mut parameters: Parameters) -> ApiResult {
     let is_bulk = count_expected_readings([definition], &range_ms) > limits::BULK_READING_COUNT;
     let _permit = view.acquire_permit(is_bulk).await?;
     let ranges = catalog.list_ranges(&series, sensor, &range_ms);
-    let mut pages = view.read_ranges(ranges, Detail::Values);
-    while let Some(page) = pages.read_page(&mut attestation).await? {
-        block_in_place(|| {
-            for reading in page.series.iter().flat_map(|series| &series.readings) {
-                plot.add_reading(reading);
-            }
-        });
+    let mut days = Vec::new();
+    if is_bulk {
+        let cell = view.get_cell(sensor.cell())?;
+        let snapshot = cell.take_snapshot(&mut attestation).await;
+        if catalog.has_same_records(&snapshot.registry, &[sensor]) {
+            let rows = block_in_place(|| snapshot.read_daily_statistics(&[sensor], &range_ms));
+            days = select_days(&sensor_series, &spans, rows);
+            view.record_rollup_days(days.len());
+        }
+    }
+    let days_ms = RangeSet::from_iter(days.iter().map(|day| day.range_ms.clone()));
+    let list_gaps =
+        |range: &SensorRange| Vec::from_iter(days_ms.gaps(&(range.from_ms..range.to_ms)));
+    let ranges = Vec::from_iter(
+        ranges
+            .iter()
+            .flat_map(list_gaps)
+            .map(|it| create_range(sensor, &it)),
+    );
+    let is_short = |range: &SensorRange| {
+        !days_ms.is_empty()
+            && (range.to_ms - range.from_ms) / definition.sample_period_ms
+                <= MAX_PREFETCHED_READINGS
+    };
+    let short_ranges = Vec::from_iter(ranges.iter().copied().filter(is_short));
+    let mut prefetched = pin!(prefetch_ranges(&view, short_ranges, &attestation));
+    let mut days = days.iter().peekable();
+    for range in ranges {
+        while let Some(day) = days.next_if(|day| day.range_ms.start < range.from_ms) {
+            plot.add_day(day);
+        }
+        if is_short(&range)
+            && let Some((readings, range_attestation)) = prefetched.try_next().await?
+        {
+            attestation.merge(&range_attestation);
+            block_in_place(|| plot.add_readings(&readings));
+            continue;
+        }
+        let mut pages = view.read_ranges([range], Detail::Values);
+        while let Some(page) = pages.read_page(&mut attestation).await? {
+            block_in_place(|| {
+                page.series
+                    .iter()
+                    .for_each(|series| plot.add_readings(&series.readings))
+            });
+        }
     }
 
     let describe_point = |point: &Point| {

@@ -1,6 +1,7 @@
 //! Rows of readings: streamed, paged, or exported by day.
 
 use std::io::{BufWriter, Write};
+use std::sync::Arc;
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, header};
@@ -16,6 +17,7 @@ use utoipa::IntoParams;
 
 use super::documentation::{FormatName, ParquetFile, RowFiles};
 use super::exhibit::{TimeZoneParameter, take_time_zone};
+use super::parquet_export::{plan_parts, write_parts};
 use super::selection::{RowSelection, SensorFilter};
 use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
@@ -69,6 +71,7 @@ struct DayParameter {
 }
 
 /// Which rows to write, and how.
+#[derive(Clone, Copy)]
 pub struct RowOptions {
     pub format: Format,
     pub verdicts: VerdictSet,
@@ -82,8 +85,17 @@ impl RowOptions {
         selection: &RowSelection,
         output: W,
     ) -> ApiResult<ScopedWriter<W>> {
-        let writer = RowWriter::new(self.format, output)?.with_all_rows(self.has_all_rows);
-        Ok(view.limit_writer(writer.with_series(selection.series.clone())))
+        Ok(self.configure_writer(view, selection, RowWriter::new(self.format, output)?))
+    }
+
+    pub fn configure_writer<W: Write + Send>(
+        &self,
+        view: &View,
+        selection: &RowSelection,
+        writer: RowWriter<W>,
+    ) -> ScopedWriter<W> {
+        let writer = writer.with_all_rows(self.has_all_rows);
+        view.limit_writer(writer.with_series(selection.series.clone()))
     }
 
     pub fn get_detail(&self) -> Detail {
@@ -242,9 +254,26 @@ async fn stream_rows(
 ) -> ApiResult {
     stream_body(request, move |body| {
         let (_permit, mut attestation) = (permit, selection.attestation.clone());
-        let ranges = (selection.sensors.iter()).flat_map(|sensor| selection.list_ranges(*sensor));
-        let mut chunks = view.read_chunks(ranges, options.get_detail());
         let mut writer = options.create_writer(&view, &selection, BufWriter::new(body.clone()))?;
+        let parts = match options.format {
+            Format::Parquet => {
+                body.wait_for(plan_parts(&view, &selection, &options, &mut attestation))??
+            }
+            _ => None,
+        };
+        let sensors = selection.sensors.iter().filter(|_| parts.is_none());
+        let mut chunks = view.read_chunks(
+            sensors.flat_map(|sensor| selection.list_ranges(*sensor)),
+            options.get_detail(),
+        );
+        if let Some(parts) = parts {
+            write_parts(
+                (&view, &body),
+                (&Arc::new(selection), options),
+                parts,
+                (&mut writer, &mut attestation),
+            )?;
+        }
         while let Some(mut chunk) = body.wait_for(chunks.read_chunk(&mut attestation))?? {
             if chunk.starts_page {
                 body.report_attestation(&attestation)?;

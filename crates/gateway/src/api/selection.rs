@@ -302,7 +302,7 @@ impl RowSelection {
         })
     }
 
-    /// Takes a [`SensorFilter`] and a range for an exhibit, its records or totals. It selects at least
+    /// Takes a [`SensorFilter`] and a range for an exhibit or its records. It selects at least
     /// one sensor, and not too many readings.
     pub async fn resolve(view: &View, parameters: &mut Parameters) -> ApiResult<Self> {
         let filter: SensorFilter = parameters.take_fields()?;

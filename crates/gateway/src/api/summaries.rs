@@ -9,15 +9,16 @@ use axum::http::request;
 use axum::response::IntoResponse;
 use jiff::tz::TimeZone;
 use pastnet_client::rows::{
-    ChannelLabels, Format, Interval, SensorSeries, escape_csv, format_timestamp, intersect_ranges,
-    list_descriptions,
+    ChannelLabels, ChannelSpan, DAY_MS, Format, Interval, SensorSeries, escape_csv,
+    format_timestamp, intersect_ranges, list_descriptions,
 };
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, SeriesEffect};
 use pastnet_protocol::SensorId;
 use pastnet_replica::{
-    Attestation, Detail, HOUR_MS, ROLLUP_LENGTHS_MS, SpanEvaluator, Statistics, VerdictSet,
+    Attestation, DailyStatistics, Detail, HOUR_MS, ROLLUP_LENGTHS_MS, Snapshot, SpanEvaluator,
+    Statistics, VerdictSet,
 };
 use rangemap::RangeSet;
 use serde::Deserialize;
@@ -113,6 +114,41 @@ fn add_part(
     }
 }
 
+/// Returns the channels of one day's `rows`, by the index of their derived span as in [`Parts`]. Returns `None`
+/// unless each row has exactly one of `spans`, and no span starts or ends within the day.
+fn assign_rows(
+    spans: &[ChannelSpan<'_>],
+    rows: &[DailyStatistics],
+) -> Option<BTreeMap<Option<usize>, Vec<Statistics>>> {
+    let measured_count = spans.partition_point(|span| span.stage.is_none());
+    let mut parts = BTreeMap::<_, Vec<Statistics>>::new();
+    for row in rows {
+        let (index, span) = find_day_span(spans, row).filter(|_| !row.has_unlisted_channel)?;
+        let derived_index = index.checked_sub(measured_count);
+        let (channels, channel) = (
+            parts.entry(derived_index).or_default(),
+            derived_index.map_or(span.channel, |_| 0),
+        );
+        channels.resize_with(channels.len().max(channel + 1), Statistics::default);
+        channels[channel] = row.statistics.clone();
+    }
+    Some(parts)
+}
+
+/// Returns the span of `row` with its index, if that is the only one of its variable on that day, and covers the day.
+pub fn find_day_span<'a, 'b>(
+    spans: &'a [ChannelSpan<'b>],
+    row: &DailyStatistics,
+) -> Option<(usize, &'a ChannelSpan<'b>)> {
+    let mut candidates = spans.iter().enumerate().filter(|(_, span)| {
+        span.variable.name == row.variable
+            && !intersect_ranges(&span.range_ms, &row.range_ms).is_empty()
+    });
+    let (index, span) = candidates.next().filter(|_| candidates.next().is_none())?;
+    (span.site == row.site && intersect_ranges(&span.range_ms, &row.range_ms) == row.range_ms)
+        .then_some((index, span))
+}
+
 impl Summarizer {
     fn get_period_ms(&self, sensor: SensorId) -> u64 {
         self.selection.catalog.get_sensor(sensor).sample_period_ms
@@ -153,7 +189,8 @@ impl Summarizer {
     }
 
     /// Returns the statistics of each interval of `sensors`, which ascend and are of one cell. Whole
-    /// days and hours of raw values come from the rollups, and the rest from the readings.
+    /// days come from the history table, recent days and hours of raw values from the replica's rollups,
+    /// and the rest from the readings.
     async fn summarize_cell(
         mut self,
         sensors: Vec<SensorId>,
@@ -171,6 +208,10 @@ impl Summarizer {
             .collect();
         let (catalog, mut evaluators) = (self.selection.catalog.clone(), BTreeMap::new());
         block_in_place(|| {
+            let mut days_ms = match lengths_ms.contains(&DAY_MS) {
+                true => self.add_table_days(&snapshot, &sensors, &mut parts),
+                false => BTreeMap::new(),
+            };
             for &sensor in &sensors {
                 let series = SensorSeries::new(&catalog.registry, sensor);
                 let adjusted_ms = self.list_adjusted_ranges(&series);
@@ -187,6 +228,7 @@ impl Summarizer {
                 );
                 // Time outside the scope counts as covered, so neither its rollups nor its readings are read.
                 let (mut covered_ms, mut end_ms) = (catalog.list_hidden_ranges(sensor), None);
+                covered_ms.extend(days_ms.remove(&sensor).unwrap_or_default());
                 for &length_ms in &lengths_ms {
                     let gaps_ms = Vec::from_iter(covered_ms.gaps(&range_ms));
                     for gap_ms in gaps_ms.iter().flat_map(|gap_ms| adjusted_ms.gaps(gap_ms)) {
@@ -249,6 +291,54 @@ impl Summarizer {
             *parts = self.combine_parts(*sensor, std::mem::take(parts));
         }
         Ok((parts, attestation))
+    }
+
+    /// Adds the table's current days of `sensors` that each lie in one bucket, and returns their times.
+    fn add_table_days(
+        &mut self,
+        snapshot: &Snapshot<'_>,
+        sensors: &[SensorId],
+        parts: &mut Parts,
+    ) -> BTreeMap<SensorId, RangeSet<u64>> {
+        let (selection, mut days_ms) =
+            (self.selection.clone(), BTreeMap::<_, RangeSet<u64>>::new());
+        let (catalog, range_ms) = (&selection.catalog, &selection.range_ms);
+        // The days are current under the snapshot's records, and get their labels from the catalog's.
+        if !catalog.has_same_records(&snapshot.registry, sensors) {
+            return days_ms;
+        }
+        let day_count = self.get_duration_ms() / DAY_MS + 1;
+        for sensors in sensors.chunks((BATCH_INTERVAL_COUNT / day_count).max(1) as usize) {
+            let mut rows = snapshot.read_daily_statistics(sensors, range_ms);
+            rows.sort_by_key(|row| (row.sensor, row.range_ms.start));
+            for rows in rows.chunk_by(|left, right| left.sensor == right.sensor) {
+                let (sensor, mut ends_ms) = (rows[0].sensor, BTreeMap::new());
+                let (spans, period_ms) = (catalog.list_spans(sensor), self.get_period_ms(sensor));
+                for rows in rows.chunk_by(|left, right| left.range_ms == right.range_ms) {
+                    let day_ms = &rows[0].range_ms;
+                    let bucket_ms = self.find_bucket(sensor, day_ms.start);
+                    let Some(day_parts) =
+                        assign_rows(&spans, rows).filter(|_| day_ms.end <= bucket_ms.end)
+                    else {
+                        continue;
+                    };
+                    for (derived_index, channels) in day_parts {
+                        let is_continuation = ends_ms.insert(derived_index, day_ms.end)
+                            == Some(day_ms.start)
+                            && bucket_ms.start < day_ms.start;
+                        add_part(
+                            parts.entry((sensor, derived_index)).or_default(),
+                            (day_ms.start, channels),
+                            is_continuation,
+                            period_ms,
+                        );
+                    }
+                    days_ms.entry(sensor).or_default().insert(day_ms.clone());
+                    self.view.record_rollup_days(1);
+                }
+            }
+        }
+        days_ms
     }
 
     /// Adds the parts of `readings`, which are of one bucket and not empty. `evaluators` are those of
@@ -324,8 +414,8 @@ impl Summarizer {
         Ok(parts)
     }
 
-    /// Returns the number of groups that fill a batch.
-    fn get_batch_size(&self) -> usize {
+    /// Returns the time in the range since the first installation.
+    fn get_duration_ms(&self) -> u64 {
         let (catalog, range_ms) = (&self.selection.catalog, &self.selection.range_ms);
         let installed_at_ms = (self
             .selection
@@ -333,9 +423,13 @@ impl Summarizer {
             .iter()
             .map(|sensor| catalog.get_sensor(*sensor).installed_at_ms))
         .min();
-        let duration_ms = (range_ms.end.min(get_wall_time_ms()))
-            .saturating_sub(range_ms.start.max(installed_at_ms.unwrap_or(0)));
-        let interval_count = duration_ms / self.interval.get_nominal_length_ms() + 1;
+        (range_ms.end.min(get_wall_time_ms()))
+            .saturating_sub(range_ms.start.max(installed_at_ms.unwrap_or(0)))
+    }
+
+    /// Returns the number of groups that fill a batch.
+    fn get_batch_size(&self) -> usize {
+        let interval_count = self.get_duration_ms() / self.interval.get_nominal_length_ms() + 1;
         ((BATCH_INTERVAL_COUNT / interval_count) as usize).clamp(1, MAX_BATCH_SENSORS)
     }
 

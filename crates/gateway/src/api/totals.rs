@@ -1,15 +1,19 @@
 //! The volume that passed sites.
 
-use axum::http::StatusCode;
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::sync::Arc;
+
+use axum::http::request::Parts;
+use axum::response::IntoResponse;
 use jiff::tz::TimeZone;
-use pastnet_client::Series;
-use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_exhibit::MAX_TOTAL_ATTEMPTS;
-use pastnet_replica::{Attestation, Detail};
+use pastnet_client::rows::{DAY_MS, intersect_ranges};
+use pastnet_evidence::Registry;
+use pastnet_replica::Attestation;
 use pastnet_verify::UtcOffsets;
 use pastnet_verify::totals::{
-    ExtraMargins, SiteIntegrator, SiteTotals, TotalsRequest, format_csv, format_exceptions_csv,
-    format_exceptions_json_lines, format_json_lines,
+    PartTotal, SitePeriods, TotalsRequest, format_csv, format_exceptions_csv,
+    format_exceptions_json_lines,
 };
 use serde::Deserialize;
 use tokio::task::block_in_place;
@@ -21,13 +25,19 @@ use super::exhibit::{
 };
 use super::readings::get_content_type;
 use super::selection::{RowSelection, SensorFilter};
-use crate::attestation::create_attested_response;
+use super::site_totals::SiteReader;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, Parsed, RangeParameters};
+use crate::streaming::stream_body;
 use crate::view::View;
+use crate::workers::{get_worker_count, run_jobs};
 
-/// The age of a proof without a lease. A total whose as-of time is older is read from the stations.
-const MAX_REPLICA_LAG_MS: u64 = 5000;
+/// The days or periods of all sites whose totals are computed together.
+const BATCH_DAY_COUNT: u64 = 200_000;
+/// The sites of one worker's turn. Fewer would balance no better, and wake more threads.
+const MAX_JOB_SITE_COUNT: usize = 8;
+/// This many rows end before the headers are sent.
+const MAX_BUFFERED_ROW_COUNT: usize = 500;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -42,16 +52,25 @@ pub(super) async fn take_request(
     view: &View,
     parameters: &mut Parameters,
 ) -> ApiResult<(RowSelection, Vec<String>, TotalsRequest, TimeZone)> {
-    let mut sites = parameters.clone().take_all("site");
-    if sites.is_empty() || !parameters.take_all("sensor").is_empty() {
+    if !parameters.take_all("sensor").is_empty() {
         return Err(ApiError::invalid(
-            "totals are of sites: expected site, and no sensor",
+            "totals are of sites: expected site or another condition, and no sensor",
         ));
     }
-    sites.sort();
-    sites.dedup();
-    let selection = RowSelection::resolve(view, parameters).await?;
-    let sites = selection.select_whole_sites(sites)?;
+    let filter: SensorFilter = parameters.take_fields()?;
+    let selection = RowSelection::from_filter(view, filter, parameters.take_range_ms()?).await?;
+    let mut sites = selection.series.sites.clone();
+    if sites.is_empty() {
+        let spans = (selection.sensors.iter())
+            .flat_map(|id| selection.catalog.select_spans(&selection.series, *id));
+        let spans =
+            spans.filter(|span| !intersect_ranges(&span.range_ms, &selection.range_ms).is_empty());
+        sites = BTreeSet::from_iter(spans.map(|span| span.site.to_owned()));
+    }
+    let sites = selection.select_whole_sites(Vec::from_iter(sites))?;
+    if selection.sensors.is_empty() || sites.is_empty() {
+        return Err(ApiError::not_found("no sensor meets all conditions"));
+    }
     let variable = (selection.series.variables.first().cloned())
         .ok_or_else(|| ApiError::invalid("variable is required"))?;
     let options = take_totals_options(parameters, variable)?;
@@ -65,14 +84,15 @@ pub(super) async fn take_request(
             devices.map(|id| (id, selection.range_ms.clone())),
         )?;
     }
-    let request = (options.resolve(registry, &sites, selection.range_ms.clone(), &zone))
-        .map_err(reject_request)?;
+    let request =
+        block_in_place(|| options.resolve(registry, &sites, selection.range_ms.clone(), &zone))
+            .map_err(reject_request)?;
     Ok((selection, sites, request, zone))
 }
 
 /// The volume that passed each site
 ///
-/// Needs `site` and `variable`. The format is `csv` or `jsonl`.
+/// Needs `variable`. Without `site`, it has every selected site with that variable in the range. The format is `csv` or `jsonl`.
 ///
 /// `total` is the least volume that the readings allow, and `total_max` the most, which is empty if they
 /// set no bound. The two are equal unless `exception_count` is above 0. `estimated` is the volume of signed
@@ -90,94 +110,112 @@ pub(super) async fn take_request(
     ),
     responses(TextFiles)
 )]
-pub async fn get_totals(view: View, mut parameters: Parameters) -> ApiResult {
+pub async fn get_totals(view: View, mut parameters: Parameters, http_request: Parts) -> ApiResult {
     let (selection, sites, request, zone) = take_request(&view, &mut parameters).await?;
     let TextFormatParameter { format } = parameters.take_fields()?;
     let ExceptionsParameter { exceptions } = parameters.take_fields()?;
-    let format_totals = match (format, exceptions.is_some_and(|Parsed(value)| value)) {
-        (TextFormat::Csv, false) => format_csv,
-        (TextFormat::Jsonl, false) => format_json_lines,
-        (TextFormat::Csv, true) => format_exceptions_csv,
-        (TextFormat::Jsonl, true) => format_exceptions_json_lines,
-    };
     parameters.reject_unknown()?;
-    let _permit = selection.acquire_permit(&view).await?;
-    let (mut totals, mut attestation) = (Vec::new(), selection.attestation);
-    for site in &sites {
-        let mut margins = ExtraMargins::default();
-        totals.push(loop {
-            let site_totals =
-                compute_site_totals(&view, site, &request, margins, &mut attestation).await?;
-            if !margins.grow(&site_totals, get_wall_time_ms()) {
-                break site_totals;
-            }
-        });
-    }
-    let text = format_totals(&totals, &UtcOffsets::new(&zone, request.get_range_ms()));
-    Ok(create_attested_response(
-        &attestation,
-        (get_content_type(format.into()), text),
-    ))
+    let permit = selection.acquire_permit(&view).await?;
+    let range_ms = request.get_range_ms();
+    let day_count = (range_ms.end - range_ms.start) / DAY_MS + request.boundaries_ms.len() as u64;
+    let table = Arc::new(TotalsTable {
+        zone: UtcOffsets::new(&zone, range_ms),
+        has_exceptions: exceptions.is_some_and(|Parsed(value)| value),
+        view,
+        request,
+        format,
+    });
+    let response = stream_body(&http_request, move |mut body| {
+        let (_permit, mut attestation) = (permit, selection.attestation);
+        // The headers of a large response are sent while later sites are being read.
+        if sites.len() > 1
+            && (table.has_exceptions
+                || sites.len() * table.request.boundaries_ms.len() > MAX_BUFFERED_ROW_COUNT)
+        {
+            attestation.mark_sent();
+        }
+        body.write_all(table.format_header().as_bytes())?;
+        for sites in sites.chunks((BATCH_DAY_COUNT / day_count).max(1) as usize) {
+            body.mark_if_sent(&mut attestation);
+            let (registry, site_days) = body.wait_for(table.view.read_daily_volumes(
+                sites,
+                &table.request,
+                &mut attestation,
+            ))??;
+            let job_size = (sites.len() / get_worker_count()).clamp(1, MAX_JOB_SITE_COUNT);
+            let (mut inputs, initial) = (sites.iter().cloned().zip(site_days), attestation.clone());
+            let jobs = (0..sites.len().div_ceil(job_size)).map(|_| {
+                let inputs = Vec::from_iter(inputs.by_ref().take(job_size));
+                table
+                    .clone()
+                    .format_sites(registry.clone(), inputs, initial.clone())
+            });
+            run_jobs(&body.clone(), jobs, |(text, job_attestation)| {
+                attestation.merge(&job_attestation);
+                body.report_attestation(&attestation)?;
+                Ok(body.write_all(text.as_bytes())?)
+            })?;
+        }
+        Ok(Default::default())
+    });
+    Ok((get_content_type(format.into()), response.await?).into_response())
 }
 
-/// Returns the totals of `site` under one set of records.
-async fn compute_site_totals(
-    view: &View,
-    site: &str,
-    request: &TotalsRequest,
-    margins: ExtraMargins,
-    attestation: &mut Attestation,
-) -> ApiResult<SiteTotals> {
-    let mut detail = Detail::Values;
-    'attempts: for _ in 0..MAX_TOTAL_ATTEMPTS {
-        let registry = view.get_registry();
-        let mut integrator =
-            SiteIntegrator::new_checked(&registry, site, request).map_err(reject_request)?;
-        let mut pages = view.read_site_ranges(
-            &registry,
-            site,
-            integrator
-                .list_ranges()
-                .into_iter()
-                .map(|it| margins.widen_range(it))
-                .collect(),
-            detail,
-        )?;
-        while let Some(page) = pages.read_page(attestation).await? {
-            if !page.has_same_records(&registry) {
-                continue 'attempts;
-            }
-            // The follower takes the first quorum, whatever its clocks. A read from the stations waits for right ones.
-            let end_ms = page.series.iter().map(|series| series.to_ms).max();
-            let expected_ms = get_wall_time_ms()
-                .saturating_sub(MAX_REPLICA_LAG_MS + 2 * registry.parameters().clock_tolerance_ms);
-            if detail == Detail::Values
-                && page.has_quorum
-                && Some(page.as_of_ms) < end_ms.min(Some(expected_ms))
-            {
-                detail = Detail::AllRows;
-                continue 'attempts;
-            }
-            page.check_as_of_time().map_err(ApiError::no_quorum)?;
-            let add_series = |series: &Series| {
-                integrator.add_page(series.get_range(), page.as_of_ms, &series.readings)
-            };
-            block_in_place(|| page.series.iter().try_for_each(add_series))
-                .map_err(ApiError::internal)?;
+/// The rows of one response.
+struct TotalsTable {
+    view: View,
+    request: TotalsRequest,
+    zone: UtcOffsets,
+    format: TextFormat,
+    has_exceptions: bool,
+}
+
+impl TotalsTable {
+    fn format_header(&self) -> String {
+        match (self.format, self.has_exceptions) {
+            (TextFormat::Csv, false) => format_csv(&[], &self.zone),
+            (TextFormat::Csv, true) => format_exceptions_csv(&[], &self.zone),
+            (TextFormat::Jsonl, _) => String::new(),
         }
-        if !attestation.has_quorum() {
-            return Err(ApiError::no_quorum(format!(
-                "a cell of site {site:?} has no quorum"
-            )));
-        }
-        return integrator.finish().map_err(reject_request);
     }
-    let message = format!(
-        "the records of site {site:?} changed during each of {MAX_TOTAL_ATTEMPTS} reads; try again"
-    );
-    Err(ApiError::new(
-        StatusCode::SERVICE_UNAVAILABLE,
-        "records_changed",
-        message,
-    ))
+
+    /// Returns the rows of `sites`, each of which comes with its current days under `registry`.
+    async fn format_sites(
+        self: Arc<Self>,
+        registry: Arc<Registry>,
+        sites: Vec<(String, Vec<PartTotal>)>,
+        mut attestation: Attestation,
+    ) -> ApiResult<(String, Attestation)> {
+        let (mut text, request) = (String::new(), &self.request);
+        for (site, days) in sites {
+            let mut reader = SiteReader {
+                view: &self.view,
+                site: &site,
+                attestation: &mut attestation,
+            };
+            if self.has_exceptions {
+                let totals = [reader.compute_from_rows(request).await?];
+                text += &match self.format {
+                    TextFormat::Csv => format_exceptions_csv(&totals, &self.zone)
+                        .split_off(self.format_header().len()),
+                    TextFormat::Jsonl => format_exceptions_json_lines(&totals, &self.zone),
+                };
+                continue;
+            }
+            let periods = &reader
+                .compute_periods(request, (registry.clone(), days))
+                .await?;
+            let periods = SitePeriods {
+                site: &site,
+                variable: &request.variable,
+                unit: request.unit,
+                periods,
+            };
+            text += &match self.format {
+                TextFormat::Csv => periods.format_csv_rows(&self.zone),
+                TextFormat::Jsonl => periods.format_json_lines(&self.zone),
+            };
+        }
+        Ok((text, attestation))
+    }
 }

@@ -49,6 +49,8 @@ pub struct Basin {
     pub random: ChaCha8Rng,
     /// Whether readings can be withheld, uncertified or forked.
     pub has_faults: bool,
+    /// By how much a timestamp exceeds a multiple of the sample period.
+    pub phase_ms: u64,
     devices: BTreeMap<SensorId, Device>,
     withdrawable: Vec<Record>,
     runtime: Runtime,
@@ -102,6 +104,7 @@ impl Basin {
             covered_ms: 0,
             random: ChaCha8Rng::seed_from_u64(seed),
             has_faults: true,
+            phase_ms: 777,
             devices: SENSORS.map(|sensor| (sensor, Device::default())).into(),
             withdrawable: Vec::new(),
             runtime: tokio::runtime::Builder::new_current_thread()
@@ -370,7 +373,7 @@ impl Basin {
                     continue;
                 }
                 for _ in 0..1 + u32::from(self.random.random_ratio(1, 60)) {
-                    let reading = self.take_reading(sensor, time_ms + 777);
+                    let reading = self.take_reading(sensor, time_ms + self.phase_ms);
                     if !self.has_faults || self.apply_fault(sensor, &reading) {
                         sealed.entry(sensor).or_default().push(reading);
                     }
@@ -511,6 +514,10 @@ impl Basin {
 
     /// Returns what a query of the closed time gives now, by time.
     pub fn query_readings(&self, sensor: SensorId) -> Vec<Reading> {
+        self.query_readings_until(sensor, self.get_closed_until_ms())
+    }
+
+    pub fn query_readings_until(&self, sensor: SensorId, to_ms: u64) -> Vec<Reading> {
         let (registry, device) = (&self.cell.registry, &self.devices[&sensor]);
         let (listing, _) = self.create_listing(SensorRange::new(sensor, 0, u64::MAX));
         let listings = Vec::from_iter((2..7).map(|it| SlotListing {
@@ -527,7 +534,7 @@ impl Basin {
         let excerpts = Vec::from_iter(excerpts.iter().map(|it| it.as_ref().unwrap()));
         let evaluation = evaluate_sensor(
             registry,
-            SensorRange::new(sensor, 0, self.get_closed_until_ms()),
+            SensorRange::new(sensor, 0, to_ms),
             &listings,
             &excerpts,
         );

@@ -3,6 +3,7 @@
 mod basin;
 mod faults;
 mod growth;
+mod rollups;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
