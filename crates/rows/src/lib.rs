@@ -10,6 +10,8 @@ mod outline;
 mod parquet;
 mod rating;
 mod row_values;
+#[cfg(feature = "parquet")]
+mod run_column;
 mod sensor_series;
 mod series;
 mod statistics;

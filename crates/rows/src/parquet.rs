@@ -1,7 +1,7 @@
 //! Parquet, through the column API of the `parquet` crate.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -12,13 +12,14 @@ use parquet::column::writer::{ColumnCloseResult, get_column_writer, get_typed_co
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::metadata::KeyValue;
-use parquet::file::properties::{WriterProperties, WriterPropertiesPtr};
+use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesPtr};
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
 use parquet::schema::types::ColumnDescPtr;
 use pastnet_evidence::{Hash, Verdict};
 use pastnet_protocol::{Decimal, MAX_CHANNELS};
 
+use super::run_column::{MAX_RUN_COUNT, encode_runs};
 use super::text::append_decimal;
 use super::timestamp::MAX_TIMESTAMP_MS;
 use super::{BorrowedLabels, Row, RowEncoder, convert_to_f64};
@@ -46,6 +47,7 @@ const SCHEMA: &str = "message reading {
 const ROW_GROUP_ROWS: usize = 128 * 1024;
 /// Columns are converted in batches that fit the CPU cache.
 const BATCH_ROWS: usize = 1024;
+const MIN_MEAN_RUN_LENGTH: usize = 32;
 /// Each holds a row group of about 10 MB. Encoding a row takes about five times as long as producing it.
 const MAX_ENCODING_THREADS: usize = 6;
 
@@ -113,7 +115,10 @@ impl ParquetEncoder<io::Sink> {
 
 impl<W: Write + Send> ParquetEncoder<W> {
     pub(super) fn new(output: W) -> io::Result<Self> {
-        let mut properties = WriterProperties::builder().set_compression(Compression::SNAPPY);
+        let mut properties = WriterProperties::builder()
+            .set_compression(Compression::SNAPPY)
+            .set_statistics_enabled(EnabledStatistics::Chunk)
+            .set_offset_index_disabled(true);
         for name in ["index", "timestamp", "received_at"] {
             properties = properties
                 .set_column_dictionary_enabled(name.into(), false)
@@ -277,12 +282,25 @@ impl RowGroup {
         let get_texts = |row: &BufferedRow| &self.texts[row.texts_index as usize];
         let get_label =
             |index: usize| move |row: &BufferedRow| Some(get_texts(row).labels[index].clone());
-        let (by_texts, by_verdict) = (
-            |row: &BufferedRow| row.texts_index,
-            |row: &BufferedRow| row.verdict as u32,
-        );
-        group.write_runs(by_texts, get_label(0))?;
-        group.write_runs(by_texts, get_label(1))?;
+        let by_texts = &list_runs(&self.rows, |row| row.texts_index);
+        let by_verdict = &list_runs(&self.rows, |row| row.verdict);
+        // The variables of one sensor alternate, and mostly have the same site and qualifier.
+        let list_shared_runs =
+            |get_text: fn(&Texts) -> Option<&ByteArray>| match by_texts.is_empty() {
+                false => by_texts.clone(),
+                true => {
+                    let mut indices = BTreeMap::new();
+                    let keys = self.texts.iter().enumerate().map(|(index, it)| {
+                        *indices
+                            .entry(get_text(it).map(ByteArray::data))
+                            .or_insert(index)
+                    });
+                    let keys = Vec::from_iter(keys);
+                    list_runs(&self.rows, |row| keys[row.texts_index as usize])
+                }
+            };
+        group.write_runs(&list_shared_runs(|it| Some(&it.labels[0])), get_label(0))?;
+        group.write_runs(&list_shared_runs(|it| Some(&it.labels[1])), get_label(1))?;
         group.write_column::<Int64Type>(|row| Some(row.index.into()))?;
         group
             .write_column::<Int64Type>(|row| Some(row.timestamp_ms.min(MAX_TIMESTAMP_MS) as i64))?;
@@ -310,7 +328,9 @@ impl RowGroup {
             let end = row.get_value().and_then(|_| ends.next())?;
             Some(digits.slice(std::mem::replace(&mut start, end)..end).into())
         })?;
-        group.write_runs(by_texts, |row| get_texts(row).qualifier.clone())?;
+        group.write_runs(&list_shared_runs(|it| it.qualifier.as_ref()), |row| {
+            get_texts(row).qualifier.clone()
+        })?;
         group.write_column::<DoubleType>(|row| row.corrected_value)?;
         group.write_runs(by_texts, |row| {
             Some(get_texts(row).rating.as_ref()?.1.clone())
@@ -359,23 +379,34 @@ impl ColumnEncoder<'_> {
         })
     }
 
-    /// Writes a text that follows from `get_key`. A batch with one key reuses the values of the previous such batch.
+    /// Writes a text that is the same in all rows of each of `runs`, if there are any.
     fn write_runs(
         &mut self,
-        get_key: impl Fn(&BufferedRow) -> u32,
+        runs: &[&[BufferedRow]],
         get_value: impl Fn(&BufferedRow) -> Option<ByteArray>,
     ) -> ParquetResult<()> {
-        let mut previous_run = None;
-        self.write_batches::<ByteArrayType>(|batch, values, levels| {
-            let key = get_key(&batch[0]);
-            let run = batch
-                .iter()
-                .all(|row| get_key(row) == key)
-                .then_some((key, batch.len()));
-            if std::mem::replace(&mut previous_run, run) != run || run.is_none() {
-                collect_values(batch, &get_value, values, levels);
-            }
-        })
+        if runs.is_empty() {
+            return self.write_column::<ByteArrayType>(get_value);
+        }
+        let runs = Vec::from_iter(runs.iter().map(|rows| (rows.len(), get_value(&rows[0]))));
+        let column = self.columns[self.encoded.len()].clone();
+        self.encoded.push(encode_runs(column, &runs)?);
+        Ok(())
+    }
+}
+
+/// Returns the runs of `rows` with one key, or none if they are so short that the library's encoding is smaller.
+fn list_runs<K: PartialEq>(
+    rows: &[BufferedRow],
+    get_key: impl Fn(&BufferedRow) -> K,
+) -> Vec<&[BufferedRow]> {
+    let max_count = (rows.len() / MIN_MEAN_RUN_LENGTH).clamp(1, MAX_RUN_COUNT);
+    let runs = rows.chunk_by(|left, right| get_key(left) == get_key(right));
+    let runs = Vec::from_iter(runs.take(max_count + 1));
+    if runs.len() > max_count {
+        Vec::new()
+    } else {
+        runs
     }
 }
 
