@@ -44,7 +44,7 @@ TOTAL_QUERIES = {
     "volume": {"variable": "volume", "unit": "gal", "kind": "counter"},
 }
 CLICKHOUSE_TABLE = """CREATE TABLE peer.readings (
-    sensor UInt32, index UInt32 CODEC(Delta, ZSTD), timestamp_ms Int64 CODEC(DoubleDelta, ZSTD),
+    sensor UInt32, `index` UInt32 CODEC(Delta, ZSTD), timestamp_ms Int64 CODEC(DoubleDelta, ZSTD),
     mantissa Int64 CODEC(Delta, ZSTD), scale UInt8, delay_s Int32 CODEC(ZSTD),
     clock_error_ms Int32 CODEC(ZSTD), verdict LowCardinality(String)
 ) ENGINE = MergeTree ORDER BY (sensor, timestamp_ms)"""
@@ -165,7 +165,8 @@ class Benchmark:
                     mantissa, scale::TINYINT AS scale, received_delay_s::INT AS delay_s,
                     clock_error_ms::INT AS clock_error_ms, 'verified' AS verdict
                 FROM facts WHERE sensor_id BETWEEN {ids[0]} AND {ids[-1]} AND channel_count > 0
-                ORDER BY 1, 3) TO '{path}' (COMPRESSION zstd, PARQUET_VERSION v2)""")
+                ORDER BY 1, 3) TO '{path}'
+                (COMPRESSION zstd, PARQUET_VERSION v2, DICTIONARY_SIZE_LIMIT 64)""")
             self.clickhouse.query(f"INSERT INTO peer.readings SELECT * FROM file('{path}')")
         (self.peers / "complete").touch()
 
