@@ -25,6 +25,7 @@ from decimal import Decimal
 from functools import partial
 from pathlib import Path
 from statistics import median
+from typing import Any, cast
 from urllib.parse import urlencode
 
 import duckdb
@@ -122,7 +123,7 @@ class Benchmark:
         self.peers = gateway.deployment / "peers"
         self.peers.mkdir(exist_ok=True)
         self.parquet = f"{self.peers}/parquet/*.parquet"
-        self.clickhouse = Session(str(self.peers / "clickhouse"))
+        self.clickhouse = cast("Any", Session)(str(self.peers / "clickhouse"))
         self.clickhouse.query(f"SET max_threads = {THREAD_COUNT}")
         self.clickhouse.query("SET engine_file_truncate_on_insert = 1")
         if not (self.peers / "complete").exists():

@@ -41,7 +41,7 @@ A rating cannot be computed exactly in SQL. Storing derived rows would double th
 
 ## Measurements
 
-These are single runs on a machine with about ten runnable threads for each core, so only bytes and CPU time mean anything. `benchmarks/history_table.py` has the comparison with DuckDB, which has not yet run to its end.
+These are single runs on a machine with about ten runnable threads for each core, so only bytes and CPU time mean anything. `benchmarks/history_table.py`  has the comparison with DuckDB; see [rollups](rollups.md).
 
 | `build_history --shape` | Result |
 |---|---|
