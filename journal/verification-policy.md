@@ -44,3 +44,14 @@ The log has no names. A device of today with the disputed site's name gave an ex
 | Wait for the cosigners | A cosigner could stop exhibits |
 | Accept rows that are still within the delay | The same exhibit passes today and fails next week, and a fresh forgery passes |
 | **Exit code 3, with the rows' times** | The maker ends the range earlier, or repeats the exhibit |
+
+## Measurements
+
+`add_long_case` with 3,650 days: one hourly meter, 87,600 seals, and a log of 4.5 million entries (252 MB) with hourly tree heads. The proof has 29.4 MB, or 336 bytes a seal, beside 48 MB of evidence.
+Its seals have one sensor, so a real entry is a few bytes longer. These are three runs each of a development build, on 12 cores of a machine with a load of 150:
+
+| Options | CPU time | Memory |
+|---|---|---|
+| None | 40 to 41 s | 195 MB |
+| `--policy` | 42 to 44 s | 318 MB |
+| `--policy --log` | 43 to 48 s | 309 MB |
