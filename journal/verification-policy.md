@@ -33,6 +33,9 @@ disclosed three days of every other sensor, and made their exhibits look incompl
 "Cosigned within the delay of its issue time" is not enough. An honestly dated definition of a cell, the parameters or a device, a correction of its site or variable, and a revocation all rewrite the past.
 Each of those therefore claims the time that it defines. Declarations, ratings and annotations do not, and are listed instead, with the time of their attestation if that is later.
 
+The first rule listed the fields that hide a device, and accepted a corrected unit as it does a rating. On a real deployment, `l/s` to `m3/s` then multiplied a total by 1,000 with exit code 0.
+The rule now lists what may change, which is only a position. Its cost is that an honest correction after the delay fails every exhibit that starts before it.
+
 A late record would have failed every later exhibit of its cell, for good, after one long outage of the cosigners. It is harmless if it was cosigned before the exhibit starts, so that is allowed.
 
 The log has no names. A device of today with the disputed site's name gave an exhibit of last July with no rows and nothing missing. A site must now have existed in the period.

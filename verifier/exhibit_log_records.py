@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from exhibit_encoding import NEVER, format_time, select_least
 from exhibit_log import NO_NUMBER, Policy, RecordEntry, create_runs, has_number
-from exhibit_registry import WITHHELD, Record, Registry, list_named_sensors
+from exhibit_registry import WITHHELD, Record, Registry, is_exempt, list_named_sensors
 from exhibit_series import SeriesEntry
 from exhibit_voided import list_named_devices
 
@@ -14,7 +14,7 @@ NO_END_MS = (1 << 64) - 1
 SERIES_KINDS = "series", "site_series"
 LISTED_KINDS = {"declaration", "withdrawal", "end_of_service", "amendment", *SERIES_KINDS}
 LISTED_KINDS |= {"site_link", "revocation", "replacement", "recovery", "sensor_range"}
-REMOVING_FIELDS = {"site", "site_id", "variable", "variable_id"}
+INTERPRETATION_KINDS = {"declaration", "site_link", *SERIES_KINDS}
 
 
 def list_covered_sensors(record: Record) -> range:
@@ -148,12 +148,23 @@ class RecordChecker:
         if entry == expected:
             self.cosigned_times[entry.id] = min(self.cosigned_times[entry.id], cosigned_ms)
 
+    def list_voiding_revocations(self, record: Record) -> list[Record]:
+        """Returns the revocations, the latest or not, that neither retain nor exempt record."""
+        voiding = []
+        for item in self.registry.list_records("revocation"):
+            lists = [self.registry.records[key] for key in item.value.get("record_list_ids", [])]
+            retained = [item.value["retained_records"], *(it.value["records"] for it in lists)]
+            is_kept = any(record.id in ids for ids in retained) or is_exempt(record, item.value)
+            voiding += [item] * (item.value["key"] == record.signer and not is_kept)
+        return voiding
+
     def collect_claims(self, verified_times: dict[int, int]) -> dict[str, list[int]]:
         """Returns, by id, the times other than its issue time that each record claims."""
         first_times = {item: verified_times.get(item, NEVER) for item in self.devices}
         for device in filter(self.registry.list_versions, self.devices):
             installed_at_ms = self.registry.find_sensor(device).installed_at_ms
             first_times[device] = min(first_times[device], installed_at_ms)
+        start_times = {key: 0 if item == NEVER else item for key, item in first_times.items()}
         revocations = {it.value["key"]: it for it in self.registry.list_records("revocation")}
         claims: dict[str, list[int]] = defaultdict(list)
         definitions: dict[int, list[tuple[Record, bool]]] = defaultdict(list)
@@ -161,26 +172,35 @@ class RecordChecker:
             kind, value, times_ms = record.kind, record.value, claims[record.id]
             if record.supersedes:
                 times_ms.append(0)
+            parent = self.registry.records[value["declaration"]] if kind == "withdrawal" else record
             if kind == "activation":
-                times_ms.append(value["at_ms"])
+                issued_at_ms = self.registry.records[value["record"]].issued_at_ms
+                times_ms.append(max(value["at_ms"], issued_at_ms))
+            elif parent.kind == "end_of_service":
+                if (sensor := parent.value["device"].get("sensor")) in self.devices:
+                    times_ms.append(max(parent.value["at_ms"], start_times[sensor]))
             elif kind == "attestation" and self.is_checked(record):
                 for record_id in value["records"]:
                     claims[record_id].append(value["at_ms"])
-            elif kind in ("parameters", "cells"):
+            elif kind in ("parameters", "migration", "cells"):
                 cells = {item["id"] for item in value} if kind == "cells" else self.cells
                 times_ms += [first_times[item] for item in self.sensors if item >> 20 in cells]
             elif kind == "amendment" and value["corrected_from_ms"] is not None:
                 for sensor, fields in zip(value["sensors"], record.entries[1:], strict=True):
                     is_shown = sensor in self.devices and fields is not WITHHELD
-                    if is_shown and any(item.keys() & REMOVING_FIELDS for item in fields):
-                        times_ms.append(value["corrected_from_ms"])
+                    if is_shown and any("coordinates" not in item for item in fields):
+                        from_ms = value["corrected_from_ms"]
+                        times_ms.append(max(from_ms, start_times[sensor]))
             elif kind == "sensor_range":
                 for sensor, entry in enumerate(record.entries, value["first_sensor"]):
                     if sensor in self.devices:
                         definitions[sensor].append((record, entry not in (None, WITHHELD)))
-            is_void = record.id in self.relevant_ids and record.id not in self.effective_ids
-            if is_void and kind in ("sensor_range", "sites", "amendment"):
-                claims[revocations[record.signer].id].append(self.cosigned_times[record.id])
+            is_fixed = record.id in self.relevant_ids and parent.kind not in INTERPRETATION_KINDS
+            if is_fixed and record.signer in revocations:
+                is_void = record.id not in self.effective_ids
+                causes = [record] if is_void else self.list_voiding_revocations(record)
+                revocation_id = revocations[record.signer].id
+                claims[revocation_id] += [self.cosigned_times[item.id] for item in causes]
         for device, items in definitions.items():
             times_ms = [self.cosigned_times[it.id] for it, is_definition in items if is_definition]
             claimed_ms = min([first_times[device], *times_ms])

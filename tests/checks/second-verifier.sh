@@ -38,26 +38,28 @@ list_policy_findings() {
 
 exhibit_count=0
 mismatch_count=0
+# The prefix of the output files of one of several concurrent loops.
+shard=
 # Arguments: the expected exit code, then the arguments of both verifiers.
 check_exit_codes() {
     local rust_code=0 python_code=0
-    "$verifier" "${@:2}" > rust.txt 2>&1 || rust_code=$?
-    python "$REPOSITORY/verifier/verify_exhibit.py" "${@:2}" --skip-old-report > python.txt 2>&1 || python_code=$?
-    cat rust.txt python.txt > output.txt
-    if { [ "$1" = 0 ] || grep -q 'have different ratings' rust.txt; } &&
-        ! diff <(list_inactive_records rust.txt) <(list_inactive_records python.txt) >&2; then
+    "$verifier" "${@:2}" > "${shard}rust.txt" 2>&1 || rust_code=$?
+    python "$REPOSITORY/verifier/verify_exhibit.py" "${@:2}" --skip-old-report > "${shard}python.txt" 2>&1 || python_code=$?
+    cat "${shard}rust.txt" "${shard}python.txt" > "${shard}output.txt"
+    if { [ "$1" = 0 ] || grep -q 'have different ratings' "${shard}rust.txt"; } &&
+        ! diff <(list_inactive_records "${shard}rust.txt") <(list_inactive_records "${shard}python.txt") >&2; then
         echo "${*:2}: the verifiers print different records without effect" >&2
         mismatch_count=$((mismatch_count + 1))
     fi
-    if [[ $* == *--policy* && $1 == [03] ]] && ! grep -q 'has no tree head of the log' rust.txt &&
-        ! diff <(list_policy_findings rust.txt) <(list_policy_findings python.txt) >&2; then
+    if [[ $* == *--policy* && $1 == [03] ]] && ! grep -q 'has no tree head of the log' "${shard}rust.txt" &&
+        ! diff <(list_policy_findings "${shard}rust.txt") <(list_policy_findings "${shard}python.txt") >&2; then
         echo "${*:2}: the verifiers print different findings under the policy" >&2
         mismatch_count=$((mismatch_count + 1))
     fi
     exhibit_count=$((exhibit_count + 1))
-    if [ "$rust_code $python_code" != "$1 $1" ] || grep -q '^Traceback' output.txt; then
+    if [ "$rust_code $python_code" != "$1 $1" ] || grep -q '^Traceback' "${shard}output.txt"; then
         echo "${*:2}: expected $1, Rust gave $rust_code, Python gave $python_code" >&2
-        tail -n 3 output.txt >&2
+        tail -n 3 "${shard}output.txt" >&2
         mismatch_count=$((mismatch_count + 1))
     fi
 }
@@ -69,7 +71,20 @@ for case in json.load(open("cases.json")):
     print(case["expected_exit_code"], case["directory"], "--root", case["root"], *options)
 PYTHON
 [ -s cases.txt ]
-while read -r -a arguments; do check_exit_codes "${arguments[@]}"; done < cases.txt
+split --number=r/4 cases.txt shard-
+for cases_file in shard-??; do
+    (
+        shard=$cases_file-
+        while read -r -a arguments; do check_exit_codes "${arguments[@]}"; done < "$cases_file"
+        echo "$exhibit_count $mismatch_count" > "${shard}counts.txt"
+    ) &
+done
+wait
+for cases_file in shard-??; do
+    read -r shard_exhibit_count shard_mismatch_count < "$cases_file-counts.txt"
+    exhibit_count=$((exhibit_count + shard_exhibit_count))
+    mismatch_count=$((mismatch_count + shard_mismatch_count))
+done
 read -r -a arguments < <(grep unconfirmed-rating cases.txt)
 check_exit_codes "${arguments[@]}"
 [ "$(grep -c "summaries do not confirm" output.txt)" = 2 ]

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 
-use pastnet_evidence::{FieldValue, Hash, Record, RecordBody, Registry, Scope};
+use pastnet_evidence::{
+    Device, EndOfService, FieldValue, Hash, Record, RecordBody, Registry, Scope,
+};
 use pastnet_log::{NumberSet, RecordEntry};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_rows::format_timestamp;
@@ -154,10 +156,33 @@ pub(super) fn get_kind_name(entry: &RecordEntry) -> &str {
     }
 }
 
-/// Returns whether `field` can take a device out of a site's total without a loss of coverage.
-fn can_remove_device(field: &FieldValue) -> bool {
-    use FieldValue::{Site, SiteId, Variable, VariableId};
-    matches!(field, Site(_) | SiteId(_) | Variable(..) | VariableId(..))
+/// Returns whether `record` may state something new about the past, and may be voided or restored at any time.
+fn is_interpretation(registry: &Registry, record: &Record) -> bool {
+    use RecordBody::{Declaration, Series, SiteLink, SiteSeries, Withdrawal};
+    match record.get_body() {
+        Withdrawal(_) => registry
+            .get_parent(record)
+            .is_some_and(|it| is_interpretation(registry, it)),
+        body => matches!(
+            body,
+            Declaration(_) | Series(_) | SiteSeries(_) | SiteLink(_)
+        ),
+    }
+}
+
+/// Returns whether the revocation `earlier`, which a later one has replaced, voided `record`.
+fn was_voided(registry: &Registry, earlier: &Record, record: &Record) -> bool {
+    let RecordBody::Revocation(revocation) = earlier.get_body() else {
+        return false;
+    };
+    let mut lists = revocation
+        .record_list_ids
+        .iter()
+        .filter_map(|id| registry.get_record(id));
+    revocation.key == *record.get_signer()
+        && !revocation.is_exempt(record.get_body())
+        && !revocation.retained_records.contains(&record.id())
+        && !lists.any(|it| matches!(it.get_body(), RecordBody::RecordList(list) if list.records.contains(&record.id())))
 }
 
 impl RecordChecker<'_> {
@@ -210,18 +235,36 @@ impl RecordChecker<'_> {
                 .filter(|id| is_defined(id.cell()));
             Vec::from_iter(sensors.filter_map(|id| self.find_first_time_ms(*id)))
         };
+        let registry = self.selector.registry;
+        let limit_to_device = |id: SensorId, from_ms: u64| {
+            let is_device = self.selector.devices.contains(&id);
+            is_device.then(|| from_ms.max(self.find_first_time_ms(id).unwrap_or(0)))
+        };
+        let parent = registry.get_parent(record);
         match record.get_body() {
             _ if record.get_superseded_id().is_some() => vec![0],
-            RecordBody::Activation(activation) => vec![activation.at_ms],
-            RecordBody::Parameters(_) => list_first_times(&|_| true),
+            // A stored time is never before the issue of its record.
+            RecordBody::Activation(activation) => {
+                vec![(activation.at_ms).max(parent.map_or(0, Record::get_issued_at_ms))]
+            }
+            RecordBody::Parameters(_) | RecordBody::Migration(_) => list_first_times(&|_| true),
             RecordBody::Cells(cells) => list_first_times(&|id| cells.iter().any(|it| it.id == id)),
             RecordBody::Amendment(amendment) => {
-                let is_removal = amendment.sensors.iter().any(|amended| {
-                    self.selector.devices.contains(&amended.sensor)
-                        && amended.changes.iter().any(can_remove_device)
-                });
-                Vec::from_iter(amendment.corrected_from_ms.filter(|_| is_removal))
+                // Only the position is known to change no row and no total.
+                let is_position = |field: &FieldValue| matches!(field, FieldValue::Coordinates(_));
+                let amended =
+                    (amendment.sensors.iter()).filter(|it| !it.changes.iter().all(is_position));
+                Vec::from_iter(
+                    amended
+                        .filter_map(|it| limit_to_device(it.sensor, amendment.corrected_from_ms?)),
+                )
             }
+            RecordBody::EndOfService(EndOfService {
+                device: Device::Sensor(id),
+                at_ms,
+                ..
+            }) => Vec::from_iter(limit_to_device(*id, *at_ms)),
+            RecordBody::Withdrawal(_) => parent.map_or(Vec::new(), |it| self.list_claims_ms(it)),
             _ => Vec::new(),
         }
     }
@@ -231,6 +274,8 @@ impl RecordChecker<'_> {
         let registry = self.selector.registry;
         let mut claims = BTreeMap::<Hash, Vec<u64>>::new();
         let mut definitions = BTreeMap::<SensorId, Vec<(&Record, bool)>>::new();
+        let is_revocation = |it: &&Record| matches!(it.get_body(), RecordBody::Revocation(_));
+        let revocations = Vec::from_iter(registry.list_records().filter(is_revocation));
         for record in self.selector.list_relevant_records() {
             let body = record.get_body();
             if let RecordBody::Attestation(attestation) = body
@@ -247,14 +292,19 @@ impl RecordChecker<'_> {
                     }
                 }
             }
-            if matches!(
-                body,
-                RecordBody::Sensors(_) | RecordBody::Sites(_) | RecordBody::Amendment(_)
-            ) && !registry.is_record_effective(record)
-                && let Some(revocation) = registry.get_revocation(record.get_signer())
+            if let Some(revocation) = registry.get_revocation(record.get_signer())
+                && !is_interpretation(registry, record)
             {
-                (claims.entry(revocation.id()).or_default())
-                    .extend(self.logged.find_cosigned_ms(record));
+                let claims_ms = claims.entry(revocation.id()).or_default();
+                let find_cosigned_ms = |record| self.logged.find_cosigned_ms(record);
+                if registry.is_record_effective(record) {
+                    let voiding = revocations
+                        .iter()
+                        .filter(|it| was_voided(registry, it, record));
+                    claims_ms.extend(voiding.copied().filter_map(find_cosigned_ms));
+                } else {
+                    claims_ms.extend(find_cosigned_ms(record));
+                }
             }
         }
         for (device, records) in definitions {

@@ -3,8 +3,9 @@
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{
-    Amendment, Cell, Curve, Declaration, FieldValue, Parameters, Record, RecordBody, Revocation,
-    Sensor, SensorAmendment, SensorBatch, SeriesEffect, Subject, Withdrawal,
+    Amendment, Cell, Curve, Declaration, Device, EndOfService, FieldValue, Migration, Parameters,
+    Record, RecordBody, Revocation, Sensor, SensorAmendment, SensorBatch, SeriesEffect, Subject,
+    Withdrawal,
 };
 use pastnet_log::{Entry, NumberSet, RecordEntry};
 use pastnet_protocol::{SensorId, StationId};
@@ -24,6 +25,7 @@ pub fn add_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
     add_omission_cases(cases, honest);
     add_device_cases(cases, honest);
     add_definition_cases(cases, honest);
+    add_correction_cases(cases, honest);
     add_newer_record_cases(cases, honest);
 }
 
@@ -291,6 +293,88 @@ fn add_device_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
         cases,
         ONE_METER_TOTAL,
         [ACCEPTED; 2],
+    );
+}
+
+fn end_second_meter(observatory: &mut Observatory, at_ms: u64) -> Record {
+    let end = EndOfService {
+        device: Device::Sensor(SECOND_METER),
+        at_ms,
+        reason: "removed".to_owned(),
+    };
+    let record = observatory.add_operator_record(observatory.now_ms, RecordBody::EndOfService(end));
+    observatory.attest_record(&record);
+    record
+}
+
+fn add_correction_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
+    let unit = FieldValue::Unit(0, "l/s".to_owned());
+    let attribute = FieldValue::Attribute("counter rollover".to_owned(), "10".to_owned());
+    for (name, change, claim, expected) in [
+        ("unit-corrected", unit.clone(), "259718.400000 m3", LATE),
+        ("attribute-corrected", attribute, TRUE_TOTAL, LATE),
+        (
+            "position-corrected",
+            FieldValue::Coordinates(None),
+            TRUE_TOTAL,
+            ACCEPTED,
+        ),
+    ] {
+        let mut insider = honest.clone();
+        let amendment = insider.add_root_record(correct_second_meter(change));
+        insider.attest_record(&amendment);
+        Scenario::new(name, insider).add_cases(cases, claim, [expected; 2]);
+    }
+
+    // Like the activation that `init` signs, this correction states the time 0, long before the log's start.
+    let mut observatory = Observatory::create_empty();
+    let limit = observatory.add_root_record(RecordBody::DeliveryLimit(Default::default()));
+    let activation = observatory.add_root_record(create_activation(&limit, 0));
+    observatory.add_root_record(RecordBody::Migration(Migration {
+        listed_records: vec![activation.id()],
+    }));
+    observatory.run_hours(0..12, true);
+    let amendment = observatory.add_root_record(correct_second_meter(unit));
+    observatory.attest_record(&amendment);
+    observatory.run_hours(12..HOUR_COUNT, true);
+    let mut scenario = Scenario::new("unit-corrected-in-time", observatory);
+    scenario.policy = scenario.policy.replace("log-start", "#");
+    scenario.add_cases(cases, "259718.400000 m3", [ACCEPTED; 2]);
+
+    let mut insider = honest.clone();
+    end_second_meter(&mut insider, get_time_ms(10) + 1);
+    Scenario::new("service-ended-in-the-past", insider).add_cases(
+        cases,
+        "In service until",
+        [LATE; 2],
+    );
+
+    // The second meter was retired at hour 12, so its later readings are not verified.
+    let mut retired = Observatory::create_empty();
+    retired.run_hours(0..12, true);
+    let end = end_second_meter(&mut retired, get_time_ms(12));
+    let mut voided = retired.clone();
+    retired.run_hours(12..HOUR_COUNT, true);
+    retired.wait_for_attack();
+    Scenario::new("service-ended-in-time", retired.clone()).add_cases(
+        cases,
+        "60 unverifiable (retired)",
+        [ACCEPTED; 2],
+    );
+    let mut insider = retired.clone();
+    withdraw_declaration(&mut insider, &end);
+    Scenario::new("end-of-service-withdrawn", insider).add_cases(cases, TRUE_TOTAL, [LATE; 2]);
+    revoke_operator(&mut retired, |record| *record != end);
+    Scenario::new("end-of-service-voided", retired).add_cases(cases, TRUE_TOTAL, [LATE; 2]);
+
+    revoke_operator(&mut voided, |record| *record != end);
+    voided.run_hours(12..HOUR_COUNT, true);
+    voided.wait_for_attack();
+    revoke_operator(&mut voided, |_| true);
+    Scenario::new("end-of-service-restored", voided).add_cases(
+        cases,
+        "60 unverifiable (retired)",
+        [LATE; 2],
     );
 }
 
