@@ -4,6 +4,8 @@
 //! honest member may store its seal, which replaces the certificate and the member's vouch. Members
 //! lose their disks any number of times. The captured members count in every quorum, deliver nothing,
 //! vouch for a recent fork of the old reading, and claim that every future index is sealed.
+//!
+//! Once `f` overlapping losses have left no honest member with the reading, the cell has exceeded its fault budget.
 
 use stateright::{Model, Property};
 
@@ -29,8 +31,10 @@ pub struct RefillModel {
     pub passes_floors_on: bool,
     /// Whether a peer's old seals count only after that peer's unsealed data was copied.
     pub pairs_history_with_unsealed_data: bool,
-    /// Whether only a peer with all its old seals counts for them.
+    /// Whether a peer without its old seals counts for them only together with all other peers.
     pub requires_complete_peers: bool,
+    /// Whether a peer's disk loss restarts the whole copy from all peers.
+    pub restarts_all_copies: bool,
     /// Whether a member refuses reads of the time for which it lacks seals.
     pub refuses_old_reads: bool,
 }
@@ -48,6 +52,7 @@ impl Default for RefillModel {
             passes_floors_on: true,
             pairs_history_with_unsealed_data: true,
             requires_complete_peers: true,
+            restarts_all_copies: true,
             refuses_old_reads: true,
         }
     }
@@ -89,6 +94,9 @@ struct Member {
     unsealed_peers: u8,
     floor_peers: u8,
     history_peers: u8,
+    /// Bitmaps of the peers whose unsealed data, and then whose present seals, it has copied since the last disk loss.
+    recent_unsealed_peers: u8,
+    recent_seal_peers: u8,
     /// The forking sensor asks at every moment, so this is set as soon as the rules allow the vouch.
     has_vouched_for_fork: bool,
 }
@@ -119,6 +127,10 @@ impl RefillModel {
         members.filter(|member| is_selected(member)).count()
     }
 
+    fn is_reading_lost(&self, state: &State) -> bool {
+        self.count_members(state, |member| member.evidence != Evidence::Absent) == 0
+    }
+
     /// Returns true if the active `peers`, the other honest members and the captured ones are `q`.
     fn is_quorum(&self, peers: u8) -> bool {
         peers.count_ones() as usize + self.get_honest_count() - self.active_count >= self.f
@@ -130,6 +142,8 @@ impl RefillModel {
             member.unsealed_peers &= !(1 << peer);
             member.floor_peers &= !(1 << peer);
             member.history_peers &= !(1 << peer);
+            member.recent_unsealed_peers &= !(1 << peer);
+            member.recent_seal_peers &= !(1 << peer);
         }
     }
 
@@ -149,16 +163,20 @@ impl RefillModel {
                 };
                 let refill_count = self.count_members(state, |it| it.phase != Phase::Complete);
                 require(refill_count <= self.max_refill_count)?;
+                for member in state.0.iter_mut().filter(|_| self.restarts_all_copies) {
+                    (member.recent_unsealed_peers, member.recent_seal_peers) = (0, 0);
+                }
                 Self::forget_peer(state, slot);
             }
             Action::CopyUnsealedData(slot, peer) => {
                 let (source, member) = (state.0[peer], &mut state.0[slot]);
                 require(member.phase != Phase::Complete && source.phase != Phase::Stale)?;
-                require(member.unsealed_peers & (1 << peer) == 0)?;
+                require(member.recent_unsealed_peers & (1 << peer) == 0)?;
                 if source.evidence == Evidence::Certificate {
                     member.evidence = member.evidence.max(Evidence::Certificate);
                 }
                 member.unsealed_peers |= 1 << peer;
+                member.recent_unsealed_peers |= 1 << peer;
             }
             Action::CopyFloor(slot, peer) => {
                 let (source, member) = (state.0[peer], &mut state.0[slot]);
@@ -183,17 +201,23 @@ impl RefillModel {
             Action::CopyHistory(slot, peer) => {
                 let (source, member) = (state.0[peer], &mut state.0[slot]);
                 require(member.phase == Phase::Backfilling && source.phase != Phase::Stale)?;
-                require(!self.requires_complete_peers || source.phase == Phase::Complete)?;
+
                 let is_paired = member.unsealed_peers & (1 << peer) != 0;
                 require(is_paired || !self.pairs_history_with_unsealed_data)?;
                 if source.evidence == Evidence::Seal {
                     member.evidence = Evidence::Seal;
                 }
-                member.history_peers |= 1 << peer;
+                if !self.requires_complete_peers || source.phase == Phase::Complete {
+                    member.history_peers |= 1 << peer;
+                }
+                member.recent_seal_peers |= member.recent_unsealed_peers & (1 << peer);
             }
             Action::FinishHistory(slot) => {
                 let member = state.0[slot];
-                require(self.is_quorum(member.history_peers))?;
+                let has_all_peers = member.recent_seal_peers.count_ones() as usize
+                    == self.active_count - 1
+                    && self.count_members(state, |it| it.phase == Phase::Complete) > 0;
+                require(self.is_quorum(member.history_peers) || has_all_peers)?;
                 state.0[slot] = Member {
                     evidence: member.evidence,
                     has_vouched_for_fork: member.has_vouched_for_fork,
@@ -257,6 +281,7 @@ impl Model for RefillModel {
         vec![
             Property::always("the fork gets no certificate", |model: &Self, state| {
                 model.count_members(state, |member| member.has_vouched_for_fork) < model.f
+                    || model.is_reading_lost(state)
             }),
             Property::always("no quorum hides the old reading", |model: &Self, state| {
                 let omits_reading = |member: &Member| {
@@ -264,8 +289,14 @@ impl Model for RefillModel {
                         || (member.phase == Phase::Backfilling && !model.refuses_old_reads);
                     answers && member.evidence == Evidence::Absent
                 };
-                model.count_members(state, omits_reading) < model.f
+                model.count_members(state, omits_reading) < model.f || model.is_reading_lost(state)
             }),
+            Property::always(
+                "fewer than f overlapping losses keep the reading",
+                |model: &Self, state| {
+                    model.max_refill_count >= model.f || !model.is_reading_lost(state)
+                },
+            ),
             Property::always("new indices stay open", |model: &Self, state| {
                 model.count_members(state, |member| member.floor == Floor::AllIndices) == 0
             }),

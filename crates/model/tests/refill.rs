@@ -7,11 +7,16 @@ const NO_OMISSION: &str = "no quorum hides the old reading";
 
 #[test]
 fn early_vote_keeps_every_property() {
-    assert_keeps_properties(RefillModel::default());
+    for max_refill_count in [2, 3] {
+        assert_keeps_properties(RefillModel {
+            max_refill_count,
+            ..RefillModel::default()
+        });
+    }
 }
 
 #[test]
-#[ignore = "takes several CPU-minutes"]
+#[ignore = "takes several CPU-minutes; .ci/extended runs it"]
 fn early_vote_keeps_every_property_if_every_honest_member_acts() {
     assert_keeps_properties(RefillModel {
         active_count: 5,
@@ -23,7 +28,7 @@ fn early_vote_keeps_every_property_if_every_honest_member_acts() {
 #[test]
 fn each_rule_is_needed() {
     type Weakening = fn(&mut RefillModel);
-    let cases: [(Weakening, _); 7] = [
+    let cases: [(Weakening, _); 8] = [
         (|model| model.copies_floors = false, NO_FORK),
         (|model| model.orders_stages = false, NO_FORK),
         (|model| model.passes_floors_on = false, NO_FORK),
@@ -33,6 +38,7 @@ fn each_rule_is_needed() {
             NO_OMISSION,
         ),
         (|model| model.requires_complete_peers = false, NO_OMISSION),
+        (|model| model.restarts_all_copies = false, NO_OMISSION),
         (|model| model.refuses_old_reads = false, NO_OMISSION),
     ];
     for (weaken_rule, property) in cases {

@@ -295,6 +295,8 @@ pub struct BlockFilter {
     cutoff_ms: u64,
     age_ms: u64,
     from_ms: u64,
+    /// A block that a peer has stored later is left out.
+    to_ms: u64,
     is_inverted: bool,
 }
 
@@ -346,11 +348,17 @@ impl BlockSet {
         let margin_ms = context.parameters().clock_tolerance_ms + context.get_transit_ms();
         let from_ms = vouched_ms.saturating_sub(margin_ms).min(cutoff_ms);
         let recent_ms = recent_ms.clamp(from_ms, cutoff_ms);
+        // An intact disk has been sent the later blocks itself, and a backlog arrives faster than it is listed.
+        let to_ms = match context.is_clock_confirmed && !io.store.is_refilling() {
+            true => wall_ms.saturating_sub(age_ms) + context.parameters().clock_tolerance_ms,
+            false => u64::MAX,
+        };
         BlockFilter {
             recent_ms,
             cutoff_ms,
             age_ms,
             from_ms,
+            to_ms,
             is_inverted: false,
         }
     }
@@ -371,6 +379,7 @@ impl ItemSet for BlockSet {
             cutoff_ms,
             age_ms,
             from_ms,
+            to_ms,
             is_inverted,
         } = decode_value(&query.filter).unwrap_or_default();
         if let Some(readings) = query
@@ -384,8 +393,19 @@ impl ItemSet for BlockSet {
             true => latest_ms.saturating_sub(age_ms) / 1000,
             false => u64::MAX,
         };
-        let is_selected =
-            |row: &&Row| (1..from_ms / 1000).contains(&row.stored_s.into()) == is_inverted;
+        let last_s = if context.is_clock_confirmed {
+            to_ms / 1000
+        } else {
+            u64::MAX
+        };
+        let is_selected = |row: &&Row| match (1..from_ms / 1000).contains(&row.stored_s.into()) {
+            // An injector gives each peer other forgeries, so every bucket would differ.
+            true => {
+                is_inverted
+                    && !matches!(row.source, Source::Origin(slot) if ledger.is_injector(slot))
+            }
+            false => !is_inverted,
+        };
         // Variants can have equal ids, which must count only once towards `PAGE_IDS`.
         let mut ids = BTreeSet::new();
         for class in [Recent, Witnessed, Volatile] {
@@ -409,7 +429,7 @@ impl ItemSet for BlockSet {
                         class == Volatile && u64::from(row.stored_s) <= started_s
                     };
                     let key = base_key | u64::from(row.index);
-                    if is_listed && key >= query.from_key {
+                    if is_listed && key >= query.from_key && u64::from(row.stored_s) <= last_s {
                         ids.insert((key, get_block_id(block)));
                     }
                 }

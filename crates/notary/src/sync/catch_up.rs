@@ -18,7 +18,7 @@ use crate::store::{Store, checkpoint};
 const STRAGGLER_WAIT_MS: u64 = 1500;
 
 /// The set that is being copied from a peer.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub enum Stage {
     #[default]
     Testimony,
@@ -28,6 +28,8 @@ pub enum Stage {
     Segments,
     /// With the number of signers whose pass has started.
     Statements(usize),
+    /// The peer counts for the catch-up.
+    Complete,
     /// The blocks that an intact disk has left out, because it holds all that it acknowledged. That is false
     /// after a rollback of the keys together with the data, which the station cannot detect.
     EarlierBlocks,
@@ -60,6 +62,8 @@ pub struct CatchUp {
     pub received_bytes: usize,
     /// When enough peers were complete for the first time.
     sufficient_since_ms: Option<u64>,
+    /// When a peer last restarted. It may have passed a seal to a peer that had been copied, and then lost it.
+    peer_restart_ms: u64,
 }
 
 impl CatchUp {
@@ -87,7 +91,8 @@ impl CatchUp {
     /// refilling may be incomplete, so its recovery restarts the copy.
     pub fn set_peer_horizon(&mut self, io: &SlotIo<'_>, slot: SlotId, horizon_ms: Option<u64>) {
         let list_coverage = |catch_up: &Self| {
-            [io.store.get_horizon_ms(), 0].map(|from_ms| catch_up.holds_seals(slot, from_ms))
+            [u64::MAX, io.store.get_horizon_ms(), 0]
+                .map(|from_ms| catch_up.holds_seals(slot, from_ms))
         };
         let previous = list_coverage(self);
         self.copies[slot].horizon_ms = horizon_ms;
@@ -112,10 +117,46 @@ impl CatchUp {
         (self.copies[slot].horizon_ms).is_some_and(|horizon_ms| horizon_ms <= from_ms)
     }
 
-    /// Returns true if the old seals of `copied_slots` are all that this disk must hold.
+    /// Records that `slot` has a new incarnation, and so may have lost and refilled its disk unnoticed.
+    pub fn handle_peer_restart(&mut self, io: &SlotIo<'_>, slot: SlotId) {
+        self.peer_restart_ms = io.context.now.monotonic_ms;
+        if self.is_complete && io.store.is_refilling() {
+            self.restart_copy(slot, self.peer_restart_ms);
+        }
+    }
+
+    /// Returns true if fewer than `q` peers have their old seals, so that those must be copied from all peers.
+    /// That takes more than `k` peers with all seals, and none with a stale disk.
+    fn needs_all_peers(&self, io: &SlotIo<'_>) -> bool {
+        let (quorum, list_peers) = (io.context.quorum(), || {
+            io.context.membership.list_peer_slots()
+        });
+        let complete_count = list_peers()
+            .filter(|slot| self.holds_seals(*slot, 0))
+            .count();
+        (usize::from(quorum.k) + 1..quorum.size()).contains(&complete_count)
+            && list_peers().all(|slot| self.holds_seals(slot, u64::MAX))
+    }
+
+    /// If the old seals need all peers, restarts the copies that began before a peer's restart.
+    pub fn restart_outdated_copies(&mut self, io: &SlotIo<'_>) {
+        if io.store.get_horizon_ms() > 0 && self.needs_all_peers(io) {
+            for slot in io.context.membership.list_peer_slots() {
+                if self.copies[slot].started_ms < self.peer_restart_ms {
+                    self.restart_copy(slot, io.context.now.monotonic_ms);
+                }
+            }
+        }
+    }
+
+    /// Returns true if the old seals of `copied_slots` are all that this disk must hold, or all that the cell does.
     pub fn has_enough_history(&self, io: &SlotIo<'_>, copied_slots: SlotSet) -> bool {
         let complete_slots = (copied_slots.iter()).filter(|slot| self.holds_seals(*slot, 0));
+        let is_copied = |slot| {
+            copied_slots.contains(slot) && self.copies[slot].started_ms >= self.peer_restart_ms
+        };
         complete_slots.count() >= io.context.quorum().size()
+            || (self.needs_all_peers(io) && io.context.membership.list_peer_slots().all(is_copied))
             || (io.store.ledger().horizon().is_first_refill
                 && find_copied_survivors(io, copied_slots).is_some())
     }

@@ -42,6 +42,18 @@ const ANNOUNCEMENT_DELAY_MS: u64 = 1000;
 /// The maintenance runs between two requests for the floors that a peer has not proved.
 const FLOOR_RETRY_RUNS: usize = 10;
 
+/// Above this many unsupported candidates, [`Stage::EarlierBlocks`] waits up to [`EARLIER_BLOCKS_DELAY_MS`].
+const MAX_LISTED_CANDIDATES: u64 = 1024;
+const EARLIER_BLOCKS_DELAY_MS: u64 = 900_000;
+
+/// Returns false while forgeries or a backlog would make the lists long, which delays the catch-ups of the peers.
+fn may_list_earlier_blocks(io: &SlotIo<'_>, started_ms: u64) -> bool {
+    let slots = io.context.membership.list_peer_slots();
+    let counts = slots.map(|slot| io.store.ledger().count_unsupported(slot));
+    counts.sum::<u64>() <= MAX_LISTED_CANDIDATES
+        || io.get_now_ms() >= started_ms + EARLIER_BLOCKS_DELAY_MS
+}
+
 impl SyncIo for SlotIo<'_> {
     fn get_now_ms(&self) -> u64 {
         self.context.now.monotonic_ms
@@ -56,12 +68,16 @@ impl SyncIo for SlotIo<'_> {
     }
 
     fn send(&mut self, peer: Peer, message: SyncMessage) {
-        let is_long_answer = message.is_long_answer();
+        let (is_long_answer, is_history) =
+            (message.is_long_answer(), message.set == SetKind::History);
         let mut bytes = self.actions.encode_message(CellMessage::Sync(message));
         // Peers fetch the testimony that a missed seal has pruned. The request for that seal must
-        // not queue behind those answers.
-        if is_long_answer && !self.context.is_caught_up {
-            bytes[0] = get_first_byte(TrafficClass::Bulk);
+        // not queue behind those answers, and no request behind the backlog of this station's relay.
+        if !self.context.is_caught_up && !is_history {
+            bytes[0] = get_first_byte(match is_long_answer {
+                true => TrafficClass::Bulk,
+                false => TrafficClass::Records,
+            });
         }
         self.actions.send_encoded(get_slot(peer), bytes);
     }
@@ -117,13 +133,11 @@ impl Synchronizer {
         // A peer with a new `incarnation` has dropped the requests that arrived while it was closed.
         if self.testimony.set.followers[slot].incarnation != Some(inventory.incarnation) {
             self.handle_unreachable(slot);
-            // It may also have lost and refilled its disk unnoticed.
-            if self.catch_up.is_complete && io.store.is_refilling() {
-                self.catch_up.restart_copy(slot, io.get_now_ms());
-            }
+            self.catch_up.handle_peer_restart(io, slot);
         }
         self.reachable_slots.insert(slot);
         self.catch_up.set_peer_horizon(io, slot, horizon_ms);
+        self.catch_up.restart_outdated_copies(io);
         (self.testimony).handle_inventory(io, inventory, wait_ms);
         self.advance(io)
     }
@@ -341,9 +355,7 @@ impl Synchronizer {
                 Stage::Statements(count) if !is_stale || self.statements.is_synchronized(peer) => {
                     if !is_stale || count == stations.len() {
                         self.catch_up.complete_slots.insert(get_slot(peer));
-                        (copy.earlier_blocks.iter())
-                            .for_each(|filter| self.blocks.start_pass(peer, filter));
-                        copy.stage = Stage::EarlierBlocks;
+                        copy.stage = Stage::Complete;
                         continue;
                     }
                     // Each peer starts with another `signer`, so that most later passes find equal digests.
@@ -351,9 +363,18 @@ impl Synchronizer {
                     self.statements.start_pass(peer, &signer);
                     Stage::Statements(count + 1)
                 }
+                Stage::Complete
+                    if copy.earlier_blocks.is_none()
+                        || may_list_earlier_blocks(io, self.catch_up.started_ms) =>
+                {
+                    (copy.earlier_blocks.iter())
+                        .for_each(|filter| self.blocks.start_pass(peer, filter));
+                    Stage::EarlierBlocks
+                }
                 Stage::EarlierBlocks if self.blocks.is_synchronized(peer) => Stage::Finished,
                 _ => return Ok(()),
             };
+            tracing::debug!(peer, stage = ?copy.stage, "the copy has advanced");
         }
     }
 

@@ -52,7 +52,7 @@ fn answers_from(cell: &mut TestCell, station_index: usize, from_ms: u64) -> bool
     };
     matches!(
         cell.send_request(station_index, &request),
-        Response::Summary(_)
+        Response::Summary(..)
     )
 }
 
@@ -289,4 +289,20 @@ fn copied_segments_are_verified_in_the_background_and_not_fetched() {
     assert!(answers_from(&mut cell, 0, 0));
     assert_eq!(fetch_count.get(), 1);
     assert_all_sealed(&mut cell, 0..STATION_COUNT);
+}
+
+#[test]
+fn members_that_all_lack_old_seals_copy_them_from_all_peers() {
+    for refill_count in [3, 4] {
+        let mut cell = start_aged_cell(12);
+        (0..refill_count).for_each(|index| refill_without_history(&mut cell, index));
+        // The absent member may be the only honest one with some seal.
+        cell.stations[6].node = None;
+        deliver_history(&mut cell);
+        assert!((0..refill_count).all(|index| !answers_from(&mut cell, index, 0)));
+        cell.restart(6);
+        cell.run_for(3 * INTERVAL_MS);
+        assert!((0..refill_count).all(|index| answers_from(&mut cell, index, 0)));
+        assert_all_sealed(&mut cell, 0..STATION_COUNT);
+    }
 }

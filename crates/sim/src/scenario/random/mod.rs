@@ -159,7 +159,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
 
 /// Makes all but the last seconds of a run old history, which a refill copies after it votes. A pause
 /// of a second then keeps the member without its old seals for as long as many faults last. If the
-/// losses are rolling, each copy must end before the next loss, or `f` members would lack the old seals.
+/// losses are rolling, each copy must end before the next loss, or too many members would lack the old seals.
 fn add_history(scenario: &mut Scenario, is_rolling: bool) {
     let random = &mut crate::create_random(scenario.seed, "history", 0);
     if random.random_ratio(3, 4) {
