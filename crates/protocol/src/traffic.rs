@@ -41,7 +41,7 @@ impl TrafficClass {
             Self::Records => Some(256),
             Self::Follow => Some(128),
             Self::Repair | Self::Bulk => Some(64),
-            Self::ShortRead | Self::LongRead => Some(1),
+            Self::ShortRead | Self::LongRead => Some(16),
         }
     }
 }

@@ -17,6 +17,8 @@ const MAX_PREEMPTIBLE_FRAME_BYTES: usize = 1280;
 const MAX_IDLE_CAPACITY: usize = 128 << 10;
 /// The frame of an empty message.
 pub(crate) const EMPTY_FRAME: &[u8] = &[0];
+/// An empty part of a message, which every release accepts between any two frames.
+pub(crate) const PROGRESS_FRAME: &[u8] = &[PARTIAL_FLAG as u8];
 const CLASS_COUNT: usize = TrafficClass::ALL.len();
 const PARTIAL_FLAG: usize = 8;
 const LENGTH_SHIFT: u32 = 4;
@@ -117,6 +119,10 @@ impl MessageQueue {
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    pub fn has_numbered_messages(&self) -> bool {
+        self.numbered.iter().any(|messages| !messages.is_empty())
     }
 
     pub fn count_class_bytes(&self, class: TrafficClass) -> usize {

@@ -25,12 +25,9 @@ const PATH_CHANGE_S: f64 = 10.0;
 /// The queueing delay of the peers' connections that one-off reads disregard.
 const PEER_DELAY_SLACK_S: f64 = 0.2;
 const PEER_DELAY_INTERVAL_S: f64 = 0.5;
-/// The weight of a one-off read is this many times as large if its connection's responses total at
-/// most [`MAX_LIGHT_READER_BYTES`], or have waited for [`READ_AGING_S`] without a cancellation.
-/// Otherwise a backlog or a catch-up would starve it.
-const READ_WEIGHT_FACTOR: u32 = 16;
-const READ_AGING_S: f64 = 45.0;
-const MAX_LIGHT_READER_BYTES: u64 = 128 << 10;
+/// A reader whose responses have had no turn for this long gets an empty frame, so that its idle timeout
+/// tells a busy uplink from a dead station.
+const PROGRESS_INTERVAL_S: f64 = 2.0;
 /// The bounds of the interval at which deliveries are polled while output waits.
 const MIN_POLL_INTERVAL_S: f64 = 0.001;
 const MAX_POLL_INTERVAL_S: f64 = 0.05;
@@ -69,8 +66,8 @@ pub(crate) struct Flow {
     lateness: Option<(f64, f64)>,
     /// For each class, the value of [`Scheduler::turn_count`] at its last turn.
     turns: [u64; TrafficClass::ALL.len()],
-    /// Since when [`TrafficClass::LongRead`] has had frames, and no cancellation.
-    pub read_since_s: Option<f64>,
+    /// Since when responses have waited, and no frame has been released.
+    silent_since_s: Option<f64>,
     /// False if the last response was for a read of recent readings.
     pub is_reading_history: bool,
 }
@@ -160,8 +157,9 @@ impl Scheduler {
                 continue;
             };
             let queue = connections.get_queue(id);
-            let is_reading = queue.messages.count_class_bytes(TrafficClass::LongRead) > 0;
-            queue.flow.read_since_s = is_reading.then(|| queue.flow.read_since_s.unwrap_or(now_s));
+            if report_progress(now_s, queue) {
+                served_ids.push(id);
+            }
             let (flow, has_frames) = (&queue.flow, list_yielding_classes(queue).next().is_some());
             let age_s = (flow.flights.front()).map_or(0.0, |flight| now_s - flight.sent_s);
             if age_s < flow.get_target_s() + STALL_DELAY_S {
@@ -282,17 +280,8 @@ impl Scheduler {
     fn serve_turn(&mut self, now_s: f64, class: TrafficClass, queue: &mut SendQueue) -> f64 {
         let (byte_count, end_offset) =
             queue.release_frames(class, (self.rate * QUANTUM_S) as usize);
-        let is_light =
-            class >= TrafficClass::ShortRead && queue.count_total_bytes() <= MAX_LIGHT_READER_BYTES;
-        let flow = &mut queue.flow;
-        let is_aged = class == TrafficClass::LongRead
-            && (flow.read_since_s).is_some_and(|since_s| now_s > since_s + READ_AGING_S);
-        let weight = class.get_weight().unwrap_or(1)
-            * if is_aged || is_light {
-                READ_WEIGHT_FACTOR
-            } else {
-                1
-            };
+        let (flow, weight) = (&mut queue.flow, class.get_weight().unwrap_or(1));
+        flow.silent_since_s = None;
         flow.flights.push_back(Flight {
             class,
             byte_count,
@@ -308,6 +297,18 @@ impl Scheduler {
         self.paced_until_s += load / self.rate * flow.path_round_trip_s;
         load
     }
+}
+
+/// Commits an empty frame if the responses of `queue` have waited for [`PROGRESS_INTERVAL_S`]. Returns whether it has.
+fn report_progress(now_s: f64, queue: &mut SendQueue) -> bool {
+    let has_responses = queue.messages.has_numbered_messages();
+    let since_s = queue.flow.silent_since_s.unwrap_or(now_s);
+    let is_due = has_responses && now_s >= since_s + PROGRESS_INTERVAL_S;
+    queue.flow.silent_since_s = (has_responses && !is_due).then_some(since_s);
+    if is_due {
+        queue.push_progress_frame();
+    }
+    is_due
 }
 
 fn list_yielding_classes(queue: &SendQueue) -> impl Iterator<Item = TrafficClass> {

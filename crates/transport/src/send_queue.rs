@@ -2,7 +2,7 @@
 
 use pastnet_protocol::TrafficClass;
 
-use crate::framing::{ByteQueue, EMPTY_FRAME, MessageQueue, RequestNumber};
+use crate::framing::{ByteQueue, EMPTY_FRAME, MessageQueue, PROGRESS_FRAME, RequestNumber};
 use crate::scheduler::Flow;
 
 /// The frames of a class that never yields are committed to the stream in parts of this size.
@@ -47,7 +47,6 @@ impl SendQueue {
 
     /// Discards what is still queued of the response to the request `number`.
     pub fn cancel_response(&mut self, number: RequestNumber) {
-        self.flow.read_since_s = None;
         for is_short in [true, false] {
             (self.messages).remove_numbered_message(get_response_class(number, is_short), number);
         }
@@ -56,6 +55,11 @@ impl SendQueue {
     /// Sends an empty message ahead of all others.
     pub(crate) fn push_confirmation(&mut self) {
         self.committed.push_bytes(EMPTY_FRAME);
+    }
+
+    /// Sends a frame that adds nothing to any message.
+    pub(crate) fn push_progress_frame(&mut self) {
+        self.committed.push_bytes(PROGRESS_FRAME);
     }
 
     /// Returns true if [`Self::peek_stream`] has bytes.

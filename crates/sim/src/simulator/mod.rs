@@ -40,8 +40,8 @@ use succession::Operator;
 const WARM_UP_MS: u64 = 3_000;
 /// Each packet takes from 1 ms to this, in addition to the scenario's delays.
 const MAX_LATENCY_MS: u64 = 3;
-/// Twice the client's, because the simulator does not see a response's progress, only its arrival.
-const REQUEST_IDLE_TIMEOUT_MS: u64 = 20_000;
+/// The client's `request_timeout_ms`.
+const REQUEST_IDLE_TIMEOUT_MS: u64 = 10_000;
 /// How often the end of the workload is tested for.
 const COMPLETION_CHECK_INTERVAL_MS: u64 = 1_000;
 /// How often the stations' storage use is sampled, if the scenario sets `max_usage_growth`.
@@ -53,7 +53,7 @@ const START_OFFSET_RANGE_MS: std::ops::Range<u64> = 3_100_000..3_600_000;
 
 enum Event {
     Deliver(StationId, Packet),
-    /// The request with this id fails unless its station has answered some request meanwhile.
+    /// The request with this id fails unless its connection has delivered bytes meanwhile.
     CheckRequest(u64),
     /// A response, or a refused connection, for the request with this simulator-wide id.
     Respond(u64, Option<Vec<u8>>),
@@ -85,8 +85,8 @@ struct World {
     /// The client, as in [`Self::get_client`], its request id and the station of each request in progress.
     requests: BTreeMap<u64, (usize, u64, StationId)>,
     request_count: u32,
-    /// When each station last answered a request.
-    response_times_ms: BTreeMap<StationId, u64>,
+    /// When each connection of a client to a station last delivered bytes.
+    response_times_ms: BTreeMap<(StationId, u64), u64>,
     may_finish: Arc<AtomicBool>,
 }
 
@@ -236,7 +236,11 @@ impl World {
             }
             Event::CheckRequest(id) => {
                 if let Some((.., station)) = self.requests.get(&id) {
-                    let response_ms = self.response_times_ms.get(station).copied().unwrap_or(0);
+                    let response_ms = self
+                        .response_times_ms
+                        .get(&(*station, id >> 32))
+                        .copied()
+                        .unwrap_or(0);
                     match response_ms + REQUEST_IDLE_TIMEOUT_MS {
                         due_ms if due_ms > now_ms => {
                             self.events.push(due_ms, Event::CheckRequest(id))
@@ -355,8 +359,12 @@ impl World {
                 request_id,
                 message,
             } => {
+                self.response_times_ms
+                    .insert((sender, request_id >> 32), self.now_ms);
+                if RequestNumber(request_id as u32).get_cancelled().is_some() {
+                    return;
+                }
                 trace::log_response(sender, request_id, &message);
-                self.response_times_ms.insert(sender, self.now_ms);
                 if let Some(scanner) = &self.scanner {
                     scanner.check_response(&self.context, sender, &message, self.now_ms);
                 }

@@ -29,6 +29,8 @@ const MAX_QUEUED_BYTES: usize = 4 << 20;
 const MODEM_QUEUE_MS: u64 = 1_000;
 /// The id of a connection is the peer's number, or this and the upper half of a reader's request ids.
 const READER_FLAG: u32 = 1 << 31;
+/// A reader's packets that arrive within this time cause one [`create_progress_output`].
+const PROGRESS_INTERVAL_MS: u64 = 250;
 
 /// Sends a packet of each connection in turn.
 pub(super) struct Uplink {
@@ -63,6 +65,8 @@ struct Connection {
     /// The time, the bytes and the round trip of each coming acknowledgement, in order of time.
     acknowledgements: VecDeque<(u64, usize, u64)>,
     statistics: Option<TcpStatistics>,
+    /// The arrival time of the last output for a reader.
+    reported_ms: u64,
 }
 
 impl Connection {
@@ -237,12 +241,29 @@ impl Uplink {
             0 => (self.traffic).add_bytes(PACKETS, bit_count as usize / 8 - payload_bytes),
             _ => self.traffic.add_bytes(READERS, bit_count as usize / 8),
         }
+        if id & READER_FLAG != 0
+            && connection.arrival_ms >= connection.reported_ms + PROGRESS_INTERVAL_MS
+        {
+            connection.reported_ms = connection.arrival_ms;
+            let progress = (id, connection.generation, create_progress_output(id));
+            self.in_flight.push(connection.arrival_ms, progress);
+        }
         while let Some(output) = pop_output(id, &mut connection.receiver) {
             if let Output::Peer { message, .. } = &output {
                 self.traffic.add_message(message);
             }
             (self.in_flight).push(connection.arrival_ms, (id, connection.generation, output));
         }
+    }
+}
+
+/// Returns an empty response to no request. The model passes on whole responses, and this stands for their bytes
+/// in the reader's idle timeout.
+fn create_progress_output(id: u32) -> Output {
+    let number = RequestNumber::new(0, true).to_cancellation();
+    Output::Response {
+        request_id: u64::from(id ^ READER_FLAG) << 32 | u64::from(number.0),
+        message: Vec::new(),
     }
 }
 
@@ -287,6 +308,10 @@ mod tests {
         }
     }
 
+    fn is_progress(output: &Output) -> bool {
+        matches!(output, Output::Response { message, .. } if message.is_empty())
+    }
+
     fn create_bulk_output() -> Output {
         Output::Peer {
             station: StationId(2),
@@ -311,7 +336,7 @@ mod tests {
                 if let Some(index) = sources.iter().position(|source| *source == output) {
                     shares[index] += MESSAGE_BYTES as f64 / capacity_bytes as f64;
                     uplink.queue_output(output);
-                } else {
+                } else if !is_progress(&output) {
                     delays_ms.push(now_ms - 1000 * delays_ms.len() as u64 - link.delay_ms);
                 }
             }
@@ -390,11 +415,35 @@ mod tests {
     }
 
     #[test]
+    fn reader_behind_a_saturated_uplink_sees_progress_within_its_idle_timeout() {
+        let mut uplink = Uplink::new(ChaCha8Rng::seed_from_u64(0));
+        let readers = (1..=100).map(|number| create_response(number, false));
+        for output in readers.chain(std::iter::repeat_n(create_response(0, true), 500)) {
+            uplink.queue_output(output);
+        }
+        let mut times_ms = vec![0];
+        for now_ms in 0..60_000 {
+            while let Some(output) = uplink.poll_arrival(now_ms, LinkProfile::Narrow.into(), 0) {
+                if matches!(output, Output::Response { request_id, .. } if request_id >> 32 == 50) {
+                    times_ms.push(now_ms);
+                }
+            }
+        }
+        times_ms.push(60_000);
+        assert!(
+            times_ms.windows(2).all(|pair| pair[1] - pair[0] < 5000),
+            "{times_ms:?}"
+        );
+    }
+
+    #[test]
     fn rate_recovers_when_the_path_becomes_longer() {
         let mut uplink = Uplink::new(ChaCha8Rng::seed_from_u64(0));
         (0..1000).for_each(|_| assert_eq!(uplink.queue_output(create_response(0, true)), None));
         let mut count_arrivals = |times_ms: std::ops::Range<u64>, profile: LinkProfile| {
-            (times_ms.filter_map(|now_ms| uplink.poll_arrival(now_ms, profile.into(), 0))).count()
+            let arrivals =
+                times_ms.filter_map(|now_ms| uplink.poll_arrival(now_ms, profile.into(), 0));
+            arrivals.filter(|output| !is_progress(output)).count()
         };
         count_arrivals(0..10_000, LinkProfile::Cellular);
         count_arrivals(10_000..50_000, LinkProfile::Satellite);
@@ -412,6 +461,6 @@ mod tests {
         uplink.reset_connection(StationId(1));
         uplink.queue_output(create_save_output());
         let arrivals = (1..10_000).filter_map(|now_ms| uplink.poll_arrival(now_ms, link, 0));
-        assert_eq!(arrivals.count(), 2);
+        assert_eq!(arrivals.filter(|output| !is_progress(output)).count(), 2);
     }
 }
