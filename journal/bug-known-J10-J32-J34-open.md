@@ -7,7 +7,7 @@ Those two cannot be told from captured stations that are not yet declared, so th
 times the size of all segments. It takes more than `k` declared stations. That fix was [built and measured](bug-known-J10-declared-seal-signers.md) later.
 
 **J32: a verified reading is `pending` again after a disk loss during an open read.** A slot lists a certificate, loses its disk and catches up before its peers have the certificate. With `k` captured
-members, a later quorum can then lack it until the honest holders have passed it on. A second round of summaries in every read would detect the restart.
+members, a later quorum can then lack it until the honest holders have passed it on. A second round of summaries in every read would detect the restart. It was [fixed later](early-vote.md#a-disk-loss-during-an-open-read) in another way.
 
 An attempt got as far as the model. Without its exclusion of that disk loss, `CellModel` finds a counterexample. If the loss instead invalidates the open read, which is what a second round would
 achieve, every property holds in 10,816,768 states. The reader was not changed: it needs a second round of summaries for each page with unsealed readings, whose effect on slow links

@@ -37,14 +37,14 @@ In the simulator, a member of a cell of 952 sensors at 10 s catches up from an e
 
 ## What the model found
 
-`RefillModel` has `f = 3` and `k = 2`, since with `f = 2` a refill needs every peer and two quorums of peers cannot differ. Each of seven weakened rules has a counterexample. Two are easy to miss:
+`RefillModel` has `f = 3` and `k = 2`, since with `f = 2` a refill needs every peer and two quorums of peers cannot differ. Each of eight weakened rules has a counterexample. Two are easy to miss:
 
 - **The old seals must come from peers whose unsealed data was copied too.** Otherwise the vote's quorum has one honest holder, which has the seal and no certificate, and the history's quorum
   has another, which has the certificate and no seal. The member gets neither. The copies of testimony and blocks therefore continue after the vote.
 - **A member with a horizon must pass its floors on.** It counts for a second refill, and knows the old readings by nothing else.
 
 With all five honest members acting, the check of the correct rules took one to two minutes and the search for the counterexamples seven, on a loaded machine. The two members that never held the reading
-now count in every copy and keep their disks, which leaves 27,207 states. The full check is an ignored test.
+now count in every copy and keep their disks. `.ci/extended` runs the full check.
 
 ## Wrong guesses
 
@@ -53,6 +53,35 @@ now count in every copy and keep their disks, which leaves 27,207 states. The fu
 - **That an old seal is stored like a new one.** That logged it, forced a checkpoint every 16 seals, unpacked the whole hour's rows, made every follower's session list all its ranges again, and
   reported ten years as added readings.
 - **That the copy can run during a replacement.** A seal that needs the retiring member's signature fails its check, which is also how a captured peer's invention fails. The horizon would have passed a hole.
+
+## When `f` members lack their old seals
+
+Each of them needs `q` complete peers, so none ever completed (seed 757). No rule can both complete and exclude an omission here: the `f` lost disks may have been all honest holders of a seal.
+
+| Option | Result |
+|---|---|
+| Count incomplete peers towards `q` | The model hides a reading that an honest member still holds |
+| Keep the catalog with the keys, and complete once all of it is back | Rejected on paper: a successor has none, and a member that held only the certificate lists nothing |
+| Copy from all `n - 1` peers | The model hides the reading: a seal moves to a peer that was already copied, and its holder then loses its disk |
+| **The same, and any peer's restart repeats all copies** | Built. It also needs `k + 1` complete peers, so that one is honest |
+
+The model's properties now hold while an honest member has the reading, and a new one shows that fewer than `f` overlapping losses always leave one. To lose it takes `f` lost disks, `k` members that withhold it,
+and `f - 1` honest members that never got a seal of readings over an hour old. The cell used to stop in that case, and now omits the reading. A member that does not answer still stops the copy.
+
+## A disk loss during an open read
+
+A slot listed a certificate, lost its disk and refilled before its peers had the certificate. The read still counted that listing, so a later quorum could lack the reading.
+Every quorum includes an honest peer that served the refill before its own summary, so summaries now carry the age of each slot's last refill.
+
+| Option | Result |
+|---|---|
+| A confirmation from each counted slot | Rejected: a follower would show each reading one poll later |
+| Delay each refill by the longest read | Rejected: 35 s at least, and slow reads would need a limit |
+| Discard the summary of the refilled slot | Rejected on paper: a captured slot could report a refill of every other in each round |
+| Discard the summary that reports the refill | Rejected on paper: a captured slot could restart before each poll of the honest ones |
+| **Keep both, and count no such pair among the `q` listings of a certificate** | Built. Honest slots have no conflict after one further summary, whatever the captured ones do |
+
+It costs about 20 bytes a summary in the 15 minutes after a restart, and one byte of each update otherwise. `CellModel` no longer excludes this disk loss, and has a counterexample without the rule.
 
 ## An undetectable rollback
 
@@ -63,5 +92,3 @@ A rollback of `keys/` with `data/` could hide an acked block, because an intact 
 
 - A disk that lost only voided proofs, or that refills while a member is revoked, still needs all its seals first. The former may have only `q - 1` peers, and the latter stores the retiring member's
   signatures only while it is stale.
-- A verified reading can still be `pending` after a disk loss during an open read. A confirmation from each counted slot would close that. It could travel beside the request for evidence, but a follower would
-  show each reading one poll later. That cost disappears if summaries say when their slot last served a refill, so that only such reads confirm. It changes the summary's format, the reader and the follower.

@@ -20,7 +20,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| TestCell::new(1).registry
 fn check_response(response: Response) {
     let verifier = &mut SignatureVerifier::default();
     match response {
-        Response::Summary(summary) => assert!(summary.verify(&REGISTRY, verifier).is_err()),
+        Response::Summary(summary, _) => assert!(summary.verify(&REGISTRY, verifier).is_err()),
         Response::Evidence { excerpts, .. } => {
             let results = verify_excerpts(&REGISTRY, verifier, excerpts.into_vec());
             assert!(results.iter().all(Result::is_err));

@@ -77,7 +77,7 @@ impl Client {
         let mut latest_period = None;
         while let Ok(Some((member, response))) = timeout_at(deadline, responses.next()).await {
             let failure = match response {
-                Ok(response @ (Response::Summary(_) | Response::Statements { .. })) => {
+                Ok(response @ (Response::Summary(..) | Response::Statements { .. })) => {
                     latest_period =
                         latest_period.max(verify_latest_period(&registry, station, response));
                     None
@@ -113,7 +113,7 @@ fn verify_latest_period(
 ) -> Option<u32> {
     let fingerprint = registry.fingerprint();
     let (digest, signature) = match response {
-        Response::Summary(summary) => (summary.body.digest(&fingerprint), summary.signature),
+        Response::Summary(summary, _) => (summary.body.digest(&fingerprint), summary.signature),
         Response::Statements { statements, .. } => {
             let (statement, signature) = statements
                 .into_iter()

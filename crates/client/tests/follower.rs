@@ -799,3 +799,16 @@ fn timestamp_with_150_mib_of_readings_is_followed() {
 fn timestamp_with_one_reading_in_each_of_150_large_seals_is_followed() {
     assert_large_seals_are_followed(150, 1);
 }
+
+#[test]
+fn listing_from_before_a_refill_verifies_no_reading() {
+    let mut cell = MockCell::new(0);
+    cell.report_refill_of_first_station();
+    // Each of its summaries is then requested before the reported refill.
+    cell.stations[0].latency_ms = 500;
+    let mut replica = Replica::new(&mut cell);
+    replica.wait_for_verdict(&mut cell, |_| true);
+    assert!(replica.list_verdicts().iter().all(|it| it.is_pending()));
+    (cell.stations.iter_mut()).for_each(|station| station.refill_ages = Default::default());
+    replica.wait_for_verdict(&mut cell, |verdict| verdict == Verdict::Verified);
+}

@@ -687,3 +687,18 @@ fn ordered_pages_have_fresh_records_beside_a_faulty_station() {
         assert_complete(&result, 7, &format!("{behavior:?}"));
     }
 }
+
+#[test]
+fn listing_from_before_a_refill_verifies_no_reading() {
+    let mut cell = MockCell::new(0);
+    cell.report_refill_of_first_station();
+    let result = cell.clone().read_all();
+    assert_eq!(result.error, None);
+    let verified = (result.list_readings()).filter(|reading| reading.verdict == Verdict::Verified);
+    assert_eq!(verified.count(), 10);
+    // Station 0 has lost its certificates after its first summary.
+    cell.stations[0].certificate_limit = Some(10);
+    let result = cell.read_all();
+    assert!(result.error.is_some());
+    assert!((result.list_readings()).all(|reading| reading.verdict.is_pending()));
+}

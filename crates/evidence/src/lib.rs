@@ -30,7 +30,7 @@ mod verified_excerpt;
 pub use compression::{compress, decompress};
 pub use error::{Error, Result};
 pub use evaluate::{
-    Evaluation, Reading, SlotListing, UnstableReading, evaluate_sensor,
+    Evaluation, Reading, SlotListing, UnstableReading, evaluate_live_sensor, evaluate_sensor,
     evaluate_sensor_of_format_4, evaluate_sensor_with_facts, reevaluate_sensor,
 };
 pub use excerpt::{

@@ -129,7 +129,7 @@ fn create_messages() -> Vec<Vec<u8>> {
             excerpts: cell.sign_testimony(0..1, &readings),
         }
         .encode(),
-        Response::Summary(summary).encode(),
+        Response::Summary(summary, Default::default()).encode(),
         Response::Evidence {
             excerpts: vec![seal].into(),
             complete: Cursor::default(),
@@ -170,8 +170,8 @@ proptest! {
         };
         match Response::decode(&bytes) {
             Ok(Response::Evidence { excerpts: list, .. }) => excerpts = list.into_vec(),
-            Ok(Response::Summary(summary)) if summary.verify(registry, &mut verifier).is_ok() => {
-                let Ok(Response::Summary(original)) = Response::decode(&MESSAGES[2]) else { unreachable!() };
+            Ok(Response::Summary(summary, _)) if summary.verify(registry, &mut verifier).is_ok() => {
+                let Ok(Response::Summary(original, _)) = Response::decode(&MESSAGES[2]) else { unreachable!() };
                 prop_assert_eq!(summary.extract_excerpts(|_| true), original.extract_excerpts(|_| true));
             }
             Ok(Response::Records(records)) => prop_assert_eq!(registry.clone().insert_valid(records).0, []),

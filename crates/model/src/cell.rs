@@ -31,6 +31,8 @@ pub struct CellModel {
     pub listing_count: u8,
     /// Whether a notary refuses a reading that conflicts with its earlier vouch.
     pub checks_conflicts: bool,
+    /// Whether a listing from before a refill is kept apart from that of a peer which has served the refill.
+    pub separates_refills: bool,
 }
 
 impl Default for CellModel {
@@ -41,6 +43,7 @@ impl Default for CellModel {
             catch_up_peer_count: 3,
             listing_count: 3,
             checks_conflicts: true,
+            separates_refills: true,
         }
     }
 }
@@ -67,7 +70,10 @@ impl Holdings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Read {
     answered_slots: u8,
-    listing_counts: [u8; 2],
+    /// For each reading, the bitmap of the slots that list its certificate.
+    listing_slots: [u8; 2],
+    /// The bitmap of the honest peers that have served a refill since notary 0 answered, and before they did.
+    refilling_peers: u8,
     has_record: bool,
     /// What had been promised when the read began.
     was_verified: [bool; 2],
@@ -136,9 +142,9 @@ impl CellModel {
     ) -> Option<()> {
         (read.answered_slots & (1 << slot) == 0).then(|| {
             read.answered_slots |= 1 << slot;
-            READINGS
-                .iter()
-                .for_each(|reading| read.listing_counts[*reading] += u8::from(listed[*reading]));
+            READINGS.iter().for_each(|reading| {
+                read.listing_slots[*reading] |= u8::from(listed[*reading]) << slot
+            });
             read.has_record |= has_record;
         })
     }
@@ -173,16 +179,11 @@ impl CellModel {
                 state.is_record_acknowledged = true;
             }
             Action::LoseDisk => {
-                // A notary counts as one of the k if no honest peer can restore a vouch of its own,
-                // or a certificate that it listed in a read that is still open.
-                let is_in_open_read = state.read.is_some_and(|read| read.answered_slots & 1 != 0);
+                // A notary counts as one of the k if no honest peer can restore a vouch of its own.
                 let is_restorable = |reading: &usize| {
                     let held_by_peers =
                         state.disks[1].testimony[*reading] | state.disks[2].testimony[*reading];
-                    let is_listed =
-                        is_in_open_read && self.is_quorum(state.disks[0].testimony[*reading]);
                     state.signed[*reading] & 1 & !held_by_peers == 0
-                        && (!is_listed || self.is_quorum(held_by_peers))
                 };
                 require(!state.has_lost_disk && READINGS.iter().all(is_restorable))?;
                 (state.disks[0], state.has_lost_disk) = (Holdings::default(), true);
@@ -192,6 +193,13 @@ impl CellModel {
                 let copied_peers = state.copied_peers? | (1 << peer);
                 let source = state.disks.get(peer).copied().unwrap_or_default();
                 state.disks[0].merge(source);
+                if let Some(read) = &mut state.read
+                    && self.separates_refills
+                    && peer != HOSTILE_SLOT
+                    && read.answered_slots & 1 != 0
+                {
+                    read.refilling_peers |= 1 << peer & !read.answered_slots;
+                }
                 state.copied_peers = Some(copied_peers)
                     .filter(|peers| peers.count_ones() < self.catch_up_peer_count);
             }
@@ -228,8 +236,13 @@ impl CellModel {
                 for reading in READINGS {
                     // One listing is enough to write the certificate back and verify it again.
                     state.has_hidden_certificate |=
-                        read.was_verified[reading] && read.listing_counts[reading] == 0;
-                    state.verified[reading] |= read.listing_counts[reading] >= self.listing_count;
+                        read.was_verified[reading] && read.listing_slots[reading] == 0;
+                    let slots = read.listing_slots[reading];
+                    let count = u32::max(
+                        (slots & !1).count_ones(),
+                        (slots & !read.refilling_peers).count_ones(),
+                    );
+                    state.verified[reading] |= count >= self.listing_count.into();
                 }
                 state.has_hidden_record |= read.was_record_acknowledged && !read.has_record;
             }

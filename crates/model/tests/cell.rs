@@ -66,3 +66,14 @@ fn counting_a_certificate_without_a_quorum_of_listings_lets_it_vanish() {
         "a verified reading's certificate reaches every later read",
     );
 }
+
+#[test]
+fn counting_a_listing_from_before_a_refill_lets_a_certificate_vanish() {
+    assert_violates(
+        CellModel {
+            separates_refills: false,
+            ..CellModel::default()
+        },
+        "a verified reading's certificate reaches every later read",
+    );
+}

@@ -2,10 +2,10 @@
 
 use std::cmp::Reverse;
 
-use pastnet_evidence::read::{Listing, SensorRange};
+use pastnet_evidence::read::{Listing, RefillConflicts, SensorRange};
 use pastnet_evidence::{
     Evaluation, ExcerptRef, Reading, ReadingFacts, Registry, SlotSet, UnstableReading, Verdict,
-    VerdictContext, evaluate_sensor_with_facts,
+    VerdictContext, evaluate_live_sensor,
 };
 use pastnet_protocol::{MAX_SLOTS, SensorId};
 use smallvec::SmallVec;
@@ -32,6 +32,7 @@ const MAX_UNSTABLE_DELAY_MS: u64 = 10_000;
 pub(super) struct Evaluator<'a> {
     pub registry: &'a Registry,
     pub slots: &'a [Slot],
+    pub refill_conflicts: RefillConflicts,
     pub pool: &'a Pool,
     pub change_logs: &'a mut ChangeLogs,
     /// Those of the cell's latest proof.
@@ -440,7 +441,13 @@ impl Evaluator<'_> {
             to_ms,
             ..open.range
         };
-        let evaluation = evaluate_sensor_with_facts(self.registry, prefix, &listings, excerpts);
+        let evaluation = evaluate_live_sensor(
+            self.registry,
+            prefix,
+            (&listings, &self.refill_conflicts),
+            excerpts,
+            true,
+        );
         let undelivered_slots =
             SlotSet::from_iter(evaluation.undelivered_slots.iter().copied()).bits();
         open.undelivered_slots |= undelivered_slots;
@@ -506,6 +513,31 @@ impl Evaluator<'_> {
         }
     }
 
+    /// Marks as new the certificates that too few slots list for any reader to have counted them before `proof`.
+    /// A captured slot can list every certificate early, and a write-back of each would fill the links and the logs.
+    fn mark_unseen_certificates(
+        &self,
+        (counted_slots, proof): (u16, Proof),
+        readings: &[Reading],
+        unstable_readings: &mut [UnstableReading],
+    ) {
+        let is_current = |slot: &&Slot| {
+            counted_slots & slot.get_bit() != 0 && !Proof::is_before(slot.get_proof(), &proof)
+        };
+        let current_slots = self.slots.iter().filter(is_current);
+        let current_slots = current_slots.fold(0, |slots, slot| slots | slot.get_bit());
+        for unstable in unstable_readings
+            .iter_mut()
+            .filter(|_| self.refill_conflicts.is_empty())
+        {
+            // Such a reader has counted `f` honest slots, none of which omits the certificate later.
+            let omitting_count = (current_slots & !unstable.listing_slots).count_ones() as usize;
+            unstable.is_new |= !unstable.is_overdue
+                && readings[unstable.reading_index].verdict == Verdict::AwaitingWitnesses
+                && self.slots.len() - omitting_count < self.registry.parameters().quorum.f.into();
+        }
+    }
+
     /// Stores the readings and the proof of `prefix` in `open`. Returns whether the readings changed.
     fn apply_evaluation(&self, open: &mut OpenRange, prefix: Prefix) -> bool {
         let Evaluation {
@@ -518,6 +550,11 @@ impl Evaluator<'_> {
         let has_new_records =
             std::mem::replace(&mut open.record_count, record_count) != record_count;
         // A certificate that no slot lists becomes overdue without any change of the listings.
+        self.mark_unseen_certificates(
+            (prefix.counted_slots, prefix.proof),
+            &readings,
+            &mut unstable_readings,
+        );
         let has_new_certificate = unstable_readings.iter().any(|unstable| unstable.is_new);
         self.restore_listed_times(open, &mut readings, &mut unstable_readings);
         unstable_readings.retain(|unstable| !unstable.is_new);

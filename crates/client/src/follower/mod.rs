@@ -20,7 +20,9 @@ mod watch;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use pastnet_evidence::read::{Refusal, Request, Response, SensorRange, SummaryUpdate, TestimonyId};
+use pastnet_evidence::read::{
+    RefillConflicts, Refusal, Request, Response, SensorRange, SummaryUpdate, TestimonyId,
+};
 use pastnet_evidence::{Exposure, Reading, Registry, SignatureVerifier, VerdictContext};
 use pastnet_protocol::{CellId, MAX_SLOTS, SensorId};
 use rand::{Rng, SeedableRng};
@@ -191,6 +193,8 @@ pub struct CellFollower {
     /// The latest proof, also if it arrived expired, and the time that it took.
     proof: Option<Proof>,
     latency_ms: u64,
+    /// Until this time the links count as saturated, because a proof was slow.
+    congested_until_ms: u64,
     /// When the earliest response arrived that has not been evaluated.
     unevaluated_since_ms: Option<u64>,
     repair_at_ms: Option<u64>,
@@ -235,6 +239,7 @@ impl CellFollower {
             has_lagging_ranges: false,
             proof: None,
             latency_ms: 0,
+            congested_until_ms: 0,
             unevaluated_since_ms: None,
             repair_at_ms: None,
             updates: VecDeque::new(),
@@ -338,9 +343,7 @@ impl CellFollower {
     fn send_request(&mut self, slot_index: usize, request: &Request, pending: Pending) {
         let slot = &self.slots[slot_index];
         // Polls would queue behind excerpts of the same priority.
-        let is_congested = self.latency_ms > rounds::CONGESTED_LATENCY_MS;
-        let is_deferred =
-            matches!(&pending, Pending::Evidence(request) if !request.is_recent || is_congested);
+        let is_deferred = matches!(&pending, Pending::Evidence(request) if !request.is_urgent() || self.latency_ms > rounds::CONGESTED_LATENCY_MS);
         self.requests.is_follower = !is_deferred;
         (self.requests).send(
             slot.station,
@@ -495,6 +498,9 @@ impl CellFollower {
         if previous.is_none() {
             self.is_round_requested |= self.proof.is_none() || proof.expires_at_ms < self.now_ms;
             (self.proof, self.latency_ms) = (Some(proof), self.now_ms - proof.requested_at_ms);
+            if self.latency_ms > rounds::CONGESTED_LATENCY_MS {
+                self.congested_until_ms = self.now_ms + rounds::CONGESTION_LIFETIME_MS;
+            }
         }
         if proof.expires_at_ms < self.now_ms {
             return;
@@ -505,8 +511,10 @@ impl CellFollower {
         let (mut lagging, mut has_progress) = (Vec::new(), is_new);
         let mut has_named_ranges = false;
         let mut range_proofs = BTreeMap::new();
+        let times = Vec::from_iter(self.slots.iter().filter_map(Slot::get_summary_times));
         let mut evaluator = Evaluator {
             registry,
+            refill_conflicts: RefillConflicts::find(registry.parameters().quorum, &times),
             slots: &self.slots,
             pool: &self.pool,
             change_logs: &mut self.change_logs,

@@ -17,16 +17,28 @@ use crate::reader::{EvidenceTransfer, MAX_EVIDENCE_BYTES, estimate_transfer_ms};
 const AVOIDANCE_MS: u64 = 60_000;
 /// The most ranges in one request, so that several slots share a large fetch.
 const MAX_REQUESTED_RANGES: usize = 256;
+/// The evidence of this many ranges takes about a second of a narrow uplink.
+const MAX_URGENT_RANGES: usize = 16;
 
 /// By this many, the requested ranges that a slot leaves undelivered may exceed those that it delivers.
 const MAX_UNDELIVERED_EXCESS: i64 = 4;
 
+/// A write-back waits for this many testimony intervals: a slot announces testimony in one, and a peer fetches it in the next.
+const WRITE_BACK_DELAY_INTERVALS: u64 = 3;
+
 /// A pending request for evidence.
 pub(super) struct EvidenceRequest {
     transfer: EvidenceTransfer,
-    pub is_recent: bool,
+    is_recent: bool,
     /// The unverified parts of one page. They enter the pool together, or each would evict the previous one.
     parts: Vec<Excerpt>,
+}
+
+impl EvidenceRequest {
+    /// Returns true if the response is recent, and short enough to precede the next poll's.
+    pub fn is_urgent(&self) -> bool {
+        self.is_recent && self.transfer.remainder.sensors.len() <= MAX_URGENT_RANGES
+    }
 }
 
 impl CellFollower {
@@ -296,12 +308,16 @@ impl CellFollower {
         self.unacknowledged_sensors.len() < previous_count
     }
 
-    /// Hands the certificates that have been unstable since before `proof` to the slots that lack them.
+    /// Hands the certificates that have long been unstable at `proof` to the slots that lack them. The slots
+    /// normally get the whole testimony first, which is far smaller than an excerpt for each sensor.
     pub(super) fn send_write_backs(&mut self, proof: Proof) {
+        let interval_ms = self.view.0.parameters().testimony_interval_ms;
+        let delay_ms = WRITE_BACK_DELAY_INTERVALS * interval_ms + 2 * self.latency_ms;
         let mut by_slot = BTreeMap::<usize, Vec<SensorRange>>::new();
         for awaited in
             (self.ranges.iter().filter_map(|open| open.awaited.as_ref())).filter(|awaited| {
-                awaited.is_overdue || awaited.proof.requested_at_ms < proof.requested_at_ms
+                awaited.is_overdue
+                    || awaited.proof.requested_at_ms + delay_ms < proof.requested_at_ms
             })
         {
             for (slot_index, slot) in self.slots.iter().enumerate() {

@@ -21,6 +21,8 @@ const MAX_LAGGING_INTERVAL_MS: u64 = 12_000;
 /// times as long. The lease is then this multiple of the latency, since an expired proof wastes a round.
 pub(super) const CONGESTED_LATENCY_MS: u64 = 2500;
 const CONGESTED_LEASE_FACTOR: u64 = 6;
+/// For this long after such a latency, the changes that no quorum needs are read at a tenth of their rate.
+pub(super) const CONGESTION_LIFETIME_MS: u64 = 60_000;
 /// Above this latency each slot pushes all testimony, because asking for it would cost another round.
 const PUSH_ALL_LATENCY_MS: u64 = 3000;
 /// The rounds between two passes that release memory.

@@ -5,10 +5,10 @@ use std::mem::take;
 
 use pastnet_evidence::read::{
     Announcement, DecodedUpdate, Listing, RecordBuckets, SensorRange, SummaryMirror, SummaryPoll,
-    SummaryUpdate,
+    SummaryTimes, SummaryUpdate,
 };
 use pastnet_evidence::{Registry, SignatureVerifier, SlotId, SlotListing};
-use pastnet_protocol::StationId;
+use pastnet_protocol::{MAX_SLOTS, StationId};
 
 use super::Proof;
 use crate::operation::Failure;
@@ -24,6 +24,8 @@ pub(super) struct Session {
     pub next_sequence: u32,
     /// The slot's part of a proof, from the summary in `mirror`.
     pub proof: Option<Proof>,
+    /// See [`SummaryTimes::refills_ms`].
+    refills_ms: [u64; MAX_SLOTS],
     /// The records that the summary names and the registry lacks.
     pub missing_records: Option<RecordFetch>,
     pub has_records_request: bool,
@@ -96,6 +98,14 @@ impl Slot {
         (self.session.proof).filter(|_| self.session.missing_records.is_none())
     }
 
+    pub fn get_summary_times(&self) -> Option<SummaryTimes> {
+        Some(SummaryTimes {
+            slot: SlotId(self.index),
+            requested_at_ms: self.get_proof()?.requested_at_ms,
+            refills_ms: self.session.refills_ms,
+        })
+    }
+
     /// Returns the end of the prefix of `range` that the summary covers, and writes its listing to `listing`.
     /// The listing of a wider range covers nothing if narrowing it would hide a conflict.
     pub fn copy_listing(&self, range: SensorRange, listing: &mut Listing) -> Option<u64> {
@@ -162,6 +172,7 @@ impl Slot {
             expires_at_ms: sent_at_ms + poll.lease_ms + max_age_ms,
             as_of_ms: update.as_of_ms,
         });
+        session.refills_ms = update.refill_ages.convert_to_times(now_ms);
         let is_requested =
             |announcement: &Announcement| poll.requested_numbers.contains(&announcement.number);
         (session.announcements).retain(|announcement| !is_requested(announcement));

@@ -197,7 +197,11 @@ impl CellFollower {
     /// Returns the next range to read for the slot `slot_index` alone, unless it has used up its rate.
     fn take_optional_range(&mut self, slot_index: usize) -> Option<SensorRange> {
         let replenished_at_ms = self.change_logs.logs[slot_index].replenished_at_ms;
-        if replenished_at_ms >= self.now_ms + OPTIONAL_BURST * OPTIONAL_INTERVAL_MS {
+        let (burst, interval_ms) = match self.now_ms < self.congested_until_ms {
+            true => (1, 10 * OPTIONAL_INTERVAL_MS),
+            false => (OPTIONAL_BURST, OPTIONAL_INTERVAL_MS),
+        };
+        if replenished_at_ms >= self.now_ms + burst * OPTIONAL_INTERVAL_MS {
             return None;
         }
         let mut logs = std::mem::take(&mut self.change_logs);
@@ -205,7 +209,7 @@ impl CellFollower {
         self.change_logs = logs;
         let mut range = range?;
         self.change_logs.logs[slot_index].replenished_at_ms =
-            replenished_at_ms.max(self.now_ms) + OPTIONAL_INTERVAL_MS;
+            replenished_at_ms.max(self.now_ms) + interval_ms;
         // No reading is certified before its sensor's installation or in the future.
         let definition = self.view.0.get_sensor(range.sensor);
         let installed_at_ms = definition.map_or(0, |definition| definition.installed_at_ms);

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use pastnet_evidence::read::{Request, Selection, SensorRange, Summary};
+use pastnet_evidence::read::{RefillConflicts, Request, Selection, SensorRange, SummaryTimes};
 use pastnet_evidence::{
-    Evaluation, Excerpt, Record, Registry, SlotId, SlotListing, UnstableReading, evaluate_sensor,
-    evaluate_sensor_with_facts,
+    Evaluation, Excerpt, ExcerptRef, Record, Registry, SlotId, SlotListing, UnstableReading,
+    evaluate_live_sensor,
 };
 use pastnet_protocol::SensorId;
 
 use super::evidence_pool::EvidencePool;
+use super::slot::HeldSummary;
 
 /// Identifies a reading by sensor, index and timestamp.
 pub(super) type ReadingKey = (SensorId, u32, u64);
@@ -40,7 +41,7 @@ impl PageEvaluation {
     pub(super) fn compute(
         registry: &Registry,
         selection: &Selection,
-        summaries: &[(u8, &Summary)],
+        summaries: &[(u8, &HeldSummary)],
         pool: Option<&EvidencePool>,
     ) -> Self {
         let mut sensors = evaluate_sensors(registry, selection, summaries, pool);
@@ -75,7 +76,7 @@ impl PageEvaluation {
         }
         let named_ids: Vec<_> = (counted
             .iter()
-            .map(|(_, summary)| &summary.body.record_ids[..]))
+            .map(|(_, held)| &held.summary.body.record_ids[..]))
         .collect();
         let selected = selection.sensors.iter().map(|range| range.sensor);
         let unacknowledged_records: Vec<Record> = registry
@@ -83,7 +84,7 @@ impl PageEvaluation {
             .into_iter()
             .cloned()
             .collect();
-        let is_unaware = |(_, summary): &&(u8, &Summary)| {
+        let is_unaware = |(_, HeldSummary { summary, .. }): &&(u8, &HeldSummary)| {
             (unacknowledged_records.iter())
                 .any(|record| summary.body.record_ids.binary_search(&record.id()).is_err())
         };
@@ -160,26 +161,36 @@ impl PageEvaluation {
 fn evaluate_sensors(
     registry: &Registry,
     selection: &Selection,
-    summaries: &[(u8, &Summary)],
+    summaries: &[(u8, &HeldSummary)],
     pool: Option<&EvidencePool>,
 ) -> Vec<Evaluation> {
+    let times = Vec::from_iter(summaries.iter().map(|&(slot, held)| SummaryTimes {
+        slot: SlotId(slot),
+        requested_at_ms: held.requested_at_ms,
+        refills_ms: held.refill_ages.convert_to_times(held.received_at_ms),
+    }));
+    let conflicts = RefillConflicts::find(registry.parameters().quorum, &times);
     let ranges = selection.sensors.iter().enumerate();
     ranges
         .map(|(index, &range)| {
             let listings: Vec<SlotListing<'_>> = summaries
                 .iter()
-                .map(|&(slot, summary)| SlotListing {
+                .map(|&(slot, HeldSummary { summary, .. })| SlotListing {
                     slot: SlotId(slot),
                     station: summary.get_station(),
                     as_of_ms: summary.body.as_of_ms,
                     listing: &summary.body.listings[index],
                 })
                 .collect();
-            let Some(pool) = pool else {
-                return evaluate_sensor_with_facts(registry, range, &listings, &[]);
-            };
-            let excerpts: Vec<_> = pool.get_excerpts(range.sensor).iter().collect();
-            evaluate_sensor(registry, range, &listings, &excerpts)
+            let excerpts = pool.iter().flat_map(|pool| pool.get_excerpts(range.sensor));
+            let excerpts = Vec::from_iter(excerpts.map(ExcerptRef::from));
+            evaluate_live_sensor(
+                registry,
+                range,
+                (&listings, &conflicts),
+                &excerpts,
+                pool.is_none(),
+            )
         })
         .collect()
 }

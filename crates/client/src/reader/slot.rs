@@ -1,7 +1,7 @@
 //! The exchange with one station about one page. At most one request is pending at a time.
 
 use pastnet_evidence::read::{
-    Refusal, Request, Response, Selection, Summary, TARGET_RESPONSE_BYTES,
+    RefillAges, Refusal, Request, Response, Selection, Summary, TARGET_RESPONSE_BYTES,
 };
 use pastnet_evidence::{Excerpt, Record};
 use pastnet_protocol::{CellId, StationId};
@@ -44,6 +44,7 @@ pub(super) struct HeldSummary {
     /// The summary shows every record that the station had stored by this time.
     pub(super) requested_at_ms: u64,
     pub(super) received_at_ms: u64,
+    pub(super) refill_ages: RefillAges,
     /// The number of its readings, if it has been reduced to the uncertified ones.
     pub(super) uncertified_count: usize,
     /// `None` once the registry holds every listed record.
@@ -201,7 +202,7 @@ impl Slot {
             .take_if(|due_at_ms| *due_at_ms <= session.now_ms)
             .is_some()
         {
-            let nonce = session.create_nonce();
+            let nonce = RefillAges::create_nonce(session.create_nonce());
             let pending = PendingRequest::Summary {
                 nonce,
                 selection: page.clone(),
@@ -366,7 +367,7 @@ impl Slot {
                     selection,
                     sent_at_ms,
                 },
-                Response::Summary(summary),
+                Response::Summary(summary, refill_ages),
             ) => {
                 if summary.body.nonce != nonce
                     || summary.body.selection != selection
@@ -374,7 +375,7 @@ impl Slot {
                 {
                     return Err(Failure::Unexpected);
                 }
-                self.accept_summary(session, page, summary, sent_at_ms)
+                self.accept_summary(session, page, (summary, refill_ages), sent_at_ms)
                     .map(|()| true)
             }
             (PendingRequest::Records, Response::Records(records)) => {
@@ -425,7 +426,7 @@ impl Slot {
         &mut self,
         session: &mut Session,
         page: &Selection,
-        mut summary: Summary,
+        (mut summary, refill_ages): (Summary, RefillAges),
         requested_at_ms: u64,
     ) -> Result<(), Failure> {
         if session.get_registry().is_station_revoked(self.station) {
@@ -462,6 +463,7 @@ impl Slot {
             extent,
             requested_at_ms,
             received_at_ms: session.now_ms,
+            refill_ages,
             uncertified_count,
             missing_records,
         });

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use pastnet_client::{CellReader, ClientError, Operation, Page, Query, ReaderOptions, Reading};
 use pastnet_evidence::read::{
-    Change, ChangeKind, Cursor, Listing, Refusal, Request, Response, Selection, SensorRange,
-    Summary, SummaryBody, SummaryMirror, SummaryPoll,
+    Change, ChangeKind, Cursor, Listing, RefillAges, Refusal, Request, Response, Selection,
+    SensorRange, Summary, SummaryBody, SummaryMirror, SummaryPoll,
 };
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{Excerpt, LeafRef, Record, Registry, UNCERTIFIED, hash_leaf};
@@ -102,6 +102,7 @@ pub struct MockStation {
     pub own_readings: Vec<TestReading>,
     /// Whether the station refuses the requests that release 0.5 lacks.
     pub is_release_0_5: bool,
+    pub refill_ages: RefillAges,
 }
 
 #[derive(Clone)]
@@ -162,6 +163,7 @@ impl MockCell {
             change_log: MockChangeLog::default(),
             own_readings: Vec::new(),
             is_release_0_5: false,
+            refill_ages: RefillAges::default(),
         };
         Self {
             initial_registry: Arc::new(keys.registry.clone()),
@@ -335,6 +337,14 @@ impl MockCell {
         panic!("the operation did not end within {MAX_EVENT_COUNT} events");
     }
 
+    /// Leaves five stations, of which the last four answer late and have meanwhile refilled station 0.
+    pub fn report_refill_of_first_station(&mut self) {
+        (5..7).for_each(|index| self.set_behavior(index, Behavior::Down));
+        for station in &mut self.stations[1..5] {
+            (station.latency_ms, station.refill_ages) = (500, RefillAges::new([100]));
+        }
+    }
+
     /// Returns `None` for silence and `Some(None)` for a failed connection.
     fn answer_message(&mut self, station: usize, message: &[u8]) -> Option<Option<Vec<u8>>> {
         let behavior = self.stations[station].behavior;
@@ -367,16 +377,23 @@ impl MockCell {
                 let summary = self.create_summary(station, nonce, selection);
                 let limit = &mut self.stations[station].certificate_limit;
                 *limit = limit.map(|_| 0);
-                Response::Summary(summary)
+                Response::Summary(
+                    summary,
+                    self.stations[station]
+                        .refill_ages
+                        .clone()
+                        .select_for_nonce(&nonce),
+                )
             }
             (_, Request::UncertifiedSummary { .. } | Request::Contradictions { .. })
                 if self.stations[station].is_release_0_5 =>
             {
                 Response::Refused(Refusal::Invalid("unknown request".to_owned()))
             }
-            (_, Request::UncertifiedSummary { nonce, selection }) => {
-                Response::Summary(self.create_uncertified_summary(station, nonce, selection))
-            }
+            (_, Request::UncertifiedSummary { nonce, selection }) => Response::Summary(
+                self.create_uncertified_summary(station, nonce, selection),
+                Default::default(),
+            ),
             (_, Request::Contradictions { selection, .. }) => {
                 let sensors = vec![SensorRange::new(SENSOR, 0, u64::MAX)];
                 let whole = Selection {
@@ -385,7 +402,13 @@ impl MockCell {
                 };
                 self.create_evidence(station, &whole, 0)
             }
-            (_, Request::Poll(poll)) => self.create_update(station, &poll),
+            (_, Request::Poll(poll)) => {
+                let mut response = self.create_update(station, &poll);
+                if let Response::Update(update) = &mut response {
+                    update.refill_ages = self.stations[station].refill_ages.clone();
+                }
+                response
+            }
             (_, Request::Evidence { selection, .. }) => {
                 self.create_evidence(station, &selection, 0)
             }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pastnet_protocol::{ReadingRef, StationId, get_clock_error_ms};
 use smallvec::SmallVec;
 
-use crate::read::{Listing, SensorRange};
+use crate::read::{Listing, RefillConflicts, SensorRange};
 use crate::receive_time::{get_earlier, get_nth_smallest};
 use crate::{
     ExcerptRef, ReadingFacts, Registry, SlotId, SlotSet, Timeliness, Verdict, VerdictContext,
@@ -177,6 +177,21 @@ pub fn evaluate_sensor_with_facts(
     evaluator.evaluate()
 }
 
+/// Like [`evaluate_sensor`], or with `keeps_facts` like [`evaluate_sensor_with_facts`], for a reader that has just
+/// collected `listings`. A certificate counts as listed by `q` slots only if those have none of `conflicts`.
+pub fn evaluate_live_sensor<'a>(
+    registry: &Registry,
+    range: SensorRange,
+    (listings, conflicts): (&[SlotListing<'a>], &'a RefillConflicts),
+    excerpts: &[ExcerptRef<'a>],
+    keeps_facts: bool,
+) -> Evaluation {
+    let mut evaluator = Evaluator::new(registry, range, listings, excerpts, true, true);
+    evaluator.keeps_facts = keeps_facts;
+    evaluator.refill_conflicts = Some(conflicts).filter(|it| !it.is_empty());
+    evaluator.evaluate()
+}
+
 /// Evaluates under a newer `registry` the listings that all counted under an older one. Evidence
 /// that has lost its validity since then downgrades its readings, not the listings that name it.
 /// `uses_quorum_time` is false for an exhibit of format 3 or 4, whose rule lacks [`crate::compute_quorum_time_s`].
@@ -214,6 +229,7 @@ struct Evaluator<'a> {
     undelivered: BTreeMap<SlotId, u64>,
     /// The slots whose listings do not count.
     ignored_slots: SlotSet,
+    refill_conflicts: Option<&'a RefillConflicts>,
     keeps_facts: bool,
 }
 
@@ -244,6 +260,7 @@ impl<'a> Evaluator<'a> {
             as_of_ms,
             ignored_slots: ignored_slots.copied().collect(),
             undelivered,
+            refill_conflicts: None,
             keeps_facts: false,
         }
     }
@@ -329,7 +346,8 @@ impl<'a> Evaluator<'a> {
             let early = self
                 .list_times(group)
                 .filter(|(_, time_s)| is_early(*time_s));
-            SlotSet::from_iter(early.map(|(slot, _)| slot)).bits()
+            self.remove_outdated_slots(early.map(|(slot, _)| slot).collect())
+                .bits()
         };
         match (verdict, facts.listed_s) {
             (_, None) if self.is_provisional(group) => Some(select_slots(&|_| true)),
@@ -348,6 +366,17 @@ impl<'a> Evaluator<'a> {
                 (listed_s > max_s).then(|| select_slots(&|time_s| time_s <= max_s))
             }
             _ => None,
+        }
+    }
+
+    /// Returns `slots` without those that the reader must ask again. One remains, since the reading is listed.
+    fn remove_outdated_slots(&self, slots: SlotSet) -> SlotSet {
+        match self
+            .refill_conflicts
+            .map_or(slots, |it| slots - it.outdated_slots)
+        {
+            SlotSet::EMPTY => slots.iter().take(1).collect(),
+            current_slots => current_slots,
         }
     }
 
@@ -371,11 +400,15 @@ impl<'a> Evaluator<'a> {
     /// Returns [`ReadingFacts::listed_s`] of a reading with a proof.
     #[inline]
     fn get_listed_s(&self, group: &[Claim<'_>]) -> Option<u32> {
-        let times = self.list_times(group).map(|(_, listed_s)| listed_s);
-        get_earlier(
-            get_nth_smallest(times, self.claims.quorum.size()),
-            self.claims.get_sealed_s(group),
-        )
+        let find_listed_s = |slots: &SlotSet| {
+            let listed = (self.list_times(group)).filter(|(slot, _)| slots.contains(*slot));
+            get_nth_smallest(listed.map(|(_, time_s)| time_s), self.claims.quorum.size())
+        };
+        let listed_s = match self.refill_conflicts {
+            Some(conflicts) => conflicts.quorums.iter().filter_map(find_listed_s).min(),
+            None => find_listed_s(&SlotSet::from_bits(u16::MAX)),
+        };
+        get_earlier(listed_s, self.claims.get_sealed_s(group))
     }
 
     /// Returns `None` if no proof, seal or counted listing holds the reading of `group`.

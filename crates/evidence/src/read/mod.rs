@@ -8,6 +8,7 @@ mod excerpt_list;
 mod leaf_columns;
 mod leaf_edits;
 mod record_digests;
+mod refills;
 mod sealed_summary;
 mod segment_digests;
 mod session;
@@ -27,6 +28,7 @@ pub use changes::{
 pub use excerpt_list::ExcerptList;
 pub use leaf_columns::LeafColumns;
 pub use record_digests::{BucketDigest, RecordBuckets, list_session_record_ids};
+pub use refills::{RefillAges, RefillConflicts, SummaryTimes};
 pub use sealed_summary::*;
 pub use segment_digests::*;
 pub use session::*;
@@ -324,7 +326,11 @@ impl SegmentId {
 /// A station's answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
-    Summary(#[serde(with = "wire::summary")] Summary),
+    /// The ages follow the message unless they are empty, as those of release 0.5 are.
+    Summary(
+        #[serde(with = "wire::summary")] Summary,
+        #[serde(skip)] RefillAges,
+    ),
     Update(Box<SummaryUpdate>),
     Evidence {
         excerpts: EvidenceBundle,

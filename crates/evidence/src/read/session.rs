@@ -117,6 +117,7 @@ pub struct SummaryUpdate {
     pub announcements: Vec<Announcement>,
     /// The connection authenticates it. It only decides what the follower has listed.
     pub report: ChangeReport,
+    pub refill_ages: super::RefillAges,
     signature: Signature,
 }
 
@@ -593,6 +594,7 @@ impl<T: Default> UpdateWriter<'_, T> {
             edits: self.edits.columns.finish(),
             announcements,
             report,
+            refill_ages: Default::default(),
             signature: self.mirror.remove_key_proof(signature),
         }
     }

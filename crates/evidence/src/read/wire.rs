@@ -25,7 +25,7 @@ impl Request {
 
     /// Parses the wire form and validates the selection, if there is one.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let request = decode_message("request", bytes)?;
+        let request = decode_message("request", bytes, |_, trailer| Ok(trailer))?;
         if let Self::Summary { selection, .. }
         | Self::UncertifiedSummary { selection, .. }
         | Self::Contradictions { selection, .. }
@@ -42,12 +42,23 @@ impl Request {
 impl Response {
     /// Returns the wire form.
     pub fn encode(&self) -> Vec<u8> {
-        encode_message(self)
+        let mut bytes = encode_message(self);
+        if let Self::Summary(_, ages) = self
+            && !ages.is_empty()
+        {
+            bytes.extend(crate::encoding::encode_value(ages));
+        }
+        bytes
     }
 
     /// Parses the wire form.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        decode_message("response", bytes)
+        decode_message("response", bytes, |response, mut trailer| {
+            if let (Self::Summary(_, ages), 1..) = (response, trailer.len()) {
+                (*ages, trailer) = crate::memory_limit::take_from_bytes(trailer)?;
+            }
+            Ok(trailer)
+        })
     }
 }
 
@@ -68,7 +79,12 @@ fn encode_message(message: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
-fn decode_message<T: DeserializeOwned>(format: &'static str, bytes: &[u8]) -> Result<T> {
+/// `read_trailer` takes the optional fields from the bytes after the message, and returns the rest.
+fn decode_message<T: DeserializeOwned>(
+    format: &'static str,
+    bytes: &[u8],
+    read_trailer: impl for<'a> FnOnce(&mut T, &'a [u8]) -> postcard::Result<&'a [u8]>,
+) -> Result<T> {
     if bytes.len() > MAX_MESSAGE_BYTES {
         let cause = format!(
             "it has {} bytes; the limit is {MAX_MESSAGE_BYTES}",
@@ -76,11 +92,11 @@ fn decode_message<T: DeserializeOwned>(format: &'static str, bytes: &[u8]) -> Re
         );
         return Err(Error::malformed(format, cause));
     }
-    match crate::memory_limit::take_from_bytes(strip_version(
-        format,
-        get_version(bytes.get(1)),
-        bytes,
-    )?) {
+    let body = strip_version(format, get_version(bytes.get(1)), bytes)?;
+    let decoded = crate::memory_limit::take_from_bytes(body).and_then(|(mut message, trailer)| {
+        read_trailer(&mut message, trailer).map(|rest| (message, rest))
+    });
+    match decoded {
         Ok((message, [])) => Ok(message),
         Ok((_, trailing)) => Err(Error::malformed(
             format,

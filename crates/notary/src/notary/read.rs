@@ -18,6 +18,7 @@ impl Notary {
         let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
         io.store.commit_testimony()?;
         let (segments, cell) = (io.store.segments(), context.membership.cell.0);
+        let get_refill_ages = || self.sync.testimony.set.get_refill_ages(context);
         let response = match request {
             Request::Summary { .. }
             | Request::UncertifiedSummary { .. }
@@ -29,16 +30,22 @@ impl Notary {
             }
             Request::Summary {
                 nonce, selection, ..
-            } => (io.create_summary(nonce, selection)).map(Response::Summary),
-            Request::UncertifiedSummary { nonce, selection } => {
-                (io.create_uncertified_summary(nonce, selection)).map(Response::Summary)
-            }
+            } => (io.create_summary(nonce, selection)).map(|summary| {
+                Response::Summary(summary, get_refill_ages().select_for_nonce(&nonce))
+            }),
+            Request::UncertifiedSummary { nonce, selection } => (io
+                .create_uncertified_summary(nonce, selection))
+            .map(|summary| Response::Summary(summary, Default::default())),
             Request::Contradictions { selection, indices } => {
                 io.collect_contradictions(&selection, &indices)
             }
-            Request::Poll(poll) => Ok((self.sessions)
-                .handle_poll(io, &poll)
-                .map_or_else(Response::Refused, |update| Response::Update(update.into()))),
+            Request::Poll(poll) => Ok((self.sessions).handle_poll(io, &poll).map_or_else(
+                Response::Refused,
+                |mut update| {
+                    update.refill_ages = get_refill_ages();
+                    Response::Update(update.into())
+                },
+            )),
             Request::Evidence { selection } => io.collect_evidence(&selection),
             Request::MoreEvidence {
                 selection,

@@ -35,6 +35,10 @@ const MAX_STORED_BYTES: usize = 64 << 10;
 const MAX_GROWTH_BYTES: usize = 64 << 10;
 /// The leaves of testimony that one update carries. It announces the rest.
 const MAX_TESTIMONY_BYTES: usize = 512 << 10;
+/// Another slot's testimony with more readings of this age is only sent on request. No listing shortens
+/// them, so a copy from every slot would take most of the links while a backlog drains.
+const MAX_FORWARDED_OLD_READINGS: usize = 256;
+const OLD_READING_MS: u64 = 120_000;
 const MAX_ANNOUNCEMENTS: usize = 4096;
 /// A new session announces the testimony of about this much time, which covers the open windows.
 const ANNOUNCED_HISTORY_MS: u64 = 70_000;
@@ -371,6 +375,14 @@ fn remove_listed_changes(changes: &mut Vec<Change>, mirror: &SummaryMirror<Store
     });
 }
 
+/// Returns true if the packed `leaves` of a testimony have over [`MAX_FORWARDED_OLD_READINGS`] old readings.
+fn has_backlog(leaves: &[u8], now_ms: u64) -> bool {
+    let entries = iterate_items(leaves).flat_map(list_leaf_entries);
+    let mut old =
+        entries.filter(|(reading, _)| reading.timestamp_ms.saturating_add(OLD_READING_MS) < now_ms);
+    old.nth(MAX_FORWARDED_OLD_READINGS).is_some()
+}
+
 /// Adds the whole testimony that `poll` asks for, and returns the announcements of the other
 /// testimony from `next_number` on.
 fn add_testimony(
@@ -394,13 +406,22 @@ fn add_testimony(
         }
         let tenure = (context.registry).get_tenure(context.membership.cell, id.signer);
         let is_pushed = tenure.is_some_and(|tenure| poll.pushed_slots >> tenure.slot.0 & 1 == 1);
-        if sent_bytes > MAX_TESTIMONY_BYTES || !is_pushed && number >= first_new_number {
-            let id = TestimonyId::new(id.signer, &id.root_prefix);
-            announcements.push(Announcement { number, id });
+        let is_new = number >= first_new_number;
+        let announcement = Announcement {
+            number,
+            id: TestimonyId::new(id.signer, &id.root_prefix),
+        };
+        if sent_bytes > MAX_TESTIMONY_BYTES || is_new && !is_pushed {
+            announcements.push(announcement);
         } else if let Some(bytes) = store.read_evidence(number)
             && let Some(LogRecord::Evidence(Evidence::Whole(_, signature, leaves))) =
                 LogRecord::decode(&bytes)
         {
+            let is_own = id.signer == context.membership.get_own_station();
+            if is_new && !is_own && has_backlog(leaves, context.get_as_of_ms()) {
+                announcements.push(announcement);
+                continue;
+            }
             sent_bytes += bytes.len();
             writer.add_testimony(signature, iterate_items(leaves));
         }

@@ -1,15 +1,17 @@
 //! The testimony of a cell. Heartbeats announce what a peer has stored, and a pass fills any gap.
 //!
-//! The key of an id starts with a time. The filter is an incarnation and the
-//! first number in it. A hint that is not empty asks for the readings. An item is [`FetchedEvidence`].
+//! The key of an id starts with a time. The filter is an incarnation, the
+//! first number in it, and whether the asking disk is intact. A hint that is not empty asks for the readings.
+//! An item is [`FetchedEvidence`].
 
-use pastnet_evidence::Signature;
+use pastnet_evidence::read::RefillAges;
+use pastnet_evidence::{Signature, SlotId};
 use pastnet_protocol::MAX_SLOTS;
 use serde::{Deserialize, Serialize};
 
 use super::reconciler::*;
 use crate::Result;
-use crate::context::SlotIo;
+use crate::context::{Context, SlotIo};
 use crate::ledger::ResolvedLeaves;
 use crate::message::{
     CompactTestimony, Evidence, EvidenceId, Inventory, decode_value, encode_value,
@@ -25,6 +27,8 @@ const EXCERPT_DELAY_HEARTBEATS: usize = 4;
 /// An intact disk skips the excerpts that neither it nor their holder has signed, if one list has
 /// more than this. They come from write-backs, and their certificates spread with the next seal.
 const MAX_FOREIGN_EXCERPTS: usize = 8;
+/// Above this many such excerpts, a comparison with an intact disk leaves them out. Each peer holds others.
+const MAX_COMPARED_EXCERPTS: usize = 128;
 /// The missing testimonies of one peer above which their readings are fetched first.
 const BACKFILL_TESTIMONY_COUNT: usize = 16;
 /// How long after a pass a backfill may start.
@@ -61,6 +65,8 @@ pub struct TestimonySet {
     /// Those of the fetched testimony, which the owner takes.
     pub signatures: Vec<Signature>,
     pub(super) followers: [Follower; MAX_SLOTS],
+    /// By slot, the monotonic time of its last request for all ids, or else of this notary's start.
+    refills_ms: [u64; MAX_SLOTS],
 }
 
 impl TestimonySet {
@@ -101,6 +107,16 @@ impl TestimonySet {
     pub fn start_announcements(&mut self, io: &SlotIo<'_>) {
         self.incarnation = io.context.incarnation;
         self.announced_count = io.store.evidence().committed_count();
+        self.refills_ms.fill(io.get_now_ms());
+    }
+
+    pub fn get_refill_ages(&self, context: &Context<'_>) -> RefillAges {
+        let times_ms = &self.refills_ms[..context.membership.slot_count()];
+        RefillAges::new(
+            times_ms
+                .iter()
+                .map(|time_ms| context.now.monotonic_ms - time_ms),
+        )
     }
 }
 
@@ -146,7 +162,11 @@ impl Reconciler<TestimonySet> {
         let (now_ms, is_listing) = (io.get_now_ms(), self.is_listing(peer));
         let follower = &mut self.set.followers[usize::from(peer)];
         if follower.needs_pass && now_ms >= follower.next_pass_ms && !is_listing {
-            let filter = (follower.incarnation, follower.cursor);
+            let filter = (
+                follower.incarnation,
+                follower.cursor,
+                !io.store.is_refilling(),
+            );
             (follower.needs_pass, follower.cursor) = (false, follower.announced_count);
             follower.next_pass_ms = now_ms + PASS_INTERVAL_MS * u64::from(io.context.is_caught_up);
             self.start_pass(peer, &filter);
@@ -157,6 +177,13 @@ impl Reconciler<TestimonySet> {
 /// Returns the time until which testimony that a peer holds may be on its way from its signer.
 fn get_due_ms(io: &SlotIo<'_>, wait_ms: u64) -> u64 {
     io.get_now_ms() + (io.context.get_transit_ms() + wait_ms) * u64::from(io.context.is_caught_up)
+}
+
+/// Returns true if `id` is an excerpt that neither this slot nor `peer_slot` has signed.
+fn is_foreign_excerpt(io: &SlotIo<'_>, peer_slot: SlotId, id: &EvidenceId) -> bool {
+    let membership = io.context.membership;
+    let signers = [membership.slot, peer_slot].map(|slot| membership.get_station(slot));
+    id.leaf_index.is_some() && !signers.contains(&id.signer)
 }
 
 /// Applies [`MAX_FOREIGN_EXCERPTS`] to the needed `ids` that the sender has listed. After the catch-up, an
@@ -170,7 +197,7 @@ fn limit_foreign_excerpts(io: &SlotIo<'_>, ids: &mut Vec<EvidenceId>) {
             || signers.contains(&id.signer)
             || !membership.find_slot(id.signer).is_some_and(is_injector)
     });
-    let is_foreign = |id: &EvidenceId| id.leaf_index.is_some() && !signers.contains(&id.signer);
+    let is_foreign = |id: &EvidenceId| is_foreign_excerpt(io, io.context.sender, id);
     if !io.store.is_refilling()
         && ids.iter().copied().filter(is_foreign).count() > MAX_FOREIGN_EXCERPTS
     {
@@ -195,7 +222,7 @@ impl ItemSet for TestimonySet {
     const ITEM_BYTES: usize = 1024;
 
     fn list_ids(&mut self, io: &SlotIo<'_>, query: &Query) -> Result<Listing<Self>> {
-        let (incarnation, from): (Option<u32>, u32) =
+        let (incarnation, from, is_intact): (Option<u32>, u32, bool) =
             decode_value(&query.filter).unwrap_or_default();
         let from = match query.peer {
             Some(peer) => {
@@ -205,8 +232,17 @@ impl ItemSet for TestimonySet {
             }
             None => from * u32::from(incarnation == Some(self.incarnation)),
         };
+        if query.peer.is_none() && from == 0 {
+            self.refills_ms[io.context.sender] = io.get_now_ms();
+        }
         let evidence = io.store.evidence();
-        let ids = list_useful_ids(evidence, from).map(|(number, id)| {
+        let mut ids = Vec::from_iter(list_useful_ids(evidence, from));
+        let peer_slot = query.peer.map_or(io.context.sender, get_slot);
+        let is_foreign = |(_, id): &(u32, EvidenceId)| is_foreign_excerpt(io, peer_slot, id);
+        if is_intact && ids.iter().copied().filter(is_foreign).count() > MAX_COMPARED_EXCERPTS {
+            ids.retain(|entry| !is_foreign(entry));
+        }
+        let ids = ids.into_iter().map(|(number, id)| {
             let hash = u64::from_le_bytes(id.root_prefix) as u32 ^ id.leaf_index.unwrap_or(0);
             let key = u64::from(evidence.get_time_bucket(number)) << 32 | u64::from(hash);
             (key, id)

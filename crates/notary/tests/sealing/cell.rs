@@ -248,7 +248,7 @@ impl TestCell {
 
     /// Returns the leaf of the unsealed readings in such a summary.
     pub fn list_unsealed(&mut self, station_index: usize, sensor: SensorId) -> Vec<u8> {
-        let Response::Summary(mut summary) = self.request_summary(station_index, sensor) else {
+        let Response::Summary(mut summary, _) = self.request_summary(station_index, sensor) else {
             panic!("station {station_index} gave no summary");
         };
         summary.body.listings.remove(0).unsealed

@@ -67,7 +67,7 @@ fn member_without_a_free_byte_erases_its_key_and_later_catches_up() {
     let status = (cell.stations[0].node.as_ref().unwrap()).get_status(cell.get_now());
     assert!(status.is_disk_full && read_key(&cell) != old_key);
     let summary = cell.request_summary(0, SensorId::new(CELL, 0));
-    assert!(matches!(summary, Response::Summary(_)), "{summary:?}");
+    assert!(matches!(summary, Response::Summary(..)), "{summary:?}");
 
     leave_free_bytes(&cell, 0, 1 << 30);
     assert_all_sealed(&mut cell, 0..STATION_COUNT);

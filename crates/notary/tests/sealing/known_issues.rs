@@ -4,10 +4,13 @@
 use std::ops::Range;
 
 use pastnet_deployment::Change;
-use pastnet_evidence::read::{Listing, Request, Response, Selection, SensorRange, Summary};
+use pastnet_evidence::read::{
+    Listing, RefillAges, RefillConflicts, Request, Response, Selection, SensorRange, Summary,
+    SummaryTimes,
+};
 use pastnet_evidence::{
-    Evaluation, LeafWriter, RecordBody, Registry, Scope, SensorBatch, SlotListing, Subject,
-    UNCERTIFIED, Verdict, evaluate_sensor, verify_excerpts,
+    Evaluation, ExcerptRef, LeafWriter, RecordBody, Registry, Scope, SensorBatch, SlotListing,
+    SlotSet, Subject, UNCERTIFIED, Verdict, evaluate_live_sensor, verify_excerpts,
 };
 use pastnet_notary::{Input, StationLogic};
 use pastnet_protocol::{
@@ -41,13 +44,32 @@ fn create_selection(from_ms: u64) -> Selection {
 }
 
 fn request_summary(cell: &mut TestCell, station_index: usize, from_ms: u64) -> Summary {
+    request_summary_with_ages(cell, station_index, from_ms).0
+}
+
+fn request_timed_summary(cell: &mut TestCell, station_index: usize) -> (Summary, SummaryTimes) {
+    let (summary, ages) = request_summary_with_ages(cell, station_index, 0);
+    let slot = get_registry(cell, station_index).get_slot(CELL, summary.get_station());
+    let times = SummaryTimes {
+        slot: slot.unwrap(),
+        requested_at_ms: cell.now_ms,
+        refills_ms: ages.convert_to_times(cell.now_ms),
+    };
+    (summary, times)
+}
+
+fn request_summary_with_ages(
+    cell: &mut TestCell,
+    station_index: usize,
+    from_ms: u64,
+) -> (Summary, RefillAges) {
     let request = Request::Summary {
-        nonce: [0; 16],
+        nonce: RefillAges::create_nonce([0; 16]),
         lease_ms: 0,
         selection: create_selection(from_ms),
     };
     match cell.send_request(station_index, &request) {
-        Response::Summary(summary) => summary,
+        Response::Summary(summary, ages) => (summary, ages),
         response => panic!("expected a summary, found {response:?}"),
     }
 }
@@ -55,13 +77,24 @@ fn request_summary(cell: &mut TestCell, station_index: usize, from_ms: u64) -> S
 /// Evaluates `summaries` with the records of the first of the stations `sources`, and the evidence of all.
 fn evaluate_summaries(cell: &mut TestCell, summaries: &[Summary], sources: &[usize]) -> Evaluation {
     let request = Request::new_evidence(summaries[0].body.selection.clone(), 0);
-    evaluate_evidence(cell, summaries, sources, &request)
+    evaluate_evidence(cell, (summaries, &[]), sources, &request)
+}
+
+/// Like [`evaluate_summaries`], with the conflicts of their times.
+fn evaluate_timed_summaries(
+    cell: &mut TestCell,
+    summaries: &[(Summary, SummaryTimes)],
+    sources: &[usize],
+) -> Evaluation {
+    let (summaries, times): (Vec<_>, Vec<_>) = summaries.iter().cloned().unzip();
+    let request = Request::new_evidence(create_selection(0), 0);
+    evaluate_evidence(cell, (&summaries, &times), sources, &request)
 }
 
 /// Like [`evaluate_summaries`], with the evidence that `request` returns.
 fn evaluate_evidence(
     cell: &mut TestCell,
-    summaries: &[Summary],
+    (summaries, times): (&[Summary], &[SummaryTimes]),
     sources: &[usize],
     request: &Request,
 ) -> Evaluation {
@@ -75,14 +108,21 @@ fn evaluate_evidence(
     }
     let registry = get_registry(cell, sources[0]);
     let excerpts = verify_excerpts(registry, &mut Default::default(), bundle);
-    let excerpts = Vec::from_iter(excerpts.iter().flatten());
+    let excerpts = Vec::from_iter(excerpts.iter().flatten().map(ExcerptRef::from));
     let listings = Vec::from_iter(summaries.iter().map(|summary| SlotListing {
         slot: registry.get_slot(CELL, summary.get_station()).unwrap(),
         station: summary.get_station(),
         as_of_ms: summary.body.as_of_ms,
         listing: &summary.body.listings[0],
     }));
-    let evaluation = evaluate_sensor(registry, selection.sensors[0], &listings, &excerpts);
+    let conflicts = RefillConflicts::find(registry.parameters().quorum, times);
+    let evaluation = evaluate_live_sensor(
+        registry,
+        selection.sensors[0],
+        (&listings, &conflicts),
+        &excerpts,
+        false,
+    );
     assert!(evaluation.has_quorum, "{evaluation:?}");
     evaluation
 }
@@ -194,24 +234,37 @@ fn assert_certificate_reaches_the_next_read(loses_disk: bool) {
         save_forged_blocks(&mut cell, index, INDEX..INDEX + 1);
     }
     cell.run_for(100);
-    let omissions = Vec::from_iter(CAPTURED.map(|index| request_summary(&mut cell, index, 0)));
+    let omissions = Vec::from_iter(CAPTURED.map(|index| request_timed_summary(&mut cell, index)));
     write_back(&mut cell, 0, &certificate);
-    let mut summaries = vec![request_summary(&mut cell, 0, 0)];
+    let mut summaries = vec![request_timed_summary(&mut cell, 0)];
     if loses_disk {
+        cell.run_for(100);
         cell.stations[0].data.erase();
         cell.restart(0);
         cell.run_for(2000);
     }
     for index in [1, 2, 5, 6] {
         write_back(&mut cell, index, &certificate);
-        summaries.push(request_summary(&mut cell, index, 0));
+        summaries.push(request_timed_summary(&mut cell, index));
     }
-    let first = evaluate_summaries(&mut cell, &summaries, &[1]).readings;
-    assert_eq!(first[0].verdict, Verdict::Verified);
+    for (_, times) in &mut summaries[3..] {
+        times.refills_ms.fill(0);
+    }
+    let mut first = evaluate_timed_summaries(&mut cell, &summaries, &[1]);
+    if let Some(unstable) = first.unstable_readings.first() {
+        // Like the reader, writes the certificate back to the slot whose listing does not count.
+        assert!(loses_disk && first.readings[0].verdict.is_pending());
+        assert!(!SlotSet::from_bits(unstable.listing_slots).contains(summaries[0].1.slot));
+        write_back(&mut cell, 0, &certificate);
+        summaries[0] = request_timed_summary(&mut cell, 0);
+        first = evaluate_timed_summaries(&mut cell, &summaries, &[1]);
+    }
+    assert_eq!(first.readings[0].verdict, Verdict::Verified);
 
     let honest = [0, 3, 4];
-    let summaries = honest.map(|index| request_summary(&mut cell, index, 0));
-    let second = evaluate_summaries(&mut cell, &[&summaries[..], &omissions].concat(), &honest);
+    let summaries = honest.map(|index| request_timed_summary(&mut cell, index));
+    let summaries = [&summaries[..], &omissions].concat();
+    let second = evaluate_timed_summaries(&mut cell, &summaries, &honest);
     assert_eq!(second.readings[0].index, INDEX);
     assert!(
         second.readings[0].verdict == Verdict::Verified || !second.write_back.is_empty(),
@@ -224,9 +277,7 @@ fn certificate_of_a_verified_reading_reaches_the_next_read() {
     assert_certificate_reaches_the_next_read(false);
 }
 
-/// J32.
 #[test]
-#[should_panic(expected = "the reading is pending, without a certificate to write back")]
 fn certificate_reaches_the_next_read_after_a_disk_loss_during_the_first() {
     assert_certificate_reaches_the_next_read(true);
 }
@@ -293,7 +344,7 @@ fn refuted_row_is_a_conflict_in_a_range_without_the_refuting_reading() {
         selection: create_selection(timestamp_ms),
         indices: Vec::from_iter(evaluation.unchecked_indices),
     };
-    let readings = evaluate_evidence(&mut cell, &summaries, &[0], &request).readings;
+    let readings = evaluate_evidence(&mut cell, (&summaries, &[]), &[0], &request).readings;
     let verdicts = Vec::from_iter(readings.iter().map(|reading| reading.verdict));
     assert_eq!(verdicts, [Verdict::Conflict]);
 }
@@ -430,7 +481,7 @@ fn assert_declaration_is_acknowledged_within_5_s(lease_ms: u64) {
         selection: create_selection(0),
     };
     let response = cell.send_request(0, &request);
-    assert!(matches!(response, Response::Summary(_)), "{response:?}");
+    assert!(matches!(response, Response::Summary(..)), "{response:?}");
     let declaration = create_declaration(&cell, Subject::Sensors(vec![SENSOR]), cell.now_ms);
     cell.send_request(0, &declaration);
     cell.run_for(5000);

@@ -60,7 +60,7 @@ fn session_lists_what_a_one_off_summary_does_across_seals() {
     cell.run_for(INTERVAL_MS);
     for _ in 0..25 {
         cell.run_for(INTERVAL_MS / 5);
-        let Response::Summary(summary) = cell.request_summary(0, SENSOR) else {
+        let Response::Summary(summary, _) = cell.request_summary(0, SENSOR) else {
             panic!("station 0 gave no summary");
         };
         let listing = session.poll_listing(&mut cell).unwrap();

@@ -207,7 +207,7 @@ fn cell_serves_after_every_member_has_given_up_a_recent_seal() {
             cell.run_for(5000);
             for index in 0..STATION_COUNT {
                 let response = cell.request_summary(index, SENSOR);
-                assert!(matches!(response, Response::Summary(_)), "{response:?}");
+                assert!(matches!(response, Response::Summary(..)), "{response:?}");
             }
         }
     }

@@ -63,7 +63,7 @@ fn request_summary(cell: &mut TestCell, station_index: usize, from_ms: u64) -> S
         },
     };
     match cell.send_request(station_index, &request) {
-        Response::Summary(summary) => summary,
+        Response::Summary(summary, _) => summary,
         response => panic!("expected a summary, found {response:?}"),
     }
 }

@@ -78,8 +78,8 @@ impl Adversary {
             {
                 Response::Refused(Refusal::Overloaded)
             }
-            Response::Summary(summary) => {
-                Response::Summary(self.rewrite_summary(registry, now_ms, summary))
+            Response::Summary(summary, ages) => {
+                Response::Summary(self.rewrite_summary(registry, now_ms, summary), ages)
             }
             Response::Evidence { excerpts, complete } => {
                 let excerpts = self.rewrite_evidence(excerpts.into_vec(), selection);

@@ -380,14 +380,14 @@ impl PageFetch {
         }
         let slots = (0..).zip(&self.slots);
         let summaries: Vec<_> = slots
-            .filter_map(|(index, slot)| Some((index, &slot.get_usable_summary()?.summary)))
+            .filter_map(|(index, slot)| Some((index, slot.get_usable_summary()?)))
             .collect();
         if summaries.len() < session.get_registry().parameters().quorum.size() {
             return;
         }
         let mut listings = summaries
             .iter()
-            .flat_map(|(_, summary)| &summary.body.listings[..self.selection.sensors.len()]);
+            .flat_map(|(_, held)| &held.summary.body.listings[..self.selection.sensors.len()]);
         if !self.has_evidence && listings.any(needs_evidence) {
             return;
         }

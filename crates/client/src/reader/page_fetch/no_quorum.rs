@@ -72,7 +72,6 @@ impl PageFetch {
             .zip(&self.slots)
             .filter_map(|(index, slot)| Some((index, slot.held.as_ref()?)))
             .filter(|(_, held)| !matches!(held.extent, Extent::Short(_)))
-            .map(|(index, held)| (index, &held.summary))
             .collect();
         self.evaluation = Some(PageEvaluation::compute(
             session.get_registry(),
