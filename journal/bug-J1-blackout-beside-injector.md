@@ -2,7 +2,7 @@
 
 **Found by** the soak (`soak.md`), and reproduced by an independent tester (a model instance).
 
-**Open.** The attempt below is in `experiments/blackout-catch-up/`, and is not applied.
+**Partly fixed,** by the [second attempt](#second-attempt). The first is in `experiments/blackout-catch-up/`, and is not applied.
 
 **Symptom.** On narrow links, after a blackout of a cell with one injecting member, the first tainted row took up to 253 s, against 32 s without it.
 
@@ -39,3 +39,26 @@ during which sensors use other origins. The heartbeat and two filters change.
   comparison of excerpts is not the cause. Another change gave 83 s there before (`soak.md`). The other 110 scenarios and 300 seeds had no new failure.
 - On real processes the first tainted row took 37 s in one run, and 94 s in another at a load average of up to 376, whose control took 8 s. The runs had 65 and 108 `liveness` reports,
   and skipped 276 and 545 samples, so the backlog still drains slowly beside the injector.
+
+## Second attempt
+
+**The readings that a final query lacked were not lost.** On seed 1 of the patch's scenario, the final query began at its deadline, 790 s, and lacked nine readings of one sensor. The ones that were traced
+were acked at 831 s, and verified after that. Two members had needed 389 and 430 s to catch up, so the backlog was still draining. The run with six such readings was not kept, so that is inferred to be the same.
+
+| Cause | Change |
+|---|---|
+| The links were 80 to 90% full before the blackout, and [write-backs](reads-on-full-links.md) left each member other excerpts. Listing those took 62 kB/s | Above 128, a comparison with an intact disk leaves them out |
+| Each peer listed the backlog that arrived during the catch-up. The filter's bound was an age, which moved on while the request waited | An intact disk with a confirmed clock names its start, and later blocks are left out |
+| The first members to finish listed all earlier forgeries of every peer, 64 KiB at a time, while the others were catching up | That pass waits up to 15 minutes while there are many unsupported candidates, and omits an injector's |
+| Requests waited behind the relay's backlog | They travel in the class `Records` during a catch-up |
+
+| Seeds 0; 1 | Before | After |
+|---|---|---|
+| Five honest members have caught up, s | 192; 389 | 73; 54 |
+| First tainted row, s | 212; 402 | 98; 87 |
+| Violations | 133; 404 | 0; 0 |
+| Readings unverified at the end | 0; 56 | 0; 0 |
+| Seen within 60 s | 39%; 37% | 62%; 60% |
+| Skipped samples | 182; 112 | 126; 182 |
+
+The limit of 60 s is still missed. During the catch-up, retransmitted frames, their requests and their packets' headers take about two thirds of the links, and yield to nothing. The first attempt's deferral addresses that.

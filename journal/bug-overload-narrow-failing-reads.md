@@ -1,6 +1,8 @@
-# Reads fail under overload although every station is intact (open)
+# Reads fail under overload although every station is intact
 
 **Found by** [the restored liveness rule](test-audit.md), in `scenarios/overload-narrow.toml`.
+
+**Fixed** later: see [reads on saturated links](reads-on-full-links.md).
 
 **Symptom.** With seed 0, 23 point queries fail between 210 and 251 s, each because at least three stations' requests timed out.
 
@@ -16,7 +18,5 @@ A real `query` that has read 128 KiB from a saturated station should therefore f
 **Attempt.** Each class of one-off reads got a turn at least every 3 s. The violations fell from 23 to 3, but the run skipped 45 point queries, and missed `backlog` (272 s of 240) and `timely_again` (131 s of 60). It was not kept.
 
 **What is left to try.** A frame that only shows progress, which costs a few bytes instead of a turn. The simulator would have to model the client's idle timeout by bytes, not by whole responses.
-
-**Test.** The scenario, expected to fail `liveness`.
 
 **Second attempt.** With relays that shed sensors, seed 0 still has 2 such failures. A weight of 16 for every one-off read gave 6 and 4 on seeds 0 and 1, so the weight is not the only cause. It was not kept.
