@@ -34,6 +34,8 @@ pub(super) struct AwaitedCertificates {
     pub lagging_slots: u16,
     /// Whether no slot lists one. Slots may refuse it for good, so it does not hold the proof back.
     pub is_overdue: bool,
+    /// Whether one is so old that the slots will not get it from each other.
+    pub has_old_certificate: bool,
 }
 
 #[derive(Clone)]
@@ -219,6 +221,7 @@ impl OpenRange {
                 ..self.range
             },
             is_overdue: listed.count() < unstable_readings.len(),
+            has_old_certificate: unstable_readings.iter().any(|unstable| unstable.is_overdue),
             lagging_slots: lagging_slots & self.counted_slots,
         }));
     }

@@ -316,6 +316,7 @@ impl CellFollower {
         let mut by_slot = BTreeMap::<usize, Vec<SensorRange>>::new();
         for awaited in
             (self.ranges.iter().filter_map(|open| open.awaited.as_ref())).filter(|awaited| {
+                let delay_ms = delay_ms * u64::from(!awaited.has_old_certificate);
                 awaited.is_overdue
                     || awaited.proof.requested_at_ms + delay_ms < proof.requested_at_ms
             })
