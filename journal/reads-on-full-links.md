@@ -29,10 +29,13 @@ fails under either rule.
 | Scenario | Before | After |
 |---|---|---|
 | `burst-crash-narrow-2`, seen within 60 s | 98.1% | 100% |
-| `overload-narrow` | Failed reads on three seeds in five | No violation |
+| `overload-narrow` | Failed reads on three seeds in five | No violation on seeds 0 to 2 |
 
 ## What remains
 
 - A fetch for one missing excerpt returns all evidence of its range, about 1.4 KB. Beside an injector the follower still reads over 400 bytes a reading.
+- `tests/known_bugs/limits/usage-growth.toml` still fails when simulated: the log peaks at 5, 13 and 21 MB by thirds.
+- The drain of 72 hours was stopped after its first 50 s, in which rounds took under 2 s. Each evaluation of a range sorts all claims of the leaves that overlap it, which made
+  the simulation several times slower than real time. So the lag of fresh readings is not traced, and the last change in the first table is not measured.
 - Point queries are answered under overload, but with a p99 of over 200 s.
 - The reader still asks further stations when its own link is the slow one ([clients-10](bug-clients-10-slow-link-open.md)).

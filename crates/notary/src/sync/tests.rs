@@ -192,7 +192,7 @@ fn empty_answer_causes_no_further_request() {
 #[test]
 fn long_testimony_answer_leaves_the_class_of_requests_during_a_catch_up() {
     use pastnet_deployment::{DeploymentSpec, provision};
-    use pastnet_protocol::TrafficClass::{Bulk, Repair};
+    use pastnet_protocol::TrafficClass::{Bulk, Records, Repair};
     use rand::SeedableRng;
 
     use crate::context::Actions;
@@ -206,7 +206,7 @@ fn long_testimony_answer_leaves_the_class_of_requests_during_a_catch_up() {
     let mut context = environment.create_context(0);
     for (is_caught_up, body, expected) in [
         (false, SyncBody::Items(vec![0; CHUNK_BYTES]), Bulk),
-        (false, SyncBody::Get(vec![0; CHUNK_BYTES]), Repair),
+        (false, SyncBody::Get(vec![0; CHUNK_BYTES]), Records),
         (true, SyncBody::Items(vec![0; CHUNK_BYTES]), Repair),
     ] {
         context.is_caught_up = is_caught_up;
