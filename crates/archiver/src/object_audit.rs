@@ -8,8 +8,7 @@ use pastnet_archive::{CellListing, Checkpoint, CheckpointId, SensorReader};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::{Registry, SignatureVerifier};
 use pastnet_protocol::CellId;
-use pastnet_verify::evaluate_page;
-use pastnet_verify::format::EvidencePage;
+use pastnet_verify::{SummaryCache, check_delivery};
 use tokio::task::block_in_place;
 
 use crate::checkpoints::has_void_summary;
@@ -63,23 +62,19 @@ impl Archiver {
         let seal_count = listing.count_seals(id.get_range_ms());
         let group_size =
             (MAX_LOADED_EXCERPTS / seal_count.max(1)).max(SensorReader::MAX_SENSOR_COUNT);
-        let mut verifier = SignatureVerifier::default();
+        let (mut verifier, mut cache) = (SignatureVerifier::default(), SummaryCache::default());
         let listing = listing.select_checkpoint(id);
         for sensors in sensors.chunks(group_size) {
             let mut reader = listing.create_reader(sensors, id.get_range_ms());
-            while let Some(evidence) = reader.read_next().await? {
-                let page = EvidencePage {
-                    range: evidence.range,
-                    summaries: evidence.summaries,
-                    excerpts: evidence.excerpts.into_iter().map(Into::into).collect(),
-                };
-                let result = block_in_place(|| evaluate_page(&registry, &mut verifier, page));
-                let context = || {
-                    format!(
-                        "the evidence of sensor {} is invalid",
-                        evidence.range.sensor
-                    )
-                };
+            while let Some(mut evidence) = reader.read_next_without_record_ids().await? {
+                let (range, excerpts) = (evidence.range, evidence.excerpts);
+                let summaries = (&mut evidence.summaries[..], &evidence.shared_record_ids[..]);
+                let result = block_in_place(|| {
+                    let listings =
+                        cache.check_summaries((&registry, &mut verifier), range, summaries)?;
+                    check_delivery((&registry, &mut verifier), range, &listings, excerpts)
+                });
+                let context = || format!("the evidence of sensor {} is invalid", range.sensor);
                 if let Err(refusal) = result.with_context(context) {
                     // A replacement would hide this checkpoint for good, also once a lost seal is back.
                     ensure!(

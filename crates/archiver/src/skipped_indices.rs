@@ -125,10 +125,18 @@ impl Archiver {
         checkpoints: &[CheckpointId],
     ) -> Result<()> {
         seals.sort_by_key(|id| id.last_ms);
-        let recent_seals = &seals[seals.len().saturating_sub(RECENT_SEAL_INTERVALS as usize)..];
+        let (earlier_seals, recent_seals) =
+            seals.split_at(seals.len().saturating_sub(RECENT_SEAL_INTERVALS as usize));
         let lock_trackers =
             || (self.skipped_index_trackers.lock()).expect("no panic occurs under this lock");
         let mut tracker = lock_trackers().remove(&cell).unwrap_or_default();
+        // Otherwise each sensor needs a search, for which a new gateway asks the stations.
+        if tracker.last_readings.is_empty()
+            && let Some(&seal) = earlier_seals.last()
+        {
+            let file = self.read_intact_segment(cell, seal).await?;
+            tracker.add_seal(&SegmentReader::from_bytes(&file)?.read_all_leaves()?);
+        }
         let result = (self.update_tracker(cell, &mut tracker, recent_seals, checkpoints)).await;
         lock_trackers().insert(cell, tracker);
         result

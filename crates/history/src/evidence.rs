@@ -1,29 +1,23 @@
 //! Computes facts from the archive's checkpoints and seals, with every signature checked.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_archive::{Archive, CheckpointId, SensorEvidence, SensorReader};
-use pastnet_evidence::read::SummaryExcerpt;
 use pastnet_evidence::{
-    Hash, Reading, Registry, SignatureVerifier, SlotId, SlotListing, StatementKind, Verdict,
-    VerdictContext, VerifiedExcerpt, evaluate_sensor, evaluate_sensor_with_facts, verify_excerpts,
+    Reading, Registry, SignatureVerifier, StatementKind, Verdict, VerdictContext, VerifiedExcerpt,
+    evaluate_sensor, evaluate_sensor_with_facts, verify_excerpts,
 };
-use pastnet_protocol::{CellId, SensorId, StationId};
+use pastnet_protocol::{CellId, SensorId};
 use pastnet_rows::format_timestamp;
-use pastnet_verify::check_summaries;
+use pastnet_verify::SummaryCache;
 use rangemap::RangeSet;
 
 use crate::fact::{Fact, FactRange, group_labels};
 use crate::fact_file::SensorFacts;
 use crate::manifest::overlaps;
 use crate::store::block_on;
-
-/// A summary's station, nonce, as-of time, number of entries and root.
-type SummaryId = (StationId, [u8; 16], u64, u32, Hash);
-/// For each list of summaries that has been checked, their slots, stations and as-of times.
-type Signers = HashMap<Vec<SummaryId>, Vec<(SlotId, StationId, u64)>>;
 
 /// The evidence of one cell.
 #[derive(Clone, Copy)]
@@ -127,10 +121,11 @@ impl CellEvidence<'_> {
         }
         let open =
             SensorReader::open_checkpoints(self.archive, self.cell, sensors, range_ms.clone(), ids);
-        let (mut reader, mut is_reported, mut signers) = (block_on(open)?, false, Signers::new());
+        let (mut reader, mut is_reported, mut cache) =
+            (block_on(open)?, false, SummaryCache::default());
         while let Some(page) = block_on(reader.read_next_without_record_ids())? {
             let range = page.range;
-            match evaluate_page(self.registry, (&mut verifier, &mut signers), page) {
+            match evaluate_page(self.registry, (&mut verifier, &mut cache), page) {
                 Ok((readings, last_key_period)) => {
                     let context = VerdictContext::new(self.registry, range.sensor, 0);
                     let found = found.entry(range.sensor).or_default();
@@ -155,48 +150,11 @@ impl CellEvidence<'_> {
 /// Returns the readings of `page`, with their facts unless they are settled, and the last key period of their proofs.
 fn evaluate_page(
     registry: &Registry,
-    (verifier, signers): (&mut SignatureVerifier, &mut Signers),
+    (verifier, cache): (&mut SignatureVerifier, &mut SummaryCache),
     mut page: SensorEvidence,
 ) -> Result<(Vec<Reading>, u32)> {
-    let identify = |it: &SummaryExcerpt| {
-        ensure!(
-            it.range.covers(&page.range),
-            "a summary does not cover the page's range"
-        );
-        Ok((
-            it.signature.station,
-            it.nonce,
-            it.as_of_ms,
-            it.leaf_count,
-            it.compute_root()?,
-        ))
-    };
-    let ids = page
-        .summaries
-        .iter()
-        .map(identify)
-        .collect::<Result<Vec<_>>>()?;
-    if !signers.contains_key(&ids) {
-        page.copy_record_ids();
-        let listings = check_summaries(registry, verifier, page.range, &page.summaries)?;
-        signers.insert(
-            ids.clone(),
-            listings
-                .iter()
-                .map(|it| (it.slot, it.station, it.as_of_ms))
-                .collect(),
-        );
-    }
-    let listings =
-        (signers[&ids].iter().zip(&page.summaries)).map(|(&(slot, station, as_of_ms), it)| {
-            SlotListing {
-                slot,
-                station,
-                as_of_ms,
-                listing: &it.listing,
-            }
-        });
-    let listings = Vec::from_iter(listings);
+    let summaries = (&mut page.summaries[..], &page.shared_record_ids[..]);
+    let listings = cache.check_summaries((registry, verifier), page.range, summaries)?;
     let excerpts = verify_excerpts(registry, verifier, page.excerpts).into_iter();
     let excerpts: Vec<VerifiedExcerpt> = excerpts
         .collect::<Result<_, _>>()

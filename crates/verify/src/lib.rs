@@ -34,6 +34,7 @@ mod series_records;
 mod signature_shard;
 mod site_homes;
 mod stretches;
+mod summary_cache;
 mod total_changes;
 mod verifier;
 mod voided;
@@ -52,13 +53,14 @@ pub use gaps::Gap;
 pub use header::Header;
 pub use manifest::write_manifest;
 pub use other_rating::OtherRatingTotals;
-pub use page_check::{check_quorum, check_summaries, evaluate_page};
+pub use page_check::{check_delivery, check_quorum, check_summaries, evaluate_page};
 pub use pastnet_totals::{self as totals, UtcOffsets, list_devices};
 pub use record_status::{InactiveCause, RecordStatus};
 pub use records_file::RecordsFile;
 pub use requirements::Requirements;
 pub use signature_shard::SignatureShard;
 pub use stretches::Stretch;
+pub use summary_cache::SummaryCache;
 pub use total_changes::{LabelChange, TotalChange};
 pub use verifier::{
     VerifyOptions, read_header, read_registry, render_details, verify_exhibit, write_derived_files,

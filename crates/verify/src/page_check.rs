@@ -7,8 +7,9 @@ use anyhow::{Context, Result, bail, ensure};
 use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::read::{SensorRange, SummaryExcerpt};
 use pastnet_evidence::{
-    Hash, Reading, Recovery, Registry, SignatureVerifier, SlotListing, Tenure, VerifiedExcerpt,
-    evaluate_sensor, evaluate_sensor_of_format_4, reevaluate_sensor, verify_excerpts,
+    Evaluation, Excerpt, Hash, Reading, Recovery, Registry, SignatureVerifier, SlotListing, Tenure,
+    VerifiedExcerpt, evaluate_sensor, evaluate_sensor_of_format_4, reevaluate_sensor,
+    verify_excerpts,
 };
 use pastnet_protocol::CellId;
 
@@ -81,6 +82,49 @@ pub fn evaluate_page(
     Ok((page.readings, page.as_of_ms))
 }
 
+/// Fails where [`evaluate_page`] does for a page whose summaries are valid and give `listings`.
+pub fn check_delivery(
+    (registry, verifier): (&Registry, &mut SignatureVerifier),
+    range: SensorRange,
+    listings: &[SlotListing<'_>],
+    excerpts: Vec<Excerpt>,
+) -> Result<()> {
+    let excerpts = verify_page_excerpts(registry, verifier, excerpts)?;
+    let evaluation = evaluate_sensor(registry, range, listings, &Vec::from_iter(&excerpts));
+    require_quorum(registry, &evaluation, listings)
+}
+
+fn verify_page_excerpts(
+    registry: &Registry,
+    verifier: &mut SignatureVerifier,
+    excerpts: Vec<Excerpt>,
+) -> Result<Vec<VerifiedExcerpt>> {
+    let results = verify_excerpts(registry, verifier, excerpts).into_iter();
+    (results.enumerate())
+        .map(|(index, result)| result.with_context(|| format!("excerpt {} is invalid", index + 1)))
+        .collect()
+}
+
+fn require_quorum(
+    registry: &Registry,
+    evaluation: &Evaluation,
+    listings: &[SlotListing<'_>],
+) -> Result<()> {
+    if let Some(slot) = evaluation.undelivered_slots.first() {
+        bail!(
+            "evidence is missing: the summary of slot {slot} lists a seal or certificate that the page lacks"
+        );
+    }
+    let quorum = registry.parameters().quorum;
+    ensure!(
+        evaluation.has_quorum,
+        "the page has {} summaries and needs {}",
+        listings.len(),
+        quorum.size()
+    );
+    Ok(())
+}
+
 impl PageChecker<'_> {
     pub fn check_page(
         &self,
@@ -95,11 +139,7 @@ impl PageChecker<'_> {
             .into_iter()
             .map(|anchored| (anchored.excerpt, anchored.timestamp_tokens))
             .unzip();
-        let excerpts: Vec<VerifiedExcerpt> = (verify_excerpts(registry, verifier, excerpts)
-            .into_iter()
-            .enumerate())
-        .map(|(index, result)| result.with_context(|| format!("excerpt {} is invalid", index + 1)))
-        .collect::<Result<_>>()?;
+        let excerpts = verify_page_excerpts(registry, verifier, excerpts)?;
         let excerpts: Vec<&VerifiedExcerpt> = excerpts.iter().collect();
 
         let mut evaluation = match self.frozen_rules {
@@ -108,18 +148,7 @@ impl PageChecker<'_> {
             None => evaluate_sensor_of_format_4(registry, range, &listings, &excerpts),
         };
         unknown_clock::restore_verdicts(self.version, &mut evaluation.readings);
-        if let Some(slot) = evaluation.undelivered_slots.first() {
-            bail!(
-                "evidence is missing: the summary of slot {slot} lists a seal or certificate that the page lacks"
-            );
-        }
-        let quorum = registry.parameters().quorum;
-        ensure!(
-            evaluation.has_quorum,
-            "the page has {} summaries and needs {}",
-            listings.len(),
-            quorum.size()
-        );
+        require_quorum(registry, &evaluation, &listings)?;
 
         let later_registries = [
             (

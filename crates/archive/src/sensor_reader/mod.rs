@@ -32,12 +32,12 @@ pub struct SensorEvidence {
     /// The checkpoint's testimony, and the excerpt of every archived seal that overlaps `summaries`.
     pub excerpts: Vec<Excerpt>,
     /// The `record_ids` of each of `summaries`, while those lack them. All sensors of a page share them.
-    shared_record_ids: Vec<Arc<[Hash]>>,
+    pub shared_record_ids: Vec<Arc<[Hash]>>,
 }
 
 impl SensorEvidence {
     /// Completes the summaries of a result of [`SensorReader::read_next_without_record_ids`].
-    pub fn copy_record_ids(&mut self) {
+    fn copy_record_ids(&mut self) {
         for (summary, ids) in self
             .summaries
             .iter_mut()
