@@ -44,7 +44,6 @@ The first four were rejected from reading the code, without a measurement.
 
 ## Still open
 
-- A new gateway gets every revision that the logs hold. After years those have merged into long ranges, which it reads from the stations although it has imported them.
 - A slot compares the statuses of all uncertified rows of each sensor that has changed, so that cost grows with one sensor's pending rows.
 
 ## Backlogs

@@ -410,11 +410,15 @@ fn streamed_rows_show_a_declaration_within_a_page() {
         "value",
     ]);
     let end_time = jiff::Timestamp::now();
-    // Only sealed readings fill a page.
+    // Only sealed readings fill a page. `sealed_readings` lacks those that a slow station first gets in a seal.
     wait_until("every reading is sealed", || {
-        cluster.fetch_report("station-0").status.slots[0].sealed_readings >= 50_000
+        (0..7).all(|number| {
+            let report = cluster.fetch_report(&format!("station-{number}"));
+            report.status.slots[0].unsealed_readings == 0
+        })
     });
     let rows = common::wait_for("a quorum", || super::replica::query_all_rows(&cluster, &[]));
+    assert_eq!(rows.len(), 50_000);
     let (indices, at) = (
         list_members(&rows, "/index"),
         rows[0]["timestamp"].as_str().unwrap(),
