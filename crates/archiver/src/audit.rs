@@ -340,7 +340,11 @@ fn add_coverage(coverage: &mut SensorCoverage, checkpoint: &Checkpoint) {
 }
 
 /// Decodes a checkpoint file of `cell`, and checks its signatures and the ranges of its pages.
-fn verify_checkpoint(registry: &Registry, cell: CellId, bytes: &[u8]) -> Result<Checkpoint> {
+pub(crate) fn verify_checkpoint(
+    registry: &Registry,
+    cell: CellId,
+    bytes: &[u8],
+) -> Result<Checkpoint> {
     let (checkpoint, mut verifier) = (Checkpoint::decode(bytes)?, SignatureVerifier::default());
     for page in &checkpoint.pages {
         let quorum_size = registry.parameters().quorum.size();

@@ -9,9 +9,11 @@ use pastnet_client::Query;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Hash;
 use pastnet_protocol::{CellId, SensorId};
+use tokio::task::block_in_place;
 
 use crate::Archiver;
-use crate::checkpoints::list_covered_sensors;
+use crate::audit::verify_checkpoint;
+use crate::checkpoints::{has_void_summary, list_covered_sensors};
 
 /// A cell that gets no checkpoint for this long, because it has no readings to seal, gets one anyway.
 const MAX_AGE_SEAL_INTERVALS: u64 = 2;
@@ -44,6 +46,25 @@ impl Archiver {
         }
     }
 
+    /// Returns the proof of the last archived checkpoint of `cell`, if that is valid and covers all `sensors`.
+    /// A new one costs each member all record ids, which are 450 kB for a full cell after ten years.
+    async fn load_record_proof(&self, cell: CellId, sensors: &[SensorId]) -> Option<RecordProof> {
+        let id = self.archive.find_last_checkpoint(cell).await.ok()??;
+        let bytes = self.archive.read_checkpoint_file(cell, &id).await.ok()?;
+        let registry = self.client.get_registry();
+        let checkpoint = block_in_place(|| verify_checkpoint(&registry, cell, &bytes)).ok()?;
+        let pages = &checkpoint.pages;
+        let covered =
+            BTreeSet::from_iter(pages.iter().flat_map(|it| &it.ranges).map(|it| it.sensor));
+        let times_ms = (pages.iter().flat_map(|it| &it.summaries)).map(|it| it.body.as_of_ms);
+        let proof = RecordProof {
+            taken_at_ms: times_ms.min()?,
+            ..self.create_record_proof(&checkpoint)
+        };
+        let is_complete = sensors.iter().all(|sensor| covered.contains(sensor));
+        (is_complete && !has_void_summary(&registry, cell, pages)).then_some(proof)
+    }
+
     /// Reads the last covered millisecond of `cell` again, if `proof` is old or lacks a record.
     pub(crate) async fn renew_record_proof(
         &self,
@@ -52,6 +73,9 @@ impl Archiver {
     ) -> Result<()> {
         let registry = self.client.get_registry();
         let sensors: Vec<SensorId> = list_covered_sensors(&registry, cell).into_keys().collect();
+        if proof.taken_at_ms == 0 {
+            *proof = (self.load_record_proof(cell, &sensors).await).unwrap_or_default();
+        }
         let max_age_ms =
             (registry.parameters().seal_interval_ms).saturating_mul(MAX_AGE_SEAL_INTERVALS);
         let is_expired = get_wall_time_ms().abs_diff(proof.taken_at_ms) > max_age_ms;
