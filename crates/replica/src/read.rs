@@ -24,6 +24,9 @@ const MAX_PAGE_SERIES: usize = 4096;
 const MAX_REPEATED_MS: u64 = 600_000;
 /// The total time for which a read waits for the follower to renew a range.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The stations are first asked for at most this much of a range, and then for twice as much each time. The
+/// replica mostly lacks a long range only for seconds, as after a record, and the stations would need hours.
+const FIRST_REMOTE_SPAN_MS: u64 = 2 * 86_400_000;
 
 /// Which readings a caller needs. The replica reads the refuted readings of an undeclared sensor at a
 /// limited rate, so it can lack those of a flood.
@@ -52,6 +55,8 @@ pub struct PageReader {
     remote: Option<PageStream>,
     /// What is left of [`RENEWAL_TIMEOUT`].
     renewal_timeout: Duration,
+    /// See [`FIRST_REMOTE_SPAN_MS`].
+    remote_span_ms: u64,
     /// Whether the stations are asked only for uncertified readings.
     is_uncertified_only: bool,
 }
@@ -72,6 +77,7 @@ impl Replica {
             detail,
             remote: None,
             renewal_timeout: RENEWAL_TIMEOUT,
+            remote_span_ms: FIRST_REMOTE_SPAN_MS,
             is_uncertified_only: false,
         }
     }
@@ -206,11 +212,9 @@ impl PageReader {
             if let Some(missing_ms) = missing_ms {
                 loaded.until_ms = missing_ms.start;
                 (loaded.readings).retain(|reading| reading.timestamp_ms < missing_ms.start);
-                resume_ms = self.start_remote_read(
-                    snapshot,
-                    create_range(range.sensor, &missing_ms),
-                    range.to_ms,
-                );
+                let missing = create_range(range.sensor, &missing_ms);
+                resume_ms = (self.start_partial_read(snapshot, missing))
+                    .unwrap_or_else(|| self.start_remote_read(snapshot, missing, range.to_ms));
             }
             if resume_ms < range.to_ms {
                 (self.ranges).push_front(create_range(range.sensor, &(resume_ms..range.to_ms)));
@@ -233,6 +237,24 @@ impl PageReader {
             series,
             evidence: None,
         }
+    }
+
+    /// Starts to read the first `remote_span_ms` of `missing` from the stations, if it is longer. Returns where that ends.
+    fn start_partial_read(&mut self, snapshot: &Snapshot<'_>, missing: SensorRange) -> Option<u64> {
+        let installed_at_ms = snapshot
+            .registry
+            .get_sensor(missing.sensor)?
+            .installed_at_ms;
+        let to_ms = (missing.from_ms.max(installed_at_ms)).saturating_add(self.remote_span_ms);
+        if to_ms >= missing.to_ms.min(snapshot.proof?.as_of_ms) {
+            return None;
+        }
+        self.remote_span_ms = self.remote_span_ms.saturating_mul(2);
+        self.remote = Some(snapshot.cell.client.read(Query {
+            is_uncertified_only: self.is_uncertified_only,
+            ..Query::new(vec![missing.sensor], missing.from_ms, to_ms)
+        }));
+        Some(to_ms)
     }
 
     /// Starts to read `missing`, which is part of a range that ends at `to_ms`, from the stations.
@@ -389,5 +411,29 @@ pub mod tests {
             let latest = snapshot.get_latest(SENSOR, &mut Attestation::default());
             assert_eq!(latest, expected, "{range_ms:?}");
         }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_long_read_returns_to_the_replica_once_its_records_are_acknowledged() {
+        let directory = tempfile::tempdir().unwrap();
+        let (cell, end_ms) = (create_cell(directory.path()), START_MS + 1000 * 86_400_000);
+        let context = VerdictContext::new(&cell.apply_records(), SENSOR, end_ms);
+        let facts = crate::series::tests::create_facts(0, end_ms - 1, 2);
+        (cell.lock_state().edit_series(SENSOR).unwrap()).apply_update(
+            (end_ms, &context),
+            (&(0..end_ms), None),
+            &[&facts],
+            &[],
+        );
+        let replica = create_replica(cell.clone(), directory.path());
+        let mut pages = replica.read_sensors(&[SENSOR], &(START_MS..end_ms), Detail::Values);
+        pages.renewal_timeout = Duration::ZERO;
+        let snapshot = cell.create_snapshot(Some(create_proof(end_ms)));
+        assert!(pages.read_local_page(&snapshot).series.is_empty());
+        assert!(pages.remote.take().is_some());
+        (cell.lock_state().edit_series(SENSOR).unwrap()).acknowledge_basis(end_ms);
+        let page = pages.read_local_page(&snapshot);
+        let parts = Vec::from_iter(page.series.iter().map(|it| (it.from_ms, it.readings.len())));
+        assert_eq!(parts, [(START_MS + FIRST_REMOTE_SPAN_MS, 1)]);
     }
 }
