@@ -3,7 +3,7 @@
 The exhibit has unsealed rows, and is made while two members are off, which fixes its five signers. Default: three of them are replaced, all healthy.
 `declared`: 4 hours later, one signer is declared captured from before the exhibit, and replaced. control: nothing is replaced.
 `by_site`: the records are requested for the site, without the exhibit. `by_id`: they are requested for the exhibit's id.
-`unlisted`: the machine that replaces the stations does not have the exhibit in its list.
+`unlisted`: the machine that replaces the stations does not have the exhibit in its list. `archived`: the exhibit is made from the archive alone.
 """
 
 import csv
@@ -21,8 +21,27 @@ from harness import (
     format_time,
     log_message,
     run_main,
+    wait_until,
 )
 from known_helpers import IS_CONTROL, run_verifier
+
+
+def archive_readings(cluster, options):
+    """Runs a gateway until its archive proves a reading, and returns the options that read the archive."""
+    archive = ["--archive", os.path.join(cluster.deployment, "gateway/archive")]
+    archive += ["--root", cluster.fingerprint]
+
+    def is_archived():
+        shutil.rmtree(cluster.get_path("trial"), ignore_errors=True)
+        _, verify, counts = cluster.make_exhibit("trial", *options, *archive)
+        return verify and verify.returncode == 0 and "verified" in counts
+
+    gateway = cluster.start_command("gateway")
+    if not wait_until(is_archived, 180):
+        raise RuntimeError("the archive proves no reading")
+    gateway.terminate()
+    gateway.wait()
+    return archive
 
 
 def main():
@@ -40,6 +59,7 @@ def main():
         "1s",
         "--audible-stations",
         7,
+        *(["--seal-interval", "5s"] if "archived" in sys.argv else []),
         clock_offset_s=-4 * 3600,
     )
     cluster.run_command("up", "--no-gateway")
@@ -53,9 +73,10 @@ def main():
     cluster.run_fleet("6s")
     cluster.wait_until_verified()
     time.sleep(3)
-    _, verify, counts = cluster.make_exhibit(
-        "exhibit", "--sensor", "sensor-0", "--from", format_time(start)
-    )
+    options = ["--sensor", "sensor-0", "--from", format_time(start)]
+    if "archived" in sys.argv:
+        options += archive_readings(cluster, options)
+    _, verify, counts = cluster.make_exhibit("exhibit", *options)
     if not verify or verify.returncode:
         raise RuntimeError("the new exhibit is not accepted")
     if "unlisted" in sys.argv:
