@@ -132,16 +132,30 @@ pub(crate) struct Plan {
     site_ranges_ms: BTreeMap<SensorId, Vec<Range<u64>>>,
 }
 
+/// Returns the parts of `stays_ms`, which ascend, that an exhibit of `range_ms` has. A verifier accepts an
+/// absence only between two pages, so an end that lies in one moves to the nearest millisecond of the stay beyond it.
+fn select_stays(stays_ms: &[Range<u64>], mut range_ms: Range<u64>) -> Vec<Range<u64>> {
+    for pair in stays_ms.windows(2) {
+        let absence_ms = pair[0].end..pair[1].start;
+        if absence_ms.contains(&range_ms.start) {
+            range_ms.start = absence_ms.start - 1;
+        }
+        if absence_ms.contains(&(range_ms.end - 1)) {
+            range_ms.end = absence_ms.end + 1;
+        }
+    }
+    let parts_ms =
+        (stays_ms.iter()).map(|it| range_ms.start.max(it.start)..range_ms.end.min(it.end));
+    parts_ms.filter(|it| !it.is_empty()).collect()
+}
+
 impl Plan {
     /// Splits the groups by the ranges that are read of their sensors, and leaves out those without one.
     /// The ranges of a sensor that has several follow each other.
     pub fn list_reads(&self) -> Vec<(&[SensorId], Range<u64>)> {
-        let list_ranges_ms = |sensor: &SensorId| {
-            let ranges_ms = (self.site_ranges_ms.get(sensor))
-                .map_or(std::slice::from_ref(&self.range_ms), Vec::as_slice);
-            let parts_ms = (ranges_ms.iter())
-                .map(|it| self.range_ms.start.max(it.start)..self.range_ms.end.min(it.end));
-            Vec::from_iter(parts_ms.filter(|it| !it.is_empty()))
+        let list_ranges_ms = |sensor: &SensorId| match self.site_ranges_ms.get(sensor) {
+            Some(stays_ms) => select_stays(stays_ms, self.range_ms.clone()),
+            None => vec![self.range_ms.clone()],
         };
         let runs = self.sensor_groups.iter().flat_map(|sensors| {
             sensors.chunk_by(|left, right| {
@@ -371,5 +385,14 @@ mod tests {
             list_read_ranges_ms(&["weir", "ditch", "weir"]),
             [0..1000, 2000..3000]
         );
+    }
+
+    #[test]
+    fn range_that_ends_in_an_absence_reaches_the_stay_beyond_it() {
+        let stays_ms = [0..10, 20..30, 40..50];
+        assert_eq!(select_stays(&stays_ms, 10..40), [9..10, 20..30, 40..41]);
+        assert_eq!(select_stays(&stays_ms, 12..15), [9..10, 20..21]);
+        assert_eq!(select_stays(&stays_ms, 9..30), [9..10, 20..30]);
+        assert!(select_stays(&stays_ms, 50..60).is_empty());
     }
 }

@@ -49,4 +49,37 @@ fn exhibit_of_a_site_has_both_stays_of_a_device_and_nothing_between_them() {
         let findings = cluster.run_ok(&["verify", "exhibit", "--root", root.as_str().unwrap()]);
         assert!(findings.contains("at another site"), "{findings}");
     }
+
+    let ditch_rows = cluster.query_rows(&["--site", "ditch"]).0;
+    let absent_at = ditch_rows[0]["timestamp"].as_str().unwrap();
+    let verify = |path: &str, options: &[&str]| {
+        let command = [
+            "verify",
+            path,
+            "--root",
+            root.as_str().unwrap(),
+            "--site=weir",
+        ];
+        cluster.run_ok(&[&command, options].concat())
+    };
+    for (option, value) in [("--from", ",3.25,"), ("--to", ",1.25,")] {
+        let command = split_words("exhibit --site weir --total flow --output part");
+        cluster.run_ok(&[&command[..], &[option, absent_at]].concat());
+        let rows = fs::read_to_string(cluster.get_path("part/readings.csv")).unwrap();
+        assert!(rows.contains(value) && !rows.contains("ditch"), "{rows}");
+        verify("part", &[option, absent_at]);
+        fs::remove_dir_all(cluster.get_path("part")).unwrap();
+    }
+    let gateway_url = cluster.get_status()["gateway_url"].clone();
+    let url = format!("{}/api/v1/exhibit?site=weir", gateway_url.as_str().unwrap());
+    let mut curl = std::process::Command::new("curl");
+    let curl = curl.args(["--silent", "--fail", &url, "--output"]);
+    assert!(
+        curl.arg(cluster.get_path("weir.zip"))
+            .status()
+            .unwrap()
+            .success()
+    );
+    let findings = verify("weir.zip", &[]);
+    assert!(findings.contains("at another site"), "{findings}");
 }

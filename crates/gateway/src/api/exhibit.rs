@@ -11,6 +11,7 @@ use pastnet_exhibit::{
     ExhibitEntry, ExhibitRequest, TokenSource, TotalsOptions, UnmigratedRegistry, export_exhibit,
     export_listed_records, export_records, resolve_time_zone, write_zip,
 };
+use pastnet_protocol::SensorId;
 use pastnet_verify::Header;
 use pastnet_verify::totals::{Interval, OverlappingMeters, TotalKind, VolumeUnit};
 use serde::Deserialize;
@@ -164,8 +165,10 @@ pub async fn get_exhibit(view: View, mut parameters: Parameters, request: Parts)
         case,
         preparer,
     } = parameters.take_fields()?;
+    // A named sensor gets all its rows, and a site's device only those of the site.
+    let is_named = |id: &SensorId| selection.series.sensors.contains(id);
     let exhibit = ExhibitRequest {
-        sensors: selection.sensors.clone(),
+        sensors: selection.sensors.iter().copied().filter(is_named).collect(),
         range_ms: selection.range_ms.clone(),
         time_zone: take_time_zone(&mut parameters, registry)?,
         totals: total
@@ -185,14 +188,15 @@ pub async fn get_exhibit(view: View, mut parameters: Parameters, request: Parts)
             "variable is not supported: an exhibit has all variables of its sensors",
         ));
     }
-    view.get_proof_client(&exhibit.sensors, &exhibit.header.sites)?;
+    let sensors = selection.sensors.clone();
+    view.get_proof_client(&sensors, &exhibit.header.sites)?;
     exhibit.validate(registry).map_err(reject_request)?;
     let permit = selection.acquire_permit(&view).await?;
     let response = stream_body(&request, move |body| {
         let _permit = permit;
         let temporary_directory = tempfile::tempdir()?;
         let directory = temporary_directory.path().join("exhibit");
-        let get_client = || view.get_proof_client(&exhibit.sensors, &exhibit.header.sites);
+        let get_client = || view.get_proof_client(&sensors, &exhibit.header.sites);
         let stores = view.get_exhibit_stores();
         let export = export_exhibit(
             get_client()?,
