@@ -24,7 +24,7 @@ use crate::limits;
 use crate::state::ReadPermit;
 
 const BUFFERED_BYTES: usize = 1 << 20;
-const CHUNK_BYTES: usize = 256 << 10;
+pub const CHUNK_BYTES: usize = 256 << 10;
 const QUEUE_LENGTH: usize = 8;
 /// The number of rows that `all_rows=true` would add.
 pub const OMITTED_ROWS_HEADER: HeaderName = HeaderName::from_static("pastnet-omitted-rows");

@@ -26,7 +26,7 @@ use crate::parameters::{
     PageSize, Parameters, Parsed, RangeParameters, VerdictParameters, encode_cursor,
 };
 use crate::state::ReadPermit;
-use crate::streaming::{OMITTED_ROWS_HEADER, send_buffered_body, stream_body};
+use crate::streaming::{CHUNK_BYTES, OMITTED_ROWS_HEADER, send_buffered_body, stream_body};
 use crate::view::{ScopedWriter, View};
 
 const DAY_MS: u64 = 86_400_000;
@@ -254,7 +254,12 @@ async fn stream_rows(
 ) -> ApiResult {
     stream_body(request, move |body| {
         let (_permit, mut attestation) = (permit, selection.attestation.clone());
-        let mut writer = options.create_writer(&view, &selection, BufWriter::new(body.clone()))?;
+        // Each write wakes the connection's task, and the Parquet library writes 8 KiB at a time.
+        let output = match options.format {
+            Format::Parquet => BufWriter::with_capacity(CHUNK_BYTES, body.clone()),
+            _ => BufWriter::new(body.clone()),
+        };
+        let mut writer = options.create_writer(&view, &selection, output)?;
         let parts = match options.format {
             Format::Parquet => {
                 body.wait_for(plan_parts(&view, &selection, &options, &mut attestation))??
