@@ -28,6 +28,7 @@ For plots, each day also stores its two extreme readings. A day with a record's 
 
 - The benchmark's peer was at first four times too large, 1.52 against 0.54 bytes a reading on a small history, because DuckDB chose dictionaries for indices and values.
 - The earlier benchmark sorted all rows in one query. This one sorts 16 million at a time.
+- Chunks of 256 KiB instead of 8 KiB took the export of 1,100 days of one sensor from 1.26 s to 1.12 s, the medians of nine runs on 8 cores. The table is from before that change.
 - The text columns are now encoded from their runs. What that gains by itself was not measured.
 
 ## What misses its floor, and why
@@ -37,3 +38,5 @@ For plots, each day also stores its two extreme readings. A day with a record's 
 | Totals of a cell up to the last closed day | A counter's last four closed days are not final, and their rows need four more days before them: 317 counters read about 22 million readings | Store what each day really depends on, which is usually one further day |
 | A day of a merged month | Each sensor's month is one row group, and is decoded whole | Row groups of about a week |
 | One sensor's decade as Parquet | Each row becomes a `Fact`, a `Reading` and a buffered row, in vectors of a month each | Convert columns to columns where no record applies |
+
+The export of 1,100 days keeps 7.5 cores busy, at about 0.9 µs of CPU a row, so a decade should take under 4 s. It took 9 s on 2.5 cores. The cause is unknown: first check whether `plan_parts` divides it.
