@@ -127,6 +127,11 @@ impl RefillModel {
         members.filter(|member| is_selected(member)).count()
     }
 
+    /// With fewer than `f` overlapping losses, `q` peers always have their old seals.
+    fn may_need_all_peers(&self) -> bool {
+        self.max_refill_count >= self.f
+    }
+
     fn is_reading_lost(&self, state: &State) -> bool {
         self.count_members(state, |member| member.evidence != Evidence::Absent) == 0
     }
@@ -163,7 +168,11 @@ impl RefillModel {
                 };
                 let refill_count = self.count_members(state, |it| it.phase != Phase::Complete);
                 require(refill_count <= self.max_refill_count)?;
-                for member in state.0.iter_mut().filter(|_| self.restarts_all_copies) {
+                for member in state
+                    .0
+                    .iter_mut()
+                    .filter(|_| self.restarts_all_copies && self.may_need_all_peers())
+                {
                     (member.recent_unsealed_peers, member.recent_seal_peers) = (0, 0);
                 }
                 Self::forget_peer(state, slot);
@@ -210,7 +219,9 @@ impl RefillModel {
                 if !self.requires_complete_peers || source.phase == Phase::Complete {
                     member.history_peers |= 1 << peer;
                 }
-                member.recent_seal_peers |= member.recent_unsealed_peers & (1 << peer);
+                if self.may_need_all_peers() {
+                    member.recent_seal_peers |= member.recent_unsealed_peers & (1 << peer);
+                }
             }
             Action::FinishHistory(slot) => {
                 let member = state.0[slot];
