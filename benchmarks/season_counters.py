@@ -1,4 +1,4 @@
-"""The parts of docs/counters.md that the registers of season.sh reach, for check_totals.py.
+"""The parts of docs/spec/counters.md that the registers of season.sh reach, for check_totals.py.
 
 Those registers have no glitch, no maximum flow and no silence of a horizon. Each step at an
 isolated reading has the volume 0 or more than doubles the register, so isolation changes no total.

@@ -1,7 +1,7 @@
 # Bytes and CPU time per reading after release 0.3.0
 
 **Problem.** Release 0.3.0 raised the backhaul from 219 to 364 bytes per reading on cellular links, and the shorter window explained about 50 of
-them. Its CPU time missed the floors at the basin's load and at saturation. [docs/performance.md](../docs/performance.md) has the present figures.
+them. Its CPU time missed the floors at the basin's load and at saturation. [docs/performance.md](../docs/internals/performance.md) has the present figures.
 
 ## Every byte
 

@@ -4,7 +4,7 @@
 
 | Bug | What was missing |
 |---|---|
-| [A backdated silent device](bug-known-J27b-backdated-device.md), or an interrupted `add`, took a site's past coverage | An attestation proves that a definition existed by some time, never that it did not exist before |
+| [A backdated silent device](bugs/bug-known-J27b-backdated-device.md), or an interrupted `add`, took a site's past coverage | An attestation proves that a definition existed by some time, never that it did not exist before |
 | A bundle spread a second definition of a cell, and displaced one that had readings | Either order of issue times loses one of the two |
 | An exhibit could leave out the cell of a voided device | A verifier could not tell that from a cell that a thief had invented |
 

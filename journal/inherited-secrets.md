@@ -74,9 +74,9 @@ On real processes, with the `fleet` of release 0.5.0, 12 sensors at 2 s and an o
 - **Five disks forge.** The stations that left a cell within two delivery limits are a quorum for the overlap of their ranges, at indices that the sensor has not used. Before, a retired disk was harmless.
   Any design that verifies an outage of all seven must accept this, because those secrets are all that tells the sensor from a forger. The same attacker can set the clock of a sensor that missed the replacements.
 - **With five or more successors, three found disks can block sensors.** Each makes its successor vouch for a forged index. Declaring the predecessors and replacing their successors ends that.
-- **The first reading after five rekey messages** precedes every key proof, and [a thief could have made it](bug-stations2-4-idle-sensor.md). Firmware after 0.5.0 gives the proof first.
+- **The first reading after five rekey messages** precedes every key proof, and [a thief could have made it](bugs/bug-stations2-4-idle-sensor.md). Firmware after 0.5.0 gives the proof first.
   For released firmware the stations could send two messages at a time, if successors also acked with inherited link keys. That was not built.
-- **A reading between the third rekey message and the next ack** lacks three tags, which the sensor [withholds until its time is proved](bug-sensors-16-retired-keys-set-the-clock.md). That hit 2 of 24 sensors that missed
+- **A reading between the third rekey message and the next ack** lacks three tags, which the sensor [withholds until its time is proved](bugs/bug-sensors-16-retired-keys-set-the-clock.md). That hit 2 of 24 sensors that missed
   seven replacements. Pausing would turn the lost proof into a lost sample. [Pacing](paced-rekeying.md) has since closed it for up to four members.
 - **Five successors that are lost within a delivery limit and an hour of their own start** leave no seal that proves a key, so their outage does not verify.
 - **A seal by the successor of a station that was declared first** is not reached by later declarations. That is as before, and the model excludes it.

@@ -24,7 +24,7 @@ At 100 rows per request PostgreSQL then appended a row on three servers for 8 µ
 
 ## After the work on speed
 
-Medians of three alternating 15 s runs, in readings per CPU-second. [docs/performance.md](../docs/performance.md) has the latest ranges.
+Medians of three alternating 15 s runs, in readings per CPU-second. [docs/performance.md](../docs/internals/performance.md) has the latest ranges.
 
 | Workload | fc23452, shared machine: pastnet, PostgreSQL, etcd 3.4.23 | Ratio to the best | 27d16be, idle machine: pastnet, PostgreSQL, etcd 3.4.16 | Ratio to the best |
 |---|---|---|---|---|

@@ -155,7 +155,7 @@ buffer, and left 18 neighbours pending.
 
 **The lookups did reach the unsigned segments.** After the first run its stations were started twice more. With their files, `query --all`
 had every acked reading; with every unsigned segment deleted, it lacked 1,425. No station noticed the deletion, which
-[sealing.md](../docs/sealing.md) now states. The run itself had corrupted three such files and deleted one, and one was replaced by a recopy.
+[sealing.md](../docs/internals/sealing.md) now states. The run itself had corrupted three such files and deleted one, and one was replaced by a recopy.
 
 **Review before the runs.** The same instance read every change since `06bbf79`, and confirmed six defects with failing tests: four around
 the archived conflicts, and two in their first fix. [soak.md](soak.md) lists them. All were fixed before the runs. The rehearsals passed
@@ -306,7 +306,7 @@ byte of the header. The full runs were not repeated after it.
 **Readings beyond the delivery limit stayed `pending`.** 22 certified readings, nearly all with a receive time 60 to 167 s after their timestamp, were still
 `awaiting_witnesses` four to five seal intervals later. Their three cells each had a captured station that lies about times and proposes hostile
 seals. The scenario's own checker failed on them too. The cause was not found in this check. The other 9 reports match the 9 rows that were `pending` with `no_quorum`,
-which [verdicts.md](../docs/verdicts.md#limits) allows and this checker does not. With the default limit, which no reading reaches, `basin-everything.toml` on a mix of the link
+which [verdicts.md](../docs/spec/verdicts.md#limits) allows and this checker does not. With the default limit, which no reading reaches, `basin-everything.toml` on a mix of the link
 profiles and `basin-field.toml` had passed both checkers at `fb63222`. A rerun at `3736bb0`, which keeps sealing beside split readings, still had 23 such reports and no other violation.
 The run on one machine was also repeated there: no violation in 6.8 million rows, and all 43 mutations detected.
 
@@ -354,7 +354,7 @@ All come from reading the code, and none was reproduced. None gives a wrong `ver
 | One captured slot could exhaust a follower's memory with padded testimony, which a single needed leaf kept whole | Fixed in `ce59a1a` |
 | One captured slot could list 8 MiB of invented rows in each poll, and the replica stored them for good | Narrowed in `ce59a1a` and `655f16a`. Such a listing is still evaluated if the other slots do not suffice, and a declared sensor's rows are then all stored |
 | A reopened range that did not fit in a session stayed `pending` in the API | Fixed in `655f16a` |
-| Certified `unverifiable` readings never close their range, so a follower's memory grows with them | Open; [replica.md](../docs/replica.md) states the cost |
+| Certified `unverifiable` readings never close their range, so a follower's memory grows with them | Open; [replica.md](../docs/internals/replica.md) states the cost |
 
 ## Repeat for release 0.4.0
 

@@ -1,8 +1,8 @@
 # An offline addition is not signed
 
 **Problem.** `add --offline` signed a number, a cell, a key epoch and an installation time, none of which it could know. `publish` then repaired each: it
-[dated the device again](bug-known-J27-queued-device-blanked-total.md), took over an earlier definition that differed only in its time, and signed again after a recovery or a wrong clock.
-Two definitions of one number [contradicted each other](bug-records8-2-redated-device-contradicts-itself.md), and nothing could be repaired while stations were queued, because their bundles held the definition.
+[dated the device again](bugs/bug-known-J27-queued-device-blanked-total.md), took over an earlier definition that differed only in its time, and signed again after a recovery or a wrong clock.
+Two definitions of one number [contradicted each other](bugs/bug-records8-2-redated-device-contradicts-itself.md), and nothing could be repaired while stations were queued, because their bundles held the definition.
 
 **Design.** The command stores the table's rows. `publish` signs them when no station is queued and their cells have a quorum, and empties the queue in the same transaction. An online `add` with new stations
 queues its sensors too, because their hosts can take days. The plan and the radio check use definitions that are signed in memory and dropped.

@@ -8,7 +8,7 @@ seven uplinks carry 224 kB/s. Any change of a message's size changes a run, so a
 
 | Cause | Evidence | Change |
 |---|---|---|
-| One-off reads had weight 1 against 256, so a connection got no byte within its timeout | [Earlier trace](bug-overload-narrow-failing-reads.md) | An empty frame after 2 s without a turn |
+| One-off reads had weight 1 against 256, so a connection got no byte within its timeout | [Earlier trace](bugs/bug-overload-narrow-failing-reads.md) | An empty frame after 2 s without a turn |
 | A congested follower fetches evidence in that class | In `burst-crash-narrow-2`, about 170 sensors stood still for 80 to 125 s, from a seal on | Weight 16 for all one-off reads. The rules for light and aged readers are gone |
 | Large fetches in the follower's own class preceded its polls | Rounds took 25 s at 69 kB/s of excerpts | Only a fetch of up to 16 ranges has that class |
 | Changes that no quorum needs were read during the overload | 675 ranges and 62 kB/s in 20 s | A tenth of their rate, without a burst, for 60 s after a slow proof |
@@ -38,4 +38,4 @@ fails under either rule.
 - The drain of 72 hours was stopped after its first 50 s, in which rounds took under 2 s. Each evaluation of a range sorts all claims of the leaves that overlap it, which made
   the simulation several times slower than real time. So the lag of fresh readings is not traced, and the last change in the first table is not measured.
 - Point queries are answered under overload, but with a p99 of over 200 s.
-- The reader still asks further stations when its own link is the slow one ([clients-10](bug-clients-10-slow-link-open.md)).
+- The reader still asks further stations when its own link is the slow one ([clients-10](bugs/bug-clients-10-slow-link-open.md)).

@@ -36,14 +36,14 @@ It affects only readings that were overdue and in flight at that raise, and it u
 
 - A replacement must list every statement of the retired station that a quorum holds, or verified readings lose a signature. A genuine statement cannot be told from a superfluous one.
 - An as-of time must hold if `k` of a quorum's summaries lie, so a lower one cannot be ignored. Another exhibit, without that station, has the true time.
-- A lease is what keeps a slow reader's verdict right, and every reader may be slow. The delay is now [at most one lease](bug-lease-prolonged-by-records.md).
+- A lease is what keeps a slow reader's verdict right, and every reader may be slow. The delay is now [at most one lease](bugs/bug-lease-prolonged-by-records.md).
 
 ## Dates in the future
 
 This holds only for the records that a release before 0.6.0 attested: [a cell now dates the others](two-round-attestations.md#future-dates).
 
 A signed date cannot change, and ignoring it would need a clock in the offline verifier. A record that supersedes another is dated after it. `key revoke --void-from` voids a thief's future
-records with the others. A change that a future record would override [is refused](bug-future-record-overrode-later-change.md). A withdrawal counts [from its attestation at the latest](bug-verdicts-6c-future-withdrawal-hid-clone.md).
+records with the others. A change that a future record would override [is refused](bugs/bug-future-record-overrode-later-change.md). A withdrawal counts [from its attestation at the latest](bugs/bug-verdicts-6c-future-withdrawal-hid-clone.md).
 
 ## Two definitions of one cell or relay id
 

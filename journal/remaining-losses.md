@@ -9,7 +9,7 @@ A slot whose present keys a sensor lacks gives it no share, so it is unavailable
 |---|---|
 | `J15`, `old-firmware`, `feed8-1`, `stations2-4` | The sensor evicts, skips or withholds before any station can act. Each has its own entry |
 | `old-firmware-corrupt-frame` | Its receipt quotes only the link tag, which only the origin can check, and in an outage the relay cannot reach that. A receipt after two equal copies would halve the rate at which such a sensor frees its buffer, and so skip samples in every outage |
-| `first-reading-with-new-keys`, `old-spare-sensor` | [A thief sends the same blocks](bug-stations2-4-idle-sensor.md). Later firmware sends a key proof first |
+| `first-reading-with-new-keys`, `old-spare-sensor` | [A thief sends the same blocks](bugs/bug-stations2-4-idle-sensor.md). Later firmware sends a key proof first |
 | `sample-during-rekeying` | The sensor leaves the tags out, so no witness exists. [Pacing](paced-rekeying.md) prevents that after three or four lost members |
 
 With five or more new members, no quorum can ack after `f - 1` messages. Successors would have to ack with inherited link keys, which was not built.
@@ -19,7 +19,7 @@ The test of `old-spare-sensor` ran the present firmware, and failed only because
 ## Beyond the fault budget
 
 **`jam-during-key-proof`.** The sensor has missed `f` or more replacements, so `f` slots were unavailable to it. Until `k + 1` members have answered its challenge, its time may come from retired keys, and
-[tags for `f` new slots would let that time verify](bug-sensors-16-retired-keys-set-the-clock.md). With `n - k` new keys, until the successors have its key proof, every reading that it could make is one that a thief
+[tags for `f` new slots would let that time verify](bugs/bug-sensors-16-retired-keys-set-the-clock.md). With `n - k` new keys, until the successors have its key proof, every reading that it could make is one that a thief
 could make later from the same messages. Either way the cell must refuse the reading in one of two runs that it cannot tell apart. The sensor cannot keep tagging with its old keys instead: it learns that more messages follow only after it has applied
 one, and both sets take 128 more bytes for each slot.
 
@@ -31,12 +31,12 @@ a prompt one shows own keys at `k + 1` slots, of which one is honest, and so pro
 
 | Issue | Takes | Budget |
 |---|---|---|
-| [`J10`](bug-known-J10-declared-seal-signers.md) | `k + 1` declared stations: a seal has `q` signers, and `q - k = f` is at least `k + 1` | `k` |
-| [`L31`](bug-known-L31-cut-off-members.md) | `q` members that are cut off and named as lost | `f - 1` |
-| [`history-3`](bug-history-3-receive-times-in-the-future.md) | `q` clocks with one false time. It loses no reading | A wrong clock disagrees with a quorum |
-| [`sensors-16`](bug-sensors-16-retired-keys-set-the-clock.md) | The keys of `q` slots | `k` |
+| [`J10`](bugs/bug-known-J10-declared-seal-signers.md) | `k + 1` declared stations: a seal has `q` signers, and `q - k = f` is at least `k + 1` | `k` |
+| [`L31`](bugs/bug-known-L31-cut-off-members.md) | `q` members that are cut off and named as lost | `f - 1` |
+| [`history-3`](bugs/bug-history-3-receive-times-in-the-future.md) | `q` clocks with one false time. It loses no reading | A wrong clock disagrees with a quorum |
+| [`sensors-16`](bugs/bug-sensors-16-retired-keys-set-the-clock.md) | The keys of `q` slots | `k` |
 
-**`thief-reuses-indices`** also takes `f` missed replacements. [Its argument](bug-thief-reuses-indices-after-replacements.md) predates inherited secrets, and they do not change it. A successor could demand a witness of the old keys at
+**`thief-reuses-indices`** also takes `f` missed replacements. [Its argument](bugs/bug-thief-reuses-indices-after-replacements.md) predates inherited secrets, and they do not change it. A successor could demand a witness of the old keys at
 the first index of the new ones. But the thief can replay an overheard one, so it must be dated at the rekeying, which no released firmware sends and no successor of a declared station can check.
 
 ## The trade-off of the window length
@@ -45,5 +45,5 @@ the first index of the new ones. But the thief can replay an overheard one, so i
 
 ## None of these
 
-**`upgrade-with-five-successors`** needs stations of release 0.4.0, and a sensor that is out of reach for ten days before their upgrade. [Conditional proofs](bug-upgrade-with-five-successors.md) ended its other cause.
+**`upgrade-with-five-successors`** needs stations of release 0.4.0, and a sensor that is out of reach for ten days before their upgrade. [Conditional proofs](bugs/bug-upgrade-with-five-successors.md) ended its other cause.
 A search of all seals for such sensors would end this one, and would delay the first start by a time that grows with the history. It was not built.

@@ -16,7 +16,7 @@ about 2 bytes of value in each of seven listings, plus each block's signatures o
 | Poll only the open spans, as differences against a listing that both sides mirror | 45 to 59 bytes a reading | Chosen |
 
 Two certified readings with consecutive indices prove that nothing between them can be certified. So history needs no proof of its own,
-only the registry, and the proof that expires covers one short tail for each sensor. [The design](../docs/replica.md) has the rules and
+only the registry, and the proof that expires covers one short tail for each sensor. [The design](../docs/internals/replica.md) has the rules and
 the current figures.
 
 The replica stores evaluated readings under a MAC, not their evidence. Checking signatures again costs 2.2 CPU-seconds for a sensor-year,

@@ -24,7 +24,7 @@ For plots, each day also stores its two extreme readings. A day with a record's 
 
 ## Measurements
 
-[The table](../docs/history-table.md#speed) has the results.
+[The table](../docs/spec/history-table.md#speed) has the results.
 
 - The benchmark's peer was at first four times too large, 1.52 against 0.54 bytes a reading on a small history, because DuckDB chose dictionaries for indices and values.
 - The earlier benchmark sorted all rows in one query. This one sorts 16 million at a time.

@@ -75,7 +75,7 @@ shows only that `node` works, and a real search needs many minutes.
 
 ## Left as limits
 
-[The threat model](../docs/threat-model.md#limits) states these. A thief can fake the latest signature of a station that was
+[The threat model](../docs/internals/threat-model.md#limits) states these. A thief can fake the latest signature of a station that was
 off. A stolen operator key can exhaust stations with records, and voided ones are still replicated, because a station that
 refused them would never match its peers' lists. Decoding can multiply a message's size in memory.
 

@@ -1,6 +1,6 @@
 # What users see, against the goals of release 0.3.0
 
-[docs/performance.md](../docs/performance.md) and [docs/scenarios.md](../docs/scenarios.md#results) have the figures. The runs on separate machines
+[docs/performance.md](../docs/internals/performance.md) and [docs/scenarios.md](../docs/internals/scenarios.md#results) have the figures. The runs on separate machines
 are of d25e760, and the simulated ones of 01d76ff. [one-read-protocol.md](one-read-protocol.md), [shorter-windows.md](shorter-windows.md),
 [junk-and-repair.md](junk-and-repair.md), [uplink-scheduler.md](uplink-scheduler.md) and [backlog.md](backlog.md) have each change's gain.
 

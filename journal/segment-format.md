@@ -41,7 +41,7 @@ directory, and widens no other lookup. Stored leaf hashes would make summaries c
 
 ## The size of each series
 
-Bytes per reading, by the method in [docs/storage.md](../docs/storage.md#sealed-size).
+Bytes per reading, by the method in [docs/storage.md](../docs/internals/storage.md#sealed-size).
 
 | Source | Columns |
 |---|---|

@@ -30,7 +30,7 @@ The code shrank far less than expected, from 3,100 to 2,600 lines without tests:
 
 One cell of 933 sensors at 10 s, on the `narrow` profile: 256 kbit/s uplinks, 200 ms round trip and 1% loss. A member is off for 60 s. Each row is seeds 0 to 14 of
 `simulate --file scenarios/catch-up.toml --log pastnet_notary::sync=info`, and includes the changes above it. In seeds 1 and 3 the cell seals during the outage.
-[performance.md](../docs/performance.md) has the times of real processes.
+[performance.md](../docs/internals/performance.md) has the times of real processes.
 
 | Version | Mean | Median | Worst |
 |---|---|---|---|

@@ -25,4 +25,4 @@ Profiling a sensor-year query showed 60% of its CPU time in 52,560 single verifi
 The batch equation accepts no forgery, but it is not the same predicate: the holder of a key can add a small-order
 component so that a signature passes in some batches and fails alone. A captured notary could then plant a
 signature that makes two verifiers disagree about an exhibit. So `SignatureVerifier::with_batch_equation` is used
-only by queries that keep no evidence. Stations, the archive and exhibits verify singly. That was [not enough](bug-known-J35-batch-verification.md), and the batch equation is gone.
+only by queries that keep no evidence. Stations, the archive and exhibits verify singly. That was [not enough](bugs/bug-known-J35-batch-verification.md), and the batch equation is gone.

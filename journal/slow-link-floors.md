@@ -1,6 +1,6 @@
 # The last floors on slow links
 
-[docs/performance.md](../docs/performance.md#over-tcp-on-shaped-links) has the present figures. The runs on one machine shared its 32 cores with other
+[docs/performance.md](../docs/internals/performance.md#over-tcp-on-shaped-links) has the present figures. The runs on one machine shared its 32 cores with other
 work, at a load average of 90 to 240.
 
 ## A query among twelve greedy readers

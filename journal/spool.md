@@ -3,7 +3,7 @@
 ## The problem
 
 A relay's spool held 500,000 frames, each with an entry in memory. At the brief's load the first one was full after 108 minutes, and an outage of six hours skipped 13% of the samples. Three days need
-20 million frames at the busiest relay, so 100 MB allow 5 bytes a frame. The spool also stored each block once, and so gave receipts for [frames that it had not stored](bug-copy9-2-corrupt-frame-displaces-intact.md).
+20 million frames at the busiest relay, so 100 MB allow 5 bytes a frame. The spool also stored each block once, and so gave receipts for [frames that it had not stored](bugs/bug-copy9-2-corrupt-frame-displaces-intact.md).
 
 ## The layout
 

@@ -33,7 +33,7 @@ A review of the tests' history, by a model instance that ran nothing, listed 25 
 ## What the restored rules found
 
 In `overload-narrow` no station has a fault, but reads fail from about 200 s, in the middle of the tenfold load. Acks then take up to 7 minutes,
-so the links are saturated. [The scheduler starves the reader](bug-overload-narrow-failing-reads.md). The rule stays, and the scenario is an expected failure for `liveness`.
+so the links are saturated. [The scheduler starves the reader](bugs/bug-overload-narrow-failing-reads.md). The rule stays, and the scenario is an expected failure for `liveness`.
 
 `crates/sim/src/checker/tests.rs` has a history that T11, T12, T13 and T14 now reject, and `tests/promises/test_rules.py` one for T11 and T13.
 `usage_limit_is_missed_by_growth_and_by_missing_samples` covers T3.

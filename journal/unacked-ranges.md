@@ -8,7 +8,7 @@ reproduce the symptom. Two did, in 1 of 21,000 sensors on 21 real stations. A tr
 The origin counted `q` shares and sent an ack, which the sensor rejected. Failed backlog frames do not end a range, so the sensor kept repeating the request.
 An origin now answers with a gap report if any slot refuses the range of a backlog's request for individual shares. That needs no new firmware.
 
-**A delay, [fixed later](bug-known-J16-forged-receipt-delays-backlog.md).** A forged custody receipt extends a backlog frame's timeout to 48 s, and the retransmission can return to the same captured origin.
+**A delay, [fixed later](bugs/bug-known-J16-forged-receipt-delays-backlog.md).** A forged custody receipt extends a backlog frame's timeout to 48 s, and the retransmission can return to the same captured origin.
 A sensor change ignored that extension with at most 32 buffered blocks, and avoided the origins that had timed out. It was reverted: with it the backlog of
 `backhaul-outage-45m` took 612 s against a limit of 600, with or without the origin's change. It had passed that scenario on an earlier commit.
 

@@ -1,7 +1,7 @@
 """Prints what routine events cost in an aged deployment, at several ages. Needs root and iproute2.
 
 It generates each deployment, runs its stations on shaped uplinks with live sensors and a gateway,
-and fails at the first wrong answer. `docs/year-ten.md` has the method and the results.
+and fails at the first wrong answer. `docs/internals/year-ten.md` has the method and the results.
 """
 
 import argparse

@@ -50,8 +50,8 @@ def measure_return(
 
 
 def finish_refill(laboratory: Laboratory, name: str) -> None:
-    """Gives the member `name` of cell 0 the seals that it still lacks, as `docs/catch-up.md`
-    describes.
+    """Gives the member `name` of cell 0 the seals that it still lacks, as
+    `docs/internals/catch-up.md` describes.
     """
     laboratory.stop_process(name)
     (source,) = laboratory.archive.glob("*/*/cell-0/segments")

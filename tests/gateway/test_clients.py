@@ -20,7 +20,7 @@ import requests
 from cluster import SAMPLE_FILE, Cluster, create_cluster, wait_until
 
 PROOF_EXPIRY_S = 5
-MANUAL = (Path(__file__).resolve().parents[2] / "docs" / "api.md").read_text()
+MANUAL = (Path(__file__).resolve().parents[2] / "docs/spec/api.md").read_text()
 
 
 @dataclass

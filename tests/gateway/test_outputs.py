@@ -117,7 +117,7 @@ class Gateway:
 
 
 class FeedCopy:
-    """A table that follows the change feed as docs/api.md describes."""
+    """A table that follows the change feed as docs/spec/api.md describes."""
 
     def __init__(self, selection: Row) -> None:
         self.selection, self.cursor = selection, ""

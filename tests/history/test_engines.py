@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from engine_rows import ENGINES, SELECTED_ENGINES, Row, normalize_rows
 
-GUIDE = Path(__file__).resolve().parents[2] / "docs" / "history-table.md"
+GUIDE = Path(__file__).resolve().parents[2] / "docs/guide/read.md"
 ALL_READINGS = "SELECT * FROM readings"
 # The first seed passes snapshot 100, which has a Delta checkpoint.
 STEP_COUNTS = {1: 103} | dict.fromkeys(range(2, int(os.environ.get("HISTORY_SEEDS", 2)) + 1), 26)

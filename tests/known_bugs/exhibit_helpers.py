@@ -127,7 +127,7 @@ def wait_until_archived(cluster, time_s, cell="*"):
 
 
 def sign_content(cluster, content):
-    """Returns the record line of content under the operator key, as docs/evidence-format.md specifies it."""
+    """Returns the record line of content under the operator key, as docs/spec/evidence-format.md specifies it."""
     from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
     def compute_hash(*parts):

@@ -326,7 +326,7 @@ def create_sensors_file(sample_periods):
 
 
 class FeedCopy:
-    """A client of /api/v1/changes that applies rows as upserts, as docs/api.md prescribes."""
+    """A client of /api/v1/changes that applies rows as upserts, as docs/spec/api.md prescribes."""
 
     def __init__(self, cluster, parameters=""):
         self.cluster, self.parameters, self.cursor, self.rows, self.as_of = (

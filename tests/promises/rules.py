@@ -1,4 +1,4 @@
-"""The promises of README.md, docs/threat-model.md and docs/querying.md as rules over a history."""
+"""The promises of the README, the threat model and the verdict table, as rules over a history."""
 
 import math
 from bisect import bisect_left, insort

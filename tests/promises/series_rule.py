@@ -15,7 +15,7 @@ from history import (
 
 
 def compute_corrections(row: Row, records: list[SeriesRecord]) -> tuple[Correction, ...]:
-    """Applies docs/series-format.md to the stage, which is the first value of `row`."""
+    """Applies docs/spec/series-format.md to the stage, which is the first value of `row`."""
     records = [r for r in records if r.from_ms <= row.reading.timestamp_ms < r.to_ms]
     if not records:
         return ()

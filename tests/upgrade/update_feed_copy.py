@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Brings a copy of the change feed up to date, as docs/api.md describes, and prints its verdicts.
+"""Updates a copy of the change feed, as docs/spec/api.md describes, and prints its verdicts.
 
 Usage: update_feed_copy.py GATEWAY_URL COPY_FILE
 """

@@ -1,5 +1,5 @@
 //! The archive: a copy of the registry, the segments, their timestamp tokens and quorum summaries,
-//! in a directory or in S3-compatible storage. `docs/archive.md` specifies the layout.
+//! in a directory or in S3-compatible storage. `docs/spec/archive.md` specifies the layout.
 //!
 //! Objects are written atomically and named after their content, so several gateways can share one
 //! archive. Nothing in it is trusted: readers check signatures as they do for a station's answer.

@@ -1,7 +1,7 @@
 //! Plans, provisions and changes a deployment, and reads its directory.
 //!
 //! [`provision`] and the functions that return a [`Change`] do no IO and take their randomness and
-//! time as arguments. [`Deployment`] stores their results. `docs/operations.md` has the layout.
+//! time as arguments. [`Deployment`] stores their results. `docs/spec/administration.md` has the layout.
 
 mod addresses;
 mod change;

@@ -12,7 +12,7 @@ use pastnet_protocol::{MAX_WITNESS_LENGTH, get_default_window_length};
 use crate::DeploymentSpec;
 
 const DAY_MS: u64 = 86_400_000;
-/// Below this, captured notaries can guess a window's witness. `docs/threat-model.md` has the bounds.
+/// Below this, captured notaries can guess a window's witness. `docs/internals/threat-model.md` has the bounds.
 const MIN_SAFE_WITNESS_LENGTH: u8 = 8;
 /// Receive times have a resolution of 1 s. Every verified timestamp can be wrong by the tolerance.
 const CLOCK_TOLERANCE_MS: RangeInclusive<u64> = 1_000..=10_000;

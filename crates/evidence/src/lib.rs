@@ -1,7 +1,7 @@
 //! What a reader needs to verify a reading, without IO: the registry, Merkle leaves, forward-secure
 //! signatures, testimony and seals, the read protocol and the verdict function.
 //!
-//! `docs/evidence-format.md` specifies the bytes.
+//! `docs/spec/evidence-format.md` specifies the bytes.
 
 mod compression;
 pub mod encoding;

@@ -1,7 +1,7 @@
 //! A compact encoding of many signatures, which exhibits and the archive's packs share.
 //!
 //! The signatures of one station and epoch share the epoch's part of the key proof, and the audit
-//! paths of their period keys follow from each other. `docs/exhibit-format.md` specifies the bytes.
+//! paths of their period keys follow from each other. `docs/spec/exhibit-format.md` specifies the bytes.
 
 use std::collections::BTreeMap;
 

@@ -500,7 +500,7 @@ fn version_1_formats_match_the_golden_files() {
     let vectors: BTreeMap<&str, String> =
         serde_json::from_str(include_str!("golden/vectors.json")).unwrap();
     assert_eq!(compute_vectors(), vectors);
-    let documented = include_str!("../../../docs/evidence-format.md").replace([' ', '\n'], "");
+    let documented = include_str!("../../../docs/spec/evidence-format.md").replace([' ', '\n'], "");
     assert!(documented.contains(&vectors["seal_leaf"]));
 
     let mut signer = Signer::from_bytes(include_bytes!("golden/signer-v1.bin")).unwrap();

@@ -1,7 +1,7 @@
 //! The gateway: an HTTP API, an OGC SensorThings service and a dashboard over a verified replica,
 //! beside which it runs the archiver. It holds no key that can sign a record or a reading.
 //!
-//! `docs/api.md`, `docs/replica.md` and `docs/archive.md` describe its behaviour.
+//! `docs/spec/api.md`, `docs/internals/replica.md` and `docs/spec/archive.md` describe its behaviour.
 
 mod access;
 mod api;

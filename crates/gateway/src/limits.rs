@@ -1,4 +1,4 @@
-//! The limits on requests, which `docs/api.md` lists.
+//! The limits on requests, which `docs/spec/api.md` lists.
 
 use std::time::Duration;
 

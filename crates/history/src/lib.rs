@@ -1,5 +1,5 @@
 //! The history table: the archive's closed time as Parquet files in Delta tables, which analysts query in
-//! place and from which the gateway serves old time. `docs/history-table.md` describes it.
+//! place and from which the gateway serves old time. `docs/spec/history-table.md` describes it.
 //!
 //! [`evidence`] turns checkpoints and seals into facts, which [`partition`] stores by cell and day or month.
 //! [`derived`] computes the small tables from the facts and the records. [`update`] decides what is

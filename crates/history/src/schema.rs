@@ -1,4 +1,4 @@
-//! The tables and their columns. `docs/history-table.md` describes them.
+//! The tables and their columns. `docs/spec/history-table.md` describes them.
 
 use std::sync::Arc;
 

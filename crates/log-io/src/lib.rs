@@ -1,4 +1,4 @@
-//! The public log's writer, its client for cosigners, its mirrors and its audit. `docs/public-log.md`
+//! The public log's writer, its client for cosigners, its mirrors and its audit. `docs/guide/public-log.md`
 //! describes them, and `pastnet-log` has the formats.
 
 mod audit;

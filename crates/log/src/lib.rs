@@ -1,7 +1,7 @@
 //! The public log of seals and records, without IO: its entries, its tree heads with their
 //! cosignatures, its proofs and files, and a recipient's policy.
 //!
-//! `docs/log-format.md` specifies the bytes, and names the C2SP specifications that they follow.
+//! `docs/spec/log-format.md` specifies the bytes, and names the C2SP specifications that they follow.
 
 mod entry;
 mod head;

@@ -2,7 +2,7 @@
 //!
 //! [`Node`] has no sockets, timers or threads: a driver passes it [`Input`]s with the time and
 //! performs its [`Output`]s. It reaches the disk only through [`pastnet_storage::FileSystem`], so
-//! the simulator runs the same code as a station. `docs/protocol.md` describes the protocol.
+//! the simulator runs the same code as a station. `docs/internals/protocol.md` describes the protocol.
 
 mod alarm;
 mod attester;

@@ -411,7 +411,7 @@ mod tests {
             refused: vec![1],
             shares: &[1, 2, 3, 4, 5, 6, 7, 8],
         };
-        let manual = include_str!("../../../docs/protocol.md").replace(' ', "");
+        let manual = include_str!("../../../docs/internals/protocol.md").replace(' ', "");
         for message in [
             PeerMessage::Forward {
                 token: 300,
@@ -430,7 +430,7 @@ mod tests {
             let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
             assert!(
                 manual.contains(&format!("`{hex}`")),
-                "docs/protocol.md lacks {hex}"
+                "docs/internals/protocol.md lacks {hex}"
             );
             assert_eq!(
                 PeerMessage::decode(&bytes).map(|decoded| decoded.encode()),

@@ -1,6 +1,6 @@
 //! Key chains, witnesses and the radio codec, shared by sensors and stations.
 //!
-//! The crate needs neither `std` nor an allocator. `docs/radio-protocol.md` specifies every byte.
+//! The crate needs neither `std` nor an allocator. `docs/spec/radio-protocol.md` specifies every byte.
 #![no_std]
 
 mod batch;

@@ -1,10 +1,10 @@
 //! Properties of the encryption of frames, and the cipher against a direct transcription of
-//! `docs/radio-protocol.md`.
+//! `docs/spec/radio-protocol.md`.
 
 use pastnet_protocol::*;
 use proptest::prelude::*;
 
-const DOCUMENT: &str = include_str!("../../../docs/radio-protocol.md");
+const DOCUMENT: &str = include_str!("../../../docs/spec/radio-protocol.md");
 const SENSOR: SensorId = SensorId::new(CellId(42), 917);
 const LAYOUT: WindowLayout = WindowLayout {
     slot_count: 7,
@@ -130,7 +130,7 @@ fn documented_vectors_match_the_implementation() {
     };
     assert!(
         (vectors.iter()).all(|(name, bytes)| read_vector(name) == *bytes),
-        "docs/radio-protocol.md must contain:\n{}",
+        "docs/spec/radio-protocol.md must contain:\n{}",
         String::from_iter(vectors.iter().map(format_vector))
     );
 }

@@ -1,9 +1,9 @@
-//! Checks the test vectors of `docs/radio-protocol.md`, and the key schedule against a direct
+//! Checks the test vectors of `docs/spec/radio-protocol.md`, and the key schedule against a direct
 //! transcription of that page.
 
 use pastnet_protocol::*;
 
-const DOCUMENT: &str = include_str!("../../../docs/radio-protocol.md");
+const DOCUMENT: &str = include_str!("../../../docs/spec/radio-protocol.md");
 const SENSOR: SensorId = SensorId::new(CellId(42), 917);
 const LAYOUT: WindowLayout = WindowLayout {
     slot_count: 7,
@@ -252,7 +252,7 @@ fn documented_vectors_match_the_implementation() {
     let expected = vectors.map(format_vector).concat();
     assert!(
         DOCUMENT.contains(&expected),
-        "docs/radio-protocol.md must contain:\n{expected}"
+        "docs/spec/radio-protocol.md must contain:\n{expected}"
     );
 }
 

@@ -3,7 +3,7 @@
 //! It stores facts, and [`snapshot`] applies the verdict function to them for each request. For each
 //! [`Cell`], [`tasks`] applies the updates of the client's follower, which also renews the proof that
 //! nothing is missing or newly declared. [`import`] takes the history from the archive. Whatever the
-//! replica still lacks, a [`read::PageReader`] takes from the stations. `docs/replica.md` describes the whole.
+//! replica still lacks, a [`read::PageReader`] takes from the stations. `docs/internals/replica.md` describes the whole.
 
 mod attestation;
 mod basis;

@@ -1,4 +1,4 @@
-//! Discharge from stage, in integer arithmetic. `docs/series-format.md` specifies every step: a
+//! Discharge from stage, in integer arithmetic. `docs/spec/series-format.md` specifies every step: a
 //! change to any digit invalidates existing exhibits.
 
 use num_bigint::BigInt;

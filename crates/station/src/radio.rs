@@ -148,7 +148,7 @@ mod tests {
     use crate::SystemClock;
 
     const POLL_INTERVAL: Duration = Duration::from_millis(200);
-    /// The vectors `compact_frame`, `empty_frame` and `streamed_frame` of `docs/radio-protocol.md`.
+    /// The vectors `compact_frame`, `empty_frame` and `streamed_frame` of `docs/spec/radio-protocol.md`.
     const REQUEST_FRAME: &[u8] = b"\x43\x2a\x2a\x07\x08\x00\x00\x30\x28\x44\x0c\x52\xa4\
         \x09\x2a\x41\xe1\x60\x44\xf4\x68\x7b\x41\xc6\x4b\xf7";
     const EMPTY_FRAME: &[u8] = b"\x63\x95\x03\xa0\x02\x08\x01\x73\x42\x64\x92";

@@ -1,7 +1,7 @@
 //! Durable storage of a station: file systems, the write-ahead log and sealed segments.
 //!
 //! Everything is synchronous and goes through [`FileSystem`], so the same code runs on a disk and
-//! on the fault-injecting [`MemoryFileSystem`]. `docs/storage.md` specifies the formats.
+//! on the fault-injecting [`MemoryFileSystem`]. `docs/internals/storage.md` specifies the formats.
 
 pub mod config_files;
 mod file_system;

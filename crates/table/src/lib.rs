@@ -2,7 +2,7 @@
 //!
 //! The reader accepts comma, semicolon, tab and pipe separators, any line ending, a byte order
 //! mark, title rows above the header, empty rows and padded cells. Every cell stays text, and
-//! every row keeps its line number for error messages. `docs/input-files.md` has the size limits.
+//! every row keeps its line number for error messages. `docs/spec/input-files.md` has the size limits.
 
 mod annotations;
 mod limits;

@@ -1,5 +1,5 @@
 //! Totals: the integral of a rate, or the increase of a counter, for each site, from verified readings alone.
-//! `docs/exhibit-format.md` and `docs/counters.md` define them.
+//! `docs/spec/exhibit-format.md` and `docs/spec/counters.md` define them.
 
 pub mod chart;
 mod counter;

@@ -2,7 +2,7 @@
 //!
 //! Every connection is TLS 1.3 over TCP with raw Ed25519 public keys (RFC 7250), which both sides
 //! pin. Stations drive a [`Backhaul`] from their event loop; readers use a `RequestClient`.
-//! `docs/transport.md` describes the traffic classes and the limits.
+//! `docs/internals/transport.md` describes the traffic classes and the limits.
 
 mod backhaul;
 #[cfg(feature = "client")]

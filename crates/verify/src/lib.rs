@@ -1,6 +1,6 @@
 //! Verifies exhibits: files that prove readings to someone who has only the root fingerprint.
 //!
-//! `docs/exhibit-format.md` specifies the files and the checks. No dependency of this crate opens
+//! `docs/spec/exhibit-format.md` specifies the files and the checks. No dependency of this crate opens
 //! a network connection. The writer, `pastnet-exhibit`, derives an exhibit's rows, totals and report
 //! with [`write_derived_files`], so what it writes verifies.
 

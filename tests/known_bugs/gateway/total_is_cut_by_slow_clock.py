@@ -1,4 +1,4 @@
-"""`/api/v1/totals` must return 503 if its quorum needs a station whose wrong clock cuts the total short (docs/api.md, Failures).
+"""`/api/v1/totals` must return 503 if its quorum needs a station whose wrong clock cuts the total short (docs/spec/api.md, Failures).
 
 Two members are off, and the clock of a third steps back by 50 s. With `control` it steps back by 600 s, which the gateway detects.
 """

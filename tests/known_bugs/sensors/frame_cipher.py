@@ -1,4 +1,4 @@
-"""Decrypts the requests of sensor 0 as docs/radio-protocol.md describes, for a cell of seven and a window length of 1."""
+"""Decrypts the requests of sensor 0 as docs/spec/radio-protocol.md describes, for a cell of seven and a window length of 1."""
 
 import json
 import os

@@ -3,7 +3,7 @@
 sensor-0 is honest: 125,000 readings of 16 noisy channels, in order and on time. They stand for months of a real sensor.
 sensor-1 is stolen. It sends five small readings a second, all with its first timestamp. With `control` they carry the present time.
 With `burst`, the stolen sensor sends the large readings itself, all with one timestamp, and the honest one the small ones.
-Both follow docs/radio-protocol.md. Their keys are derived from this deployment's slot secrets.
+Both follow docs/spec/radio-protocol.md. Their keys are derived from this deployment's slot secrets.
 """
 
 import glob

@@ -68,7 +68,7 @@ def compute_digest(*parts):
 
 
 def sign_record(cluster, key_path, kind, header, values=(), issued_at_ms=None, version=2):
-    """Returns the id and the line of a record, as docs/evidence-format.md specifies."""
+    """Returns the id and the line of a record, as docs/spec/evidence-format.md specifies."""
     key, encode = load_key(key_path), lambda value: json.dumps(value, separators=(",", ":"))
     signer = key.public_key().public_bytes_raw()
     issued_at_ms = int(time.time() * 1000) if issued_at_ms is None else issued_at_ms

@@ -1,4 +1,4 @@
-//! The steps of a replacement and of a recovery. `docs/protocol.md` explains their order.
+//! The steps of a replacement and of a recovery. `docs/internals/protocol.md` explains their order.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -3,7 +3,7 @@
 //! In each round it polls every slot for its change log, and for the difference of its summary of the
 //! open ranges. Each slot adds its own new testimony, so no single station is a source that others wait for.
 //! [`watch`] opens the ranges that the logs name, [`evaluation`] applies the verdict function to those whose
-//! listings changed, and [`repair`] requests what a range still lacks. `docs/protocol.md` describes the protocol.
+//! listings changed, and [`repair`] requests what a range still lacks. `docs/internals/protocol.md` describes the protocol.
 
 mod change_logs;
 mod driver;

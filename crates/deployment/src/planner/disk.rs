@@ -4,7 +4,7 @@ use pastnet_evidence::Registry;
 use pastnet_protocol::CellId;
 
 const DAY_MS: f64 = 86_400_000.0;
-/// Above the largest of the real series in `docs/storage.md`.
+/// Above the largest of the real series in `docs/internals/storage.md`.
 const BYTES_PER_VALUE: f64 = 1.5;
 /// A sensor's part of the index and its first reading, which has no predecessor to be compressed against.
 const BYTES_PER_LEAF: f64 = 32.0;

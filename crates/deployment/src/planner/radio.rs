@@ -1,4 +1,4 @@
-//! Whether a LoRa radio carries a deployment's sensors. `docs/radio-planning.md` has the model.
+//! Whether a LoRa radio carries a deployment's sensors. `docs/spec/radio-planning.md` has the model.
 
 use std::collections::BTreeMap;
 use std::fmt;

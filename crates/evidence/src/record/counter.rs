@@ -1,4 +1,4 @@
-//! Signed facts about a counter, and resolutions of its exceptions. `docs/counters.md` defines them.
+//! Signed facts about a counter, and resolutions of its exceptions. `docs/spec/counters.md` defines them.
 
 use std::fmt;
 use std::str::FromStr;

@@ -1,4 +1,4 @@
-//! A member's part in replacing another. `docs/protocol.md` has the quorum argument.
+//! A member's part in replacing another. `docs/internals/protocol.md` has the quorum argument.
 //!
 //! From the revocation on, a member stores no further signature of the retiring station, so the
 //! list that it gives the operator is final. A member that gave no list may hold a signature that

@@ -1,5 +1,5 @@
 //! Sealing: the cell replaces readings and their testimony with segments under `q` signatures.
-//! See `docs/sealing.md`.
+//! See `docs/internals/sealing.md`.
 
 mod message;
 mod outline;

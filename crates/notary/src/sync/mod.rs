@@ -1,6 +1,6 @@
 //! Copies from the other slots what this one lacks: at start-up, and whenever a message was lost.
 //!
-//! One [`Reconciler`] runs for each [`ItemSet`](reconciler::ItemSet). See `docs/catch-up.md`.
+//! One [`Reconciler`] runs for each [`ItemSet`](reconciler::ItemSet). See `docs/internals/catch-up.md`.
 
 mod blocks;
 mod catch_up;

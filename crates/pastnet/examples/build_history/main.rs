@@ -2,7 +2,7 @@
 //!
 //! The deployment is provisioned in the past. Each station's real signing key then evolves and signs each
 //! hour's segment, which the production encoder builds and the production store writes. Each station's node
-//! applies them to its ledger. The messages of the save and seal protocols are not run. `docs/aged-deployment.md` describes the result.
+//! applies them to its ledger. The messages of the save and seal protocols are not run. `docs/internals/aged-deployment.md` describes the result.
 
 mod aging;
 mod answers;

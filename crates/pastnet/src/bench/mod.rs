@@ -1,5 +1,5 @@
 //! The benchmark: real station processes, the real sensor code, and a real reader that checks every
-//! reading. `docs/performance.md` defines the figures.
+//! reading. `docs/internals/performance.md` defines the figures.
 
 mod audit;
 mod cluster;

@@ -20,7 +20,7 @@ Examples:
   pastnet audit --archive deployment/gateway/archive
   pastnet audit --archive s3://basin/archive --root FINGERPRINT
 
-A gateway serves its log to the token in PASTNET_TOKEN. See docs/public-log.md.
+A gateway serves its log to the token in PASTNET_TOKEN. See docs/guide/public-log.md.
 
 The exit code is 0 only if all holds. After a rebuild it is 1, and a second audit checks the result.";
 

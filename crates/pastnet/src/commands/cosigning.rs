@@ -20,7 +20,7 @@ Examples:
   pastnet cosigning --policy > policy.txt
   pastnet cosigning --key-of district.example/cosigner cosigner.pub
 
-Cosigners are set in gateway/gateway.toml in the deployment directory. See docs/public-log.md.";
+Cosigners are set in gateway/gateway.toml in the deployment directory. See docs/guide/public-log.md.";
 
 /// Print what a cosigner and a recipient need of the public log: its origin, its key and a policy
 #[derive(clap::Args)]

@@ -15,7 +15,7 @@ Examples:
   pastnet gateway --listen 127.0.0.1:8080 --cells 0,1,2
 
 TLS, the archive and timestamp authorities are set in gateway/gateway.toml in the deployment
-directory, and `pastnet token` issues tokens. See docs/api.md and docs/archive.md.";
+directory, and `pastnet token` issues tokens. See docs/spec/api.md and docs/spec/archive.md.";
 
 /// Serve the HTTP API and the dashboard, and fill the archive, in the foreground
 #[derive(clap::Args)]

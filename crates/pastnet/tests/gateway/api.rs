@@ -454,7 +454,7 @@ fn streamed_rows_show_a_declaration_within_a_page() {
         if is_complete {
             return assert_eq!((actual.len(), end_index + 1), (rows.len(), body.len()));
         }
-        // `docs/api.md` specifies an abort in these two cases, which an overloaded machine can cause.
+        // `docs/spec/api.md` specifies an abort in these two cases, which an overloaded machine can cause.
         assert!(
             count_quorum_aborts() > abort_count || stall_duration >= SEND_TIMEOUT,
             "the stream was aborted after {} rows without a lost quorum or a timeout",

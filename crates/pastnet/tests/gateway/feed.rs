@@ -1,4 +1,4 @@
-//! A client of the change feed that follows `docs/api.md` ends with exactly the rows of `query`.
+//! A client of the change feed that follows `docs/spec/api.md` ends with exactly the rows of `query`.
 
 use std::collections::BTreeMap;
 use std::net::UdpSocket;

@@ -13,7 +13,7 @@ use super::archive_repair::{wait_for_archive_pass, wait_for_success};
 use super::common::wait_for;
 use super::*;
 
-const MANUAL: &str = include_str!("../../../../docs/operations.md");
+const MANUAL: &str = include_str!("../../../../docs/guide/backup.md");
 const FLOW_SENSORS: &str = "id,site,variables,units\na,weir,flow,l/s\nb,pump,flow,l/s\n";
 const RECOVERY: &str = "recover-cell --reason flood --yes --trust-local-clock \
     --lost station-0 station-1 station-2 station-3 station-4 station-5 station-6";

@@ -1,6 +1,6 @@
 //! The scenario file: a deployment, a workload, timed faults and expectations.
 //!
-//! The simulator and the runner of real processes read the same schema, which `docs/scenarios.md`
+//! The simulator and the runner of real processes read the same schema, which `docs/internals/scenarios.md`
 //! introduces.
 
 mod duration;

@@ -1,4 +1,4 @@
-//! The bytes and names of log files; `docs/storage.md` describes them.
+//! The bytes and names of log files; `docs/internals/storage.md` describes them.
 
 use std::io;
 

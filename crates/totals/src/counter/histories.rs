@@ -1,5 +1,5 @@
 //! The rule of counters on seeded histories with a known truth. They have no glitch of the kinds that
-//! `docs/counter-guide.md` lists as invisible.
+//! `docs/spec/counter-guide.md` lists as invisible.
 
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};

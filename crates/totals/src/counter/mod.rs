@@ -1,4 +1,4 @@
-//! The volumes between the readings of a cumulative register. `docs/counters.md` defines them.
+//! The volumes between the readings of a cumulative register. `docs/spec/counters.md` defines them.
 
 mod facts;
 mod glitches;

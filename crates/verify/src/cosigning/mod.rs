@@ -1,4 +1,4 @@
-//! The checks of `--policy` and `--log`, which `docs/policy-format.md` specifies. They hold against
+//! The checks of `--policy` and `--log`, which `docs/spec/policy-format.md` specifies. They hold against
 //! whoever has the root key, the log's key and every station. They use no clock, thread or file.
 
 mod completeness;

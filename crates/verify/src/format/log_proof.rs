@@ -1,4 +1,4 @@
-//! The encoding of `log-proof.bin`, which `docs/policy-format.md` specifies: the log's Merkle tree,
+//! The encoding of `log-proof.bin`, which `docs/spec/policy-format.md` specifies: the log's Merkle tree,
 //! with hashes in place of the entries that the exhibit does not need.
 
 use anyhow::{Context, Result, bail, ensure};

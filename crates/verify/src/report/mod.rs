@@ -124,7 +124,7 @@ mod tests {
     #[test]
     fn specification_and_second_verifier_have_the_hash_of_the_template() {
         let hash = hex::encode(Sha256::digest(TEMPLATE));
-        assert!(include_str!("../../../../docs/report-format.md").contains(&hash));
+        assert!(include_str!("../../../../docs/spec/report-format.md").contains(&hash));
         assert!(include_str!("../../../../verifier/exhibit_report.py").contains(&hash));
     }
 

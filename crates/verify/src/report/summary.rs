@@ -1,4 +1,4 @@
-//! Renders `report.html` of exhibit version 6, which `docs/report-format.md` specifies to the byte.
+//! Renders `report.html` of exhibit version 6, which `docs/spec/report-format.md` specifies to the byte.
 
 use std::collections::{BTreeMap, BTreeSet};
 

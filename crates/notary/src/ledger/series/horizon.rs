@@ -1,4 +1,4 @@
-//! What a notary may vouch for while it lacks its old seals. See `docs/catch-up.md`.
+//! What a notary may vouch for while it lacks its old seals. See `docs/internals/catch-up.md`.
 
 use serde::{Deserialize, Serialize};
 

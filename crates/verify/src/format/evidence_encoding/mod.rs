@@ -1,4 +1,4 @@
-//! The encoding of `evidence.bin`, which `docs/exhibit-format.md` specifies: records of signatures,
+//! The encoding of `evidence.bin`, which `docs/spec/exhibit-format.md` specifies: records of signatures,
 //! and of pages that name their signatures by number.
 
 mod decoder;

@@ -1,4 +1,4 @@
-//! The verdict rules of exhibit formats 1 and 2, which `docs/exhibit-format.md` specifies. Released
+//! The verdict rules of exhibit formats 1 and 2, which `docs/spec/exhibit-format.md` specifies. Released
 //! exhibits are derived again with them, so no result of this module may change.
 
 mod claims;
