@@ -31,6 +31,9 @@ read three days again. Delays are now kept by range. The benchmark has no outage
 Right after such a declaration, a total of ten years once got status 504, and took under 4 s a little later. That run had no trace, so the cause is inferred: a request that meets an unacknowledged record or a
 lagging range asked the stations for its whole range. It now asks for two days, and then twice as much each time, and returns to the replica in between.
 
+That did not end it. In the next run the same total got 504 after a restart, and the stored series had two calendar months of one sensor open, which the follower was reading from the stations. The range
+ends at the table's partitions, so a read probably found no chain there. Why is not known.
+
 ## The archiver
 
 - **"It lists all history" was an error of the counter**: 4.5 million names at 3,650 days. `object_store` opens each subdirectory of a listed directory without reading it, and the counter took each open for a listing.
