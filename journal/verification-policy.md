@@ -37,6 +37,7 @@ The first rule listed the fields that hide a device, and accepted a corrected un
 The rule now lists what may change, which is only a position. Its cost is that an honest correction after the delay fails every exhibit that starts before it.
 
 A late record would have failed every later exhibit of its cell, for good, after one long outage of the cosigners. It is harmless if it was cosigned before the exhibit starts, so that is allowed.
+The same outage also failed exhibits of earlier times, over an operator key that had signed nothing. A date after the exhibit's end now matters only for a declaration or series record about its time.
 
 The log has no names. A device of today with the disputed site's name gave an exhibit of last July with no rows and nothing missing. A site must now have existed in the period.
 

@@ -128,7 +128,7 @@ class RecordChecker:
         return any(has_number(entry.sensors, sensor) for sensor in sensors)
 
     def is_checked(self, record: Record) -> bool:
-        is_common = record.kind in ("stations", "cells", "confirmation", "operator", "record_list")
+        is_common = record.kind in ("stations", "cells", "confirmation")
         is_needed = is_common or record.supersedes or record.id in self.relevant_ids
         return bool(is_needed) and record.id in self.effective_ids
 
@@ -208,6 +208,14 @@ class RecordChecker:
                 claims[record.id] += [claimed_ms] * (is_definition or record.is_root)
         return claims
 
+    def interprets_period(self, record_id: str, end_ms: int) -> bool:
+        """Returns whether the record is or names a declaration or series from before end_ms."""
+        if not (entry := self.entries.get(record_id)):
+            return False
+        if entry.kind in ("declaration", *SERIES_KINDS):
+            return record_id in self.relevant_ids and entry.from_ms < end_ms
+        return any(self.interprets_period(item, end_ms) for item in entry.references)
+
     def list_objections(
         self, policy: Policy, period_ms: range, verified_times: dict[int, int]
     ) -> Iterator[str]:
@@ -218,11 +226,14 @@ class RecordChecker:
                 describe_entry(self.entries[record.id]),
                 self.cosigned_times[record.id],
             )
-            times_ms = [item for item in claims[record.id] if item < period_ms.stop]
-            claimed_ms = min([record.issued_at_ms, *times_ms])
+            claimed_ms = min([record.issued_at_ms, *claims[record.id]])
+            is_due = claimed_ms < period_ms.stop or self.interprets_period(
+                record.id, period_ms.stop
+            )
+            deadline_ms = max(policy.get_deadline_ms(claimed_ms), period_ms.start)
             if cosigned_ms == NEVER:
                 yield f"the {name} is not cosigned"
-            elif cosigned_ms > max(policy.get_deadline_ms(claimed_ms), period_ms.start):
+            elif is_due and cosigned_ms > deadline_ms:
                 claim = f"the {name} claims to date from {format_time(claimed_ms)}"
                 yield f"{claim}, but was cosigned only by {format_time(cosigned_ms)}"
         try:

@@ -15,13 +15,7 @@ use super::PolicyChecker;
 use super::proof::LoggedRecords;
 
 /// The kinds whose times are checked although their entries do not show which sensors they affect.
-const COMMON_KINDS: [&str; 5] = [
-    "stations",
-    "cells",
-    "confirmation",
-    "operator",
-    "record_list",
-];
+const COMMON_KINDS: [&str; 3] = ["stations", "cells", "confirmation"];
 /// The kinds that are listed if they were cosigned after the exhibit's start.
 const LISTED_KINDS: [&str; 11] = [
     "sensor_range",
@@ -195,8 +189,10 @@ impl RecordChecker<'_> {
             };
             let claims_ms = (self.list_claims_ms(record).into_iter())
                 .chain(claims.remove(&record.id()).into_iter().flatten())
-                .filter(|time_ms| *time_ms < self.period_ms.end);
-            let claimed_ms = claims_ms.fold(record.get_issued_at_ms(), u64::min);
+                .chain([record.get_issued_at_ms()]);
+            let end_ms = self.period_ms.end;
+            let claimed_ms =
+                (claims_ms.min()).filter(|it| *it < end_ms || self.interprets_period(record))?;
             let deadline_ms = self.checker.get_deadline_ms(claimed_ms);
             (cosigned_ms > deadline_ms.max(self.period_ms.start)).then(|| {
                 format!(
@@ -217,6 +213,21 @@ impl RecordChecker<'_> {
                 .map(|it| it.to_string()),
         );
         objections
+    }
+
+    /// Returns whether `record` is, withdraws or attests a declaration or series record that applies from
+    /// before the exhibit's end. Its date then matters even if that is later.
+    fn interprets_period(&self, record: &Record) -> bool {
+        let (registry, entry) = (self.selector.registry, RecordEntry::from_record(record));
+        if entry.is_series() || entry.kind == "declaration" {
+            return self.selector.relevant_ids.contains(&entry.id)
+                && entry.from_ms < self.period_ms.end;
+        }
+        let mut named = entry
+            .references
+            .iter()
+            .filter_map(|id| registry.get_record(id));
+        named.any(|it| self.interprets_period(it))
     }
 
     fn find_first_time_ms(&self, sensor: SensorId) -> Option<u64> {

@@ -3,9 +3,9 @@
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::test_support::*;
 use pastnet_evidence::{
-    Amendment, Cell, Curve, Declaration, Device, EndOfService, FieldValue, Migration, Parameters,
-    Record, RecordBody, Revocation, Sensor, SensorAmendment, SensorBatch, SeriesEffect, Subject,
-    Withdrawal,
+    Amendment, Cell, Curve, Declaration, Device, EndOfService, FieldValue, Migration, NamedKey,
+    Parameters, Record, RecordBody, Revocation, Sensor, SensorAmendment, SensorBatch, SeriesEffect,
+    Subject, Withdrawal,
 };
 use pastnet_log::{Entry, NumberSet, RecordEntry};
 use pastnet_protocol::{SensorId, StationId};
@@ -26,6 +26,7 @@ pub fn add_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
     add_device_cases(cases, honest);
     add_definition_cases(cases, honest);
     add_correction_cases(cases, honest);
+    add_outage_cases(cases, honest);
     add_newer_record_cases(cases, honest);
 }
 
@@ -376,6 +377,38 @@ fn add_correction_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
         "60 unverifiable (retired)",
         [LATE; 2],
     );
+}
+
+/// Records of the day after the exhibit's end, which are cosigned nine days later.
+fn add_outage_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
+    let mut observatory = Observatory::create_empty();
+    observatory.run_hours(0..HOUR_COUNT, true);
+    observatory.advance_time(END_MS + DAY_MS);
+    let mut insider = observatory.clone();
+    let operator = NamedKey {
+        name: "second".to_owned(),
+        key: [7; 32],
+    };
+    observatory.add_root_record(RecordBody::Operator(operator));
+    observatory.add_root_record(RecordBody::Revocation(Revocation {
+        key: [7; 32],
+        ..Revocation::default()
+    }));
+    end_second_meter(&mut observatory, END_MS + DAY_MS);
+    let exclusion = observatory.add_series_record(END_MS + DAY_MS, 96..97, SeriesEffect::Exclude);
+    observatory.attest_record(&exclusion);
+    observatory.advance_time(honest.now_ms);
+    Scenario::new("records-of-a-later-outage", observatory).add_cases(
+        cases,
+        TRUE_TOTAL,
+        [ACCEPTED; 2],
+    );
+
+    let rating = add_rating(&mut insider, END_MS + DAY_MS);
+    insider.attest_record(&rating);
+    insider.advance_time(honest.now_ms);
+    Scenario::new("rating-backdated-to-after-the-period", insider)
+        .add_cases(cases, TRUE_TOTAL, [LATE; 2]);
 }
 
 fn add_definition_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
