@@ -71,9 +71,14 @@ struct Command {
 impl Case {
     /// Returns the exit code and the output of the Rust verifier, for the cases in `directory`.
     pub fn verify_exhibit(&self, directory: &Path) -> (u8, String) {
+        self.verify_with_options(directory, &[])
+    }
+
+    pub fn verify_with_options(&self, directory: &Path, options: &[&str]) -> (u8, String) {
         let mut words =
             Vec::from_iter(["verify", "--root", &self.root.to_string()].map(OsString::from));
         words.push(directory.join(&self.directory).into());
+        words.extend(options.iter().map(OsString::from));
         words.extend(self.site.map(|site| format!("--site={site}").into()));
         for (option, path) in [
             ("--records", &self.records),

@@ -55,10 +55,19 @@ fn assert_expected_results(directory: &Path, cases: Vec<cases::Case>) {
 #[test]
 fn policy_accepts_the_honest_history_and_no_forgery_of_an_insider() {
     let directory = tempfile::tempdir().unwrap();
-    assert_expected_results(
-        directory.path(),
-        cases::write_policy_cases(directory.path()),
-    );
+    let cases = cases::write_policy_cases(directory.path());
+    let is_honest =
+        |case: &&cases::Case| case.directory == Path::new("policy-honest") && case.log.is_some();
+    let mut case = cases.iter().find(is_honest).unwrap().clone();
+    assert_expected_results(directory.path(), cases);
+
+    // This policy allows a tree head of any age, so only --as-of refuses the old one.
+    let as_of = ["--as-of", "2027-01-28T08:00:00Z"];
+    assert_eq!(case.verify_with_options(directory.path(), &as_of).0, 0);
+    case.log = Some("policy-stale-log.log".into());
+    assert_eq!(case.verify_exhibit(directory.path()).0, 0);
+    let (exit_code, text) = case.verify_with_options(directory.path(), &as_of);
+    assert!(exit_code == 3 && text.contains("before --as-of"), "{text}");
 }
 
 #[test]

@@ -188,7 +188,10 @@ fn print_report(report: &AuditReport, exhibits: &[(Vec<SensorId>, Registry)]) {
         let count = records.len();
         println!("{count} new record(s) concern the {sensor_count} watched sensor(s).");
     }
-    println!("The log holds.");
+    match report.late_seals.len() {
+        0 => println!("The log holds."),
+        count => println!("The log is consistent, but {count} seal(s) were logged late."),
+    }
 }
 
 fn format_time(time_ms: u64) -> String {

@@ -205,6 +205,14 @@ impl<'a> PolicyChecker<'a> {
                 &mut objections,
             )?;
         }
+        if let Some((log, required_ms)) = log.as_ref().zip(requirements.as_of_ms)
+            && log.current_at_ms < required_ms
+        {
+            objections.push(format!(
+                "this copy of the log is cosigned only as of {}, which is before --as-of; use a current copy",
+                format_timestamp(log.current_at_ms)
+            ));
+        }
         let first_verified_ms = (sensors.iter())
             .filter_map(|(sensor, pages)| Some((*sensor, pages.rows.find_first_verified_ms()?)));
         let records = RecordChecker {
