@@ -142,6 +142,9 @@ pub(crate) struct Relay {
 
 impl Relay {
     pub fn open(station: &Station, first_token: u16) -> Result<Self> {
+        let (config, now_ms) = (&station.config, station.now.monotonic_ms);
+        let spool = Spool::open(station.data.clone(), config.station, config.tuning, now_ms)?;
+        let k = station.registry().parameters().quorum.k;
         Ok(Self {
             pending: VecDeque::new(),
             first_token,
@@ -149,13 +152,8 @@ impl Relay {
             admission: Admission::default(),
             broadcasts: Broadcasts::default(),
             unreachable_ms: BTreeMap::new(),
-            silences: Silences::default(),
-            spool: Spool::open(
-                station.data.clone(),
-                station.config.station,
-                station.config.tuning,
-                station.now.monotonic_ms,
-            )?,
+            silences: Silences::new(k, spool.list_cells_with_frames(), now_ms),
+            spool,
             bulk: BulkDrain::new(first_token),
             rechecks: Rechecks::new(first_token),
             custody_keys: CustodyKeys::open(station.data.clone()),
@@ -243,7 +241,7 @@ impl Relay {
             self.spool_frame(io, sender, frame, 0);
             return;
         }
-        self.silences.record_request(destination.0, now_ms);
+        self.silences.record_request(destination, now_ms);
         let is_unreachable = self.silences.is_unreachable(destination.0, now_ms);
         let is_congested = self.pending_bytes > CONGESTED_BYTES && !(is_backlog || is_unreachable);
         if is_congested && is_retry && is_standby {
@@ -375,7 +373,11 @@ impl Relay {
             _ if is_deferred => {}
             PeerMessage::Rejected { .. } => self.status.invalid_frames += 1,
             // After a duplicate the other relay waits for the cell, and spools if it must.
-            _ => (self.silences).record_answer(pending.destination.0, io.now.monotonic_ms),
+            _ => {
+                let cell = pending.destination.0;
+                let slot = io.registry.get_slot(cell, origin);
+                (self.silences).record_answer(cell, slot, io.now.monotonic_ms);
+            }
         }
         if let Some(mut pending) = self.pending[offset].take() {
             // An origin also defers frames for lack of capacity, which the other members lack too.

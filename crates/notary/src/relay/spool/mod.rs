@@ -156,6 +156,10 @@ impl Spool {
         self.queues.values().map(CellQueue::count_frames).sum()
     }
 
+    pub fn list_cells_with_frames(&self) -> impl Iterator<Item = CellId> {
+        (self.queues.iter()).filter_map(|(cell, queue)| (queue.count_frames() > 0).then_some(*cell))
+    }
+
     /// Returns `status` with the spool's figures. A contested frame awaits no quorum, so it is not counted.
     pub fn complete_status(&self, status: RelayStatus, now_ms: u64) -> RelayStatus {
         let allowance = &self.allowance;
