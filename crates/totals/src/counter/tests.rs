@@ -408,3 +408,26 @@ fn extreme_values_do_not_overflow() {
         .with_daily_reset();
     assert_eq!(evaluate_values(&facts, &values), create_exact(1));
 }
+
+/// An expected failure: from the horizon after the change on, the zeros are blank, so the step spans them.
+#[test]
+#[should_panic(expected = "flow is spread over readings of 0")]
+fn new_register_that_idles_at_zero_has_no_flow_meanwhile() {
+    let facts = CounterFacts {
+        meter_changes: vec![MeterChange {
+            at_ms: START_MS + 1,
+            values: Some((Decimal::new(1000, 0), Decimal::new(0, 0))),
+        }],
+        ..create_facts(HOUR_MS)
+    };
+    let values = [1000].into_iter().chain([0; 34]).chain([37, 74]);
+    let steps = list_steps(&facts, (START_MS..).step_by(HOUR_MS as usize).zip(values));
+    assert_eq!(add_steps(&steps), create_exact(74));
+    let first_flow = steps.iter().find(|step| step.volume > 0).unwrap();
+    let start_ms = first_flow.from.timestamp_ms;
+    assert_eq!(
+        start_ms,
+        START_MS + 34 * HOUR_MS,
+        "flow is spread over readings of 0"
+    );
+}
