@@ -87,10 +87,11 @@ impl SigningHistory {
     ) {
         let mut verifier = SignatureVerifier::default();
         let signed = groups.iter().flat_map(SummarySignatures::list_signatures);
-        for (digest, signature) in signed.take(MAX_KEPT_SUMMARIES) {
+        for (item, signature) in signed.take(MAX_KEPT_SUMMARIES) {
+            let digest = item.compute_digest(&registry.fingerprint());
             if signature.station == signer && verifier.verify(registry, &digest, &signature).is_ok()
             {
-                self.add_root((cell, digest), signature.period);
+                self.add_root((cell, item.get_listed_root()), signature.period);
             }
         }
     }

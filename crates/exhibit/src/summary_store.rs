@@ -5,6 +5,7 @@
 //! record lists. The local copy serves an exhibit from an archive, and one that no quorum has accepted.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fs::{self, File};
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
@@ -16,10 +17,11 @@ use futures::stream::FuturesUnordered;
 use pastnet_client::Client;
 use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
 use pastnet_evidence::read::{
-    Request, Response, SummaryExcerpt, SummarySignatures, is_period_exposed,
+    Request, Response, SignedItem, SummaryExcerpt, SummarySignatures, is_period_exposed,
 };
+use pastnet_evidence::{Registry, Signature, StatementKind};
 use pastnet_protocol::{CellId, StationId};
-use pastnet_verify::format::{EVIDENCE_FILE, EvidenceDecoder};
+use pastnet_verify::format::{EVIDENCE_FILE, EvidenceDecoder, EvidencePage};
 use pastnet_verify::read_header;
 
 use crate::ExhibitList;
@@ -39,16 +41,16 @@ fn parse_period(path: &Path) -> Option<u32> {
     path.file_stem()?.to_str()?.parse().ok()
 }
 
-fn collect_summaries(exhibit_directory: &Path) -> Result<BTreeMap<StationId, PeriodSummaries>> {
+fn read_pages(exhibit_directory: &Path) -> Result<impl Iterator<Item = Result<EvidencePage>>> {
     let header = read_header(exhibit_directory)?;
     let evidence = BufReader::new(File::open(exhibit_directory.join(EVIDENCE_FILE))?);
-    let other_pages = header
-        .record_pages
-        .into_iter()
-        .chain(header.voided_pages)
-        .map(Ok);
+    let other_pages = header.record_pages.into_iter().chain(header.voided_pages);
+    Ok(EvidenceDecoder::new(evidence)?.chain(other_pages.map(Ok)))
+}
+
+fn collect_summaries(exhibit_directory: &Path) -> Result<BTreeMap<StationId, PeriodSummaries>> {
     let mut by_station = BTreeMap::<_, PeriodSummaries>::new();
-    for page in EvidenceDecoder::new(evidence)?.chain(other_pages) {
+    for page in read_pages(exhibit_directory)? {
         for summary in page?.summaries {
             let (signature, period) = (&summary.signature, summary.signature.period);
             let periods = by_station.entry(signature.station).or_default();
@@ -79,18 +81,46 @@ async fn write_signatures(client: &Client, signatures: SummarySignatures) -> Res
     Ok(())
 }
 
-/// Hands the signatures of the summaries in `exhibit_directory` to a quorum of their cells.
-pub(crate) async fn write_back_summaries(client: &Client, exhibit_directory: &Path) -> Result<()> {
-    let directory = exhibit_directory.to_owned();
-    let by_station = tokio::task::spawn_blocking(move || collect_summaries(&directory)).await??;
-    let fingerprint = client.get_registry().fingerprint();
-    let mut by_cell = BTreeMap::<CellId, Vec<_>>::new();
-    for summary in
-        (by_station.into_values().flat_map(BTreeMap::into_values)).flat_map(BTreeMap::into_values)
-    {
-        let digest = summary.compute_digest(&fingerprint)?;
-        (by_cell.entry(summary.range.sensor.cell()).or_default()).push((digest, summary.signature));
+/// Returns for each cell the signatures of `pages` that a replacement can void, by signer and period.
+/// Those of recent seals count too, because only one member's copy of a seal may have a signature.
+fn list_exposed_signatures(
+    registry: &Registry,
+    pages: impl Iterator<Item = Result<EvidencePage>>,
+) -> Result<BTreeMap<CellId, Vec<(SignedItem, Signature)>>> {
+    let (fingerprint, mut signed) = (registry.fingerprint(), BTreeMap::new());
+    for page in pages {
+        let page = page?;
+        let cell = page.range.sensor.cell();
+        let get_key = |it: &Signature| (cell, it.station, it.period, it.bytes);
+        let periods = page.summaries.iter().map(|it| it.signature.period);
+        let latest_period = periods.max().unwrap_or(0);
+        for summary in page.summaries {
+            if let Entry::Vacant(entry) = signed.entry(get_key(&summary.signature)) {
+                let digest = summary.compute_digest(&fingerprint)?;
+                entry.insert((SignedItem::Summary(digest), summary.signature));
+            }
+        }
+        let excerpts = page.excerpts.into_iter().map(|it| it.excerpt);
+        for seal in excerpts.filter(|it| it.statement.kind == StatementKind::Seal) {
+            let exposed = seal.signatures.into_iter().filter(|it| {
+                is_period_exposed(it.period, latest_period)
+                    && registry.get_slot(cell, it.station).is_some()
+            });
+            signed.extend(exposed.map(|it| (get_key(&it), (SignedItem::Seal(seal.statement), it))));
+        }
     }
+    let mut by_cell = BTreeMap::<_, Vec<_>>::new();
+    for ((cell, ..), pair) in signed {
+        by_cell.entry(cell).or_default().push(pair);
+    }
+    Ok(by_cell)
+}
+
+/// Hands the signatures of the summaries and recent seals in `exhibit_directory` to a quorum of their cells.
+pub(crate) async fn write_back_summaries(client: &Client, exhibit_directory: &Path) -> Result<()> {
+    let (directory, registry) = (exhibit_directory.to_owned(), client.get_registry());
+    let list_signatures = move || list_exposed_signatures(&registry, read_pages(&directory)?);
+    let by_cell = tokio::task::spawn_blocking(list_signatures).await??;
     let write_cell = async |(cell, signed): (CellId, Vec<_>)| {
         let mut result = Ok(());
         // The others still count if one signer is being replaced.
@@ -145,5 +175,34 @@ impl ExhibitList {
         (paths.filter(|path| parse_period(path).is_some()))
             .flat_map(|path| read_file(&path).inspect_err(warn).unwrap_or_default())
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::read::SensorRange;
+    use pastnet_evidence::test_support::*;
+    use pastnet_evidence::{KEY_PERIOD_MS, SigningHistory};
+
+    use super::*;
+
+    #[test]
+    fn signatures_of_a_recent_seal_are_kept_and_those_of_an_old_one_are_not() {
+        let (mut cell, later_ms) = (TestCell::new(1), START_MS + 2 * KEY_PERIOD_MS);
+        let old = cell.sign_seal(0..5, &[TestReading::at_time(0, START_MS)]);
+        cell.evolve_keys(later_ms);
+        let recent = cell.sign_seal([0, 3, 4, 5, 6], &[TestReading::at_time(1, later_ms)]);
+        let summary = cell.sign_summary(1, 0..later_ms, later_ms, &create_listing(&[], &[]));
+        let roots = [&old, &recent].map(|it| it.statement.root);
+        let page = EvidencePage {
+            range: SensorRange::new(SENSOR, 0, later_ms),
+            summaries: summary.extract_excerpts(|_| true),
+            excerpts: vec![old.into(), recent.into()],
+        };
+        let signed = list_exposed_signatures(&cell.registry, [Ok(page)].into_iter()).unwrap();
+        let groups = SummarySignatures::group_signatures(CELL, &signed[&CELL]);
+        let mut history = SigningHistory::default();
+        history.add_kept_summaries(&cell.registry, (CELL, StationId(0)), &groups);
+        assert_eq!(history.list_roots(CELL, 0), roots[1..]);
     }
 }

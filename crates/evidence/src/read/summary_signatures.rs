@@ -1,15 +1,40 @@
-//! The signatures of an exhibit's summaries, which members keep for the replacement of their signer.
+//! The signatures of an exhibit's summaries and recent seals, which members keep for the replacement of their signer.
 
 use pastnet_protocol::{CellId, StationId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
 
-use crate::{Hash, Signature};
+use crate::{Hash, RootFingerprint, Signature, Statement};
 
 /// The most signatures in one request. The station checks them in its event loop.
 pub const MAX_REQUESTED_SUMMARIES: usize = 256;
 /// The most signatures that a member keeps of one signer in one cell, which is about 400 KB.
 pub const MAX_KEPT_SUMMARIES: usize = 4096;
+
+/// What a kept signature is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SignedItem {
+    /// Its digest.
+    Summary(Hash),
+    Seal(Statement),
+}
+
+impl SignedItem {
+    pub fn compute_digest(&self, fingerprint: &RootFingerprint) -> Hash {
+        match self {
+            Self::Summary(digest) => *digest,
+            Self::Seal(statement) => statement.digest(fingerprint),
+        }
+    }
+
+    /// Returns what a replacement must list to keep the signature valid.
+    pub fn get_listed_root(&self) -> Hash {
+        match self {
+            Self::Summary(digest) => *digest,
+            Self::Seal(statement) => statement.root,
+        }
+    }
+}
 
 /// Signatures by one key of a member of `cell`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,34 +44,33 @@ pub struct SummarySignatures {
     pub period: u32,
     #[serde(with = "serde_bytes")]
     pub key_proof: Vec<u8>,
-    /// Each summary's digest and signature.
-    pub entries: Vec<(Hash, ByteArray<64>)>,
+    pub entries: Vec<(SignedItem, ByteArray<64>)>,
 }
 
 impl SummarySignatures {
-    /// Groups each run of `signed` digests that has one key, into lists that fit a request.
-    pub fn group_signatures(cell: CellId, signed: &[(Hash, Signature)]) -> Vec<Self> {
+    /// Groups each run of `signed` items that has one key, into lists that fit a request.
+    pub fn group_signatures(cell: CellId, signed: &[(SignedItem, Signature)]) -> Vec<Self> {
         let runs = signed.chunk_by(|left, right| left.1.key_proof == right.1.key_proof);
-        let create_group = |chunk: &[(Hash, Signature)]| Self {
+        let create_group = |chunk: &[(SignedItem, Signature)]| Self {
             cell,
             station: chunk[0].1.station,
             period: chunk[0].1.period,
             key_proof: chunk[0].1.key_proof.clone(),
-            entries: Vec::from_iter((chunk.iter()).map(|(digest, it)| (*digest, it.bytes.into()))),
+            entries: Vec::from_iter((chunk.iter()).map(|(item, it)| (*item, it.bytes.into()))),
         };
         Vec::from_iter((runs.flat_map(|run| run.chunks(MAX_REQUESTED_SUMMARIES))).map(create_group))
     }
 
-    /// Iterates over the digests, each with its signature, unverified.
-    pub fn list_signatures(&self) -> impl Iterator<Item = (Hash, Signature)> {
-        self.entries.iter().map(|(digest, bytes)| {
+    /// Iterates over the items, each with its signature, unverified.
+    pub fn list_signatures(&self) -> impl Iterator<Item = (SignedItem, Signature)> {
+        self.entries.iter().map(|(item, bytes)| {
             let signature = Signature {
                 station: self.station,
                 period: self.period,
                 key_proof: self.key_proof.clone(),
                 bytes: **bytes,
             };
-            (*digest, signature)
+            (*item, signature)
         })
     }
 }

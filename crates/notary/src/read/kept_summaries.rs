@@ -70,9 +70,10 @@ pub fn keep_summaries(
         return Response::Refused(Refusal::Overloaded);
     }
     let mut verifier = SignatureVerifier::default();
-    if (signatures.list_signatures())
-        .any(|(digest, it)| verifier.verify(registry, &digest, &it).is_err())
-    {
+    if signatures.list_signatures().any(|(item, signature)| {
+        let digest = item.compute_digest(&registry.fingerprint());
+        verifier.verify(registry, &digest, &signature).is_err()
+    }) {
         return refuse("a signature is invalid");
     }
     match groups
@@ -95,6 +96,7 @@ pub fn keep_summaries(
 mod tests {
     use std::ops::Range;
 
+    use pastnet_evidence::read::SignedItem;
     use pastnet_evidence::test_support::{CELL, START_MS, TestCell};
     use pastnet_evidence::{KEY_PERIOD_MS, RecordBody, Revocation, hash_leaf};
     use pastnet_storage::MemoryFileSystem;
@@ -109,7 +111,9 @@ mod tests {
         numbers: Range<usize>,
     ) -> Vec<SummarySignatures> {
         let digests = numbers.map(|number| hash_leaf(&number.to_be_bytes()));
-        let signed = Vec::from_iter(digests.map(|it| (it, cell.signers[signer].sign(&it))));
+        let signed = Vec::from_iter(
+            digests.map(|it| (SignedItem::Summary(it), cell.signers[signer].sign(&it))),
+        );
         SummarySignatures::group_signatures(CELL, &signed)
     }
 
@@ -146,7 +150,7 @@ mod tests {
         let (mut cell, data) = (TestCell::new(1), MemoryFileSystem::new(0));
         assert!(is_stored(&data, &cell, sign_digests(&cell, 0, 0..1)));
         let mut forged = sign_digests(&cell, 0, 1..3);
-        forged[0].entries[1].0 = [0; 32];
+        forged[0].entries[1].0 = SignedItem::Summary([0; 32]);
         assert!(!is_stored(&data, &cell, forged));
         let key = cell
             .registry
