@@ -19,6 +19,26 @@ The hold must end, because two captured members can deny the ack until the senso
 **Wrong guess:** that retries show a withheld ack. The relay's negative acks for the dead origins cause several within a second.
 
 Without a quorum an origin sends no message. The old keys are then worth more than the new ones: successors check all their witnesses with inherited secrets. So nothing is held if a predecessor
-is declared or its range has ended, and nothing for a sensor that encrypts, which has later firmware.
+is declared or its range has ended.
 
 With five lost members only four slots can ack after two messages, so the third must follow. Waiting for the quorum still helps there: `old-firmware-after-five-lost` lost 4 of 48 proofs on both seeds that were run, and now 1 on one seed in five.
+
+## Later firmware needs it too
+
+**Wrong guess:** that a sensor which encrypts needs no pacing, because it postpones its sample. It does so for eight timeouts only. In an outage, a lone origin sent it all messages and no ack, and every reading until the outage's
+end lacked three tags. Its requests before the ack are challenges too, so the same rule serves, and no tag or key changes.
+
+The table counts the runs with a reading that never verifies: 10 such sensors, and a jam or a backhaul outage of 100 s that starts 1 to 28 s after the recovery, each with its own seed.
+
+| Option | Three lost, of 56 | Four lost, of 56 | Five lost, of 28 |
+|---|---|---|---|
+| No pacing | 21 | 20 | 6 |
+| Pacing | 0 | 0 | 15 |
+| **Pacing unless `n - k` slots have inherited secrets** | 0 | 0 | 6 |
+
+With five new members the third message precedes any ack, and the hold then delays the fifth, with which the sensor would pause.
+The 15 s now count from the last request without a quorum: a hold that expired during an outage cost firmware 0.5.0 a reading at its end.
+
+Two changes of the sensor were not built. Tags with both sets of keys take 128 more bytes for each slot. A sensor that refuses its third message cannot tell whether an ack is possible without it.
+
+The checker had excused every reading from a sensor's first rekey message to its next ack. It now does so only after `n - k` messages, or with a member that forges rows. The second checker still excuses them.

@@ -77,6 +77,13 @@ impl Rekeys {
         })
     }
 
+    /// Returns the slots whose predecessors' witnesses still count at `wall_ms`.
+    fn get_inheriting_slots(&self, wall_ms: u64) -> SlotSet {
+        (self.successions.values())
+            .filter_map(|(slot, until_ms)| (wall_ms < *until_ms).then_some(*slot))
+            .collect()
+    }
+
     /// Iterates over the sensors that have a message with this notary's keys.
     pub fn list_rekeyed_sensors(&self) -> impl Iterator<Item = SensorId> {
         self.rekeyed_sensors.iter().copied()
@@ -85,13 +92,15 @@ impl Rekeys {
 
 /// Lets an ack come between a sensor's rekey messages. See `journal/paced-rekeying.md`.
 ///
-/// Firmware 0.5 gives a rekeyed slot no tags until an ack has proved its time, and goes on sampling. After
-/// `f` messages without an ack its readings therefore never verify. It does not encrypt, and each of its
-/// requests until that ack is a challenge.
+/// Firmware from 0.5 on gives a rekeyed slot no tags until an ack has proved its time. After `f` messages
+/// without an ack its readings therefore never verify. Firmware 0.5 takes them at once, and later firmware
+/// if an outage delays the ack. Each request until that ack is a challenge.
 #[derive(Default)]
 pub struct RekeyPacing {
     /// When this origin first held back each message of [`Rekeys`].
     held_since_ms: BTreeMap<(SensorId, u16), u64>,
+    /// When this origin last held back a message for lack of a quorum. Until then no ack was possible.
+    no_quorum_ms: u64,
 }
 
 impl RekeyPacing {
@@ -106,19 +115,28 @@ impl RekeyPacing {
         let (quorum, now) = (context.quorum(), context.now);
         let key = (frame.sensor(), frame.key_epoch());
         let pending = rekeys.successions.range(frame.key_epoch()..);
-        if frame.is_encrypted()
-            || !rekeys.messages.contains_key(&key)
+        if !rekeys.messages.contains_key(&key)
             || (pending.clone()).any(|(_, (_, until_ms))| now.wall_ms >= *until_ms)
         {
             return false;
+        }
+        // With `n - k` new members no ack can precede message `f`. Later firmware, which encrypts, then
+        // pauses once it has all messages, and a hold would make it sample without a quorum of tags.
+        let inheriting_count = rekeys.get_inheriting_slots(now.wall_ms).len();
+        if frame.is_encrypted() && inheriting_count + usize::from(quorum.k) >= quorum.slot_count() {
+            return false;
+        }
+        if context.live_slots.len() < quorum.size() {
+            self.no_quorum_ms = now.monotonic_ms;
+            return true;
         }
         let pending_slots = SlotSet::from_iter(pending.map(|(_, (slot, _))| *slot));
         let awaits_ack = frame.key_epoch() >= u16::from(quorum.f) - 1
             && frame.header().attempt >= MIN_CHALLENGE
             && pending_slots.len() < quorum.f.into();
-        context.live_slots.len() < quorum.size()
-            || (awaits_ack
-                && now.monotonic_ms - *self.held_since_ms.entry(key).or_insert(now.monotonic_ms)
-                    < MAX_HOLD_MS)
+        awaits_ack && {
+            let held_since_ms = *self.held_since_ms.entry(key).or_insert(now.monotonic_ms);
+            now.monotonic_ms - held_since_ms.max(self.no_quorum_ms) < MAX_HOLD_MS
+        }
     }
 }

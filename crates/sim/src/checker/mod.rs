@@ -121,6 +121,7 @@ impl Checker {
             Event::Rekeyed { sensor, at_ms } => {
                 let log = self.get_log(sensor)?;
                 log.has_stale_keys = false;
+                log.rekey_count += 1;
                 if let Some([_, rekeyed_ms]) = &mut log.recovery_times_ms {
                     *rekeyed_ms = (*at_ms).min(*rekeyed_ms);
                 }

@@ -132,6 +132,10 @@ pub(super) struct SensorLog {
     pub has_stale_keys: bool,
     /// The time of the cell's first recovery, and that of the sensor's next rekey or else `u64::MAX`.
     pub recovery_times_ms: Option<[u64; 2]>,
+    /// The number of rekey messages that the sensor has applied.
+    pub rekey_count: usize,
+    /// The most rekey messages that origins can pace so that every reading has a quorum of tags: `n - k - 1`.
+    max_paced_rekey_count: usize,
     /// Whether a station has been declared, whose successor then has no inherited secret.
     pub has_declared_station: bool,
     /// The time of each skipped sample.
@@ -158,6 +162,7 @@ impl SensorLog {
     pub fn new(facts: SensorFacts, setup: &Setup) -> Self {
         let witness_retention_ms = setup.witness_retention_ms;
         Self {
+            max_paced_rekey_count: setup.cells[facts.cell].len().saturating_sub(setup.k + 1),
             facts,
             witness_retention_ms,
             inherited_range_ms: witness_retention_ms
@@ -171,6 +176,7 @@ impl SensorLog {
             rekeyed_ms: None,
             has_stale_keys: false,
             recovery_times_ms: None,
+            rekey_count: 0,
             has_declared_station: false,
             skipped_ms: Vec::new(),
             first_declaration: None,
@@ -376,13 +382,16 @@ impl SensorLog {
     }
 
     /// Returns whether the successors of a recovery can check all readings from `first_ms` to `last_ms`
-    /// with inherited secrets at `now_ms`. From its rekeying on, a sensor may leave out tags.
+    /// with inherited secrets at `now_ms`. From its rekeying on, a sensor may leave out too many tags, unless
+    /// the origins pace its messages. A captured member can prevent that.
     fn has_inherited_witnesses(&self, first_ms: u64, last_ms: u64, now_ms: u64) -> bool {
+        let is_paced =
+            self.rekey_count <= self.max_paced_rekey_count && self.facts.copies_from_ms.is_none();
         self.recovery_times_ms
             .is_some_and(|[recovered_ms, rekeyed_ms]| {
                 let span_ms = now_ms.saturating_sub(first_ms.min(recovered_ms));
                 !self.has_declared_station
-                    && last_ms < rekeyed_ms
+                    && (last_ms < rekeyed_ms || is_paced)
                     && span_ms < self.inherited_range_ms
             })
     }

@@ -93,10 +93,16 @@ fn create_declaration(compromise_s: u64, at_s: u64) -> Vec<Event> {
 }
 
 fn start_checker() -> Checker {
+    start_checker_for_cell(2)
+}
+
+fn start_checker_for_cell(member_count: usize) -> Checker {
     let setup = Setup {
         version: HISTORY_VERSION,
         k: 1,
-        cells: vec![vec!["station-0".to_owned(), "station-1".to_owned()]],
+        cells: vec![Vec::from_iter(
+            (0..member_count).map(|slot| format!("station-{slot}")),
+        )],
         clock_tolerance_ms: 2000,
         witness_retention_ms: 1_000_000,
         max_delivery_delay_ms: Some(500_000),
@@ -659,6 +665,43 @@ fn reading_after_a_recovery_needs_a_verdict_with_an_inherited_secret_or_the_new_
             ..create_query(500, rows.collect())
         };
         assert_rules(events, [Event::Query(query)], expected);
+    }
+}
+
+#[test]
+fn reading_between_rekey_messages_and_the_next_ack_needs_a_verdict_if_origins_can_pace_them() {
+    for (rekey_count, expected) in [(4, &[Rule::Liveness][..]), (5, &[])] {
+        let create_ack = |index| Event::Acked {
+            requested_at_ms: None,
+            sensor: SENSOR.to_owned(),
+            index,
+            at_ms: 120_000,
+        };
+        let mut events = vec![Event::Recovered {
+            cell: 0,
+            at_ms: 105_000,
+        }];
+        events.extend((0..rekey_count).map(|_| Event::Rekeyed {
+            sensor: SENSOR.to_owned(),
+            at_ms: 106_000,
+        }));
+        let mut rows = vec![create_row(&create_genuine(), Verdict::Verified)];
+        for index in 6..20 {
+            let reading = create_reading(index, 110, "2", 110);
+            rows.push(create_row(&reading, Verdict::Pending));
+            events.push(Event::Taken(reading));
+        }
+        events.extend((5..20).map(create_ack));
+        events.push(Event::Query(Query {
+            is_final: true,
+            ..create_query(500, rows)
+        }));
+        let mut checker = start_checker_for_cell(6);
+        for event in &events {
+            checker.observe_event(event).unwrap();
+        }
+        let rules = Vec::from_iter(checker.violations.counts.into_keys());
+        assert_eq!(rules, expected, "rekey_count {rekey_count}");
     }
 }
 
