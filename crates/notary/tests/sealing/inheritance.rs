@@ -66,7 +66,7 @@ fn count_recovered_readings(
 }
 
 /// Declares the first `count` stations captured from now, at all later ones.
-fn declare_first_members(cell: &mut TestCell, count: usize) {
+pub fn declare_first_members(cell: &mut TestCell, count: usize) {
     for station in (0..count as u16).map(StationId) {
         let subject = Subject::Station {
             station,

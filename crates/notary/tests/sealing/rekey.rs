@@ -12,6 +12,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::cell::{CELL, SENSOR_COUNT, STATION_COUNT, Station, TestCell};
+use crate::inheritance::declare_first_members;
 use crate::{
     INTERVAL_MS, assert_all_sealed, create_replacement, create_succession, start_cell, start_change,
 };
@@ -96,15 +97,19 @@ pub fn recover_cell(cell: &mut TestCell, lost: Range<usize>) {
 
 #[test]
 fn readings_between_a_recovery_and_the_start_of_its_successors_are_certified() {
-    for lost_count in [3, 4] {
+    for (lost_count, is_declared) in [(3, true), (4, true), (3, false), (4, false)] {
         let mut cell = start_cell();
         cell.run_for(INTERVAL_MS);
         (0..lost_count).for_each(|index| cell.stations[index].node = None);
         cell.run_for(3 * INTERVAL_MS);
+        if is_declared {
+            declare_first_members(&mut cell, lost_count);
+        }
         recover_cell(&mut cell, 0..lost_count);
         let is_rekeyed = |sensor: &Sensor| usize::from(sensor.key_epoch()) == lost_count;
         let deadline_ms = cell.now_ms + 2 * INTERVAL_MS;
-        while !cell.sensors.iter().all(is_rekeyed) {
+        // With inherited secrets, the survivors hold the messages back until the successors start.
+        while is_declared && !cell.sensors.iter().all(is_rekeyed) {
             assert!(cell.now_ms < deadline_ms, "{lost_count} lost");
             cell.run_for(1000);
         }
@@ -114,6 +119,7 @@ fn readings_between_a_recovery_and_the_start_of_its_successors_are_certified() {
         let indices = first_index..cell.sensors[0].next_index();
         (STATION_COUNT..cell.stations.len()).for_each(|index| cell.restart(index));
         cell.run_for(18 * INTERVAL_MS);
+        assert!(cell.sensors.iter().all(is_rekeyed), "{lost_count} lost");
         let sealed = cell.read_segments(STATION_COUNT, true);
         let sealed_count = (sealed.keys()).filter(|(_, index)| indices.contains(index));
         assert_eq!(sealed_count.count(), 30 * SENSOR_COUNT, "{lost_count} lost");
