@@ -18,13 +18,11 @@ build_history() {
     ${HISTORY_BUILDER:-target/release/examples/build_history} "$PASTNET_DEPLOYMENT" "$@" | awk '{ print $NF }'
 }
 
-# Waits until the archive $1 proves a history of $2 days of one cell: each closed month, and the hours after them.
+# Waits until the finished months and the checkpoints of the archive $1 cover the last $2 days of one cell, but for three hours.
 wait_until_archived() {
-    local month_s=$((30 * 86400)) now_s
+    local now_s
     now_s=$(date +%s)
-    local start_s=$((now_s - $2 * 86400)) closed_s=$(((now_s - 7 * 86400) / month_s * month_s))
-    local month_count=$((closed_s / month_s - start_s / month_s))
-    [ "$month_count" -le 0 ] || start_s=$closed_s
-    until [ "$(find "$1" -name '*.checkpoint' 2>/dev/null | wc -l)" -ge $(((now_s - start_s) / 3600 - 3)) ] &&
-        [ "$(find "$1" -name '*.0.month' | wc -l)" -ge "$month_count" ]; do sleep 1; done
+    until { find "$1" \( -name '*.checkpoint' -o -name '*.0.month' \) -printf '%f\n' 2>/dev/null || true; } | sort -n |
+        awk -F - -v covered_ms=$(((now_s - $2 * 86400) * 1000)) -v end_ms=$(((now_s - 3 * 3600) * 1000)) \
+            '$1 <= covered_ms && covered_ms <= $2 { covered_ms = $2 + 1 } END { exit covered_ms < end_ms }'; do sleep 1; done
 }
