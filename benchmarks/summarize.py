@@ -1,14 +1,29 @@
-"""Prints the main figures of `pastnet bench --json`, read from stdin, on one labelled line."""
+"""Prints the main figures of a JSON report of `bench` or `scenario` on one labelled line."""
 
 import json
 import sys
+from typing import Any
 
 
-def main() -> None:
-    report = json.load(sys.stdin)
+def summarize_scenario(report: dict[str, Any]) -> list[str]:
+    counts = report["all_sensors"]
+    taken_count = counts["taken"]
+    return [
+        "passed" if report["passed"] else f"FAILED {report['missed_expectations']}",
+        f"violations {report['violation_counts']}",
+        *(f"{counts[name]} {name}" for name in ("taken", "verified", "skipped", "lost")),
+        f"{counts['verified_within_60s'] / taken_count:.4%} in 60 s",
+        f"verification p99 {report['verification_latency']['p99_ms']}",
+        f"ack p99 {report['ack_latency']['p99_ms']}",
+        f"{report['radio']['bytes'] / taken_count:.1f} B radio",
+        f"{report['read_bytes_per_reading']:.1f} B read",
+        f"{max(usage['resident_bytes'] for usage in report['peak_usage']) / 1e6:.1f} MB",
+    ]
+
+
+def summarize_benchmark(report: dict[str, Any]) -> list[str]:
     fleet, ack = report["fleet"], report["ack_latency_ms"]
     fields = [
-        *sys.argv[1:],
         "correct" if report["is_correct"] else f"INCORRECT {report['audit']}",
         f"{report['readings_per_second']:.0f}/s",
         f"{report['readings_per_station_cpu_second']:.0f}/cpu-s",
@@ -25,7 +40,13 @@ def main() -> None:
             fields.append(f"{label.split('_latency')[0]} p99 {report[label]['p99']}")
     if report["share_verified_within_60s"] is not None:
         fields.append(f"{report['share_verified_within_60s']:.3%} in 60 s")
-    print(" ".join(fields))
+    return fields
+
+
+def main() -> None:
+    report = json.load(sys.stdin)
+    summarize = summarize_benchmark if "fleet" in report else summarize_scenario
+    print(*sys.argv[1:], *summarize(report))
 
 
 if __name__ == "__main__":
