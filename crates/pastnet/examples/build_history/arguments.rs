@@ -55,6 +55,9 @@ pub struct Arguments {
     /// Their sample period
     #[arg(long, default_value_t = 100)]
     pub live_period_ms: u64,
+    /// The time between the seals of live readings. Those of the history are hourly
+    #[arg(long, default_value_t = 3_600_000)]
+    pub seal_interval_ms: u64,
     /// Further sensors with the dated readings of this CSV file, whose columns are sensor, variable, unit,
     /// timestamp and value. Each sensor has one variable, and timestamps that ascend within the last --days
     #[arg(long, value_name = "FILE", requires = "shape")]

@@ -42,6 +42,7 @@ pub struct Plan {
     sample_period_ms: u64,
     pub live_count: u32,
     live_period_ms: u64,
+    seal_interval_ms: u64,
     pub dated_series: Vec<DatedSeries>,
     /// The time of provisioning.
     pub created_ms: u64,
@@ -93,6 +94,7 @@ impl Plan {
             sample_period_ms: arguments.sample_period_ms,
             live_count: arguments.live_sensors,
             live_period_ms: arguments.live_period_ms,
+            seal_interval_ms: arguments.seal_interval_ms,
             dated_series: match &arguments.readings {
                 Some(path) => load_dated_series(path, from_ms..to_ms)?,
                 None => Vec::new(),
@@ -193,6 +195,7 @@ impl Plan {
         ];
         let mut spec =
             DeploymentSpec::generate_with_classes(SLOT_COUNT * self.cell_count, &classes);
+        spec.parameters.seal_interval_ms = self.seal_interval_ms;
         for (site, sensor) in (0..self.site_count).zip(&mut spec.sensors) {
             sensor.sample_period_ms = self.get_sample_period_ms(site);
             if self.shape.is_some() {
