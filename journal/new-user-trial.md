@@ -38,3 +38,39 @@ It had just edited those guides, so it was no true newcomer. No person took part
 | The Python verifier named a sensor by its internal number | Message |
 
 Not tried: `apt install`, systemd, the arm64 package, WireGuard, S3, a timestamp authority, the dashboard in a browser, and `cargo test --workspace`.
+
+## The trial of the guide for 0.6.0
+
+A model with only the README and the guide acted as a new operator, with a release build of the code before 0.6.0's last changes. It could also read the program's own
+output, `--help` included. No person took part. It invented a basin of 21 stations and 200 sensors with coordinates: 120 stage gauges and 80 totalizing meters.
+
+| Task | Result |
+|---|---|
+| Provision from CSV files, start, run the fleet | Works. The id column `Serial` needed `--id-column`, as the error said |
+| A rating from a table, and one from a formula; totals of a rate and of a counter with a rollover and a dropout | Work |
+| Declare a stolen sensor that goes on transmitting, and replace it | Works. `verify --records` names the changed rows and total of the earlier exhibit |
+| Delete a station under load, and replace it | Works. All readings of the other sensors verified |
+| An exhibit as a ZIP file, under `--policy` and `--log`, with a real `litewitness` and a limited token | Accepted |
+
+The specification was never needed. `--help` was, for the columns of the tables and for the unit of `peak_flow`.
+
+| Fault of the guide | Now |
+|---|---|
+| It did not list the columns of the tables, or say that a sample period is final | `provision.md` does |
+| Cosigners appeared only under further tasks, although they must precede the first reading | `provision.md` says so |
+| Three pages said to restart the gateway, or to edit a `gateway.toml` that does not exist. None said how | `run.md` has the steps |
+| It named problems, such as `time_unconfirmed`, by names that only `status --json` prints | `run.md` says so |
+| It did not say that `init` creates an operator key, or that a simulated sensor's first run needs the authority key | `keys.md` does |
+| It did not say that a declaration also makes the last earlier readings `unverifiable` | `stolen-sensor.md` does |
+| Its counter was replayed within 6 ms, so the maximum flow that it recommends made the total 0 | `totals.md` warns of that |
+| `verify --from` refuses the plain date that `exhibit --from` takes | `exhibit.md` says so |
+| `opposing-party.md` called a backdated rating refused, and a new rating about the past accepted. It omitted `PASTNET_TOKEN` | Rewritten, with an example for each cause |
+
+| Fault of the product at that time | Kind |
+|---|---|
+| A stolen sensor's tainted readings shortened the listed gap of its replacement. Coverage and total were right | Misleading output |
+| The report called the total of a rate its upper bound, at a coverage of 11% | Misleading output |
+| No command restarts the gateway alone | Missing option |
+| `verify --records` advised the `records` command whose output it had been given | Message |
+
+Not tried: real hosts, S3, a timestamp authority, a browser, the recovery of a cell, and a range that spans more than a few minutes.
