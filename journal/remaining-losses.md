@@ -7,7 +7,7 @@ A slot whose present keys a sensor lacks gives it no share, so it is unavailable
 
 | Issue | Why no station can prevent it |
 |---|---|
-| `J15`, `old-firmware`, `feed8-1`, `stations2-4` | The sensor evicts, skips or withholds before any station can act. Each has its own entry |
+| `forged-custody-receipts`, `old-firmware`, `small-radio-skips-samples`, `idle-sensor-after-replacements` | The sensor evicts, skips or withholds before any station can act. Each has its own entry |
 | `old-firmware-corrupt-frame` | Its receipt quotes only the link tag, which only the origin can check, and in an outage the relay cannot reach that. A receipt after two equal copies would halve the rate at which such a sensor frees its buffer, and so skip samples in every outage |
 | `first-reading-with-new-keys`, `old-spare-sensor` | [A thief sends the same blocks](bugs/bug-stations2-4-idle-sensor.md). Later firmware sends a key proof first |
 | `sample-during-rekeying` | The sensor leaves the tags out, so no witness exists. [Pacing](paced-rekeying.md) prevents that after three or four lost members |
@@ -27,14 +27,14 @@ one, and both sets take 128 more bytes for each slot.
 since before the replacements, its readings were certified with inherited secrets, and its thief opens the messages and writes the outage anew. The `k` survivors may be captured, and say the same in both. The seals differ only in their receive times:
 a prompt one shows own keys at `k + 1` slots, of which one is honest, and so proves only the oldest message. A rule needs `k + 1` proved slots, so any that verifies the first run verifies the second.
 
-**`J10`, `L31`, `history-3`, `sensors-16`.** Their entries were checked again, and hold.
+**`declared-signers-void-readings`, `recovery-does-not-fence`, `clocks-ahead`, `retired-keys-set-sensor-clock`.** Their entries were checked again, and hold.
 
 | Issue | Takes | Budget |
 |---|---|---|
-| [`J10`](bugs/bug-known-J10-declared-seal-signers.md) | `k + 1` declared stations: a seal has `q` signers, and `q - k = f` is at least `k + 1` | `k` |
-| [`L31`](bugs/bug-known-L31-cut-off-members.md) | `q` members that are cut off and named as lost | `f - 1` |
-| [`history-3`](bugs/bug-history-3-receive-times-in-the-future.md) | `q` clocks with one false time. It loses no reading | A wrong clock disagrees with a quorum |
-| [`sensors-16`](bugs/bug-sensors-16-retired-keys-set-the-clock.md) | The keys of `q` slots | `k` |
+| [`declared-signers-void-readings`](bugs/bug-known-J10-declared-seal-signers.md) | `k + 1` declared stations: a seal has `q` signers, and `q - k = f` is at least `k + 1` | `k` |
+| [`recovery-does-not-fence`](bugs/bug-known-L31-cut-off-members.md) | `q` members that are cut off and named as lost | `f - 1` |
+| [`clocks-ahead`](bugs/bug-history-3-receive-times-in-the-future.md) | `q` clocks with one false time. It loses no reading | A wrong clock disagrees with a quorum |
+| [`retired-keys-set-sensor-clock`](bugs/bug-sensors-16-retired-keys-set-the-clock.md) | The keys of `q` slots | `k` |
 
 **`thief-reuses-indices`** also takes `f` missed replacements. [Its argument](bugs/bug-thief-reuses-indices-after-replacements.md) predates inherited secrets, and they do not change it. A successor could demand a witness of the old keys at
 the first index of the new ones. But the thief can replay an overheard one, so it must be dated at the rekeying, which no released firmware sends and no successor of a declared station can check.

@@ -2,11 +2,11 @@
 """Runs the expected failures of known-issues/ on real processes.
 
 Each script asserts the right behaviour. It exits with 1 if it observes its bug, with 0 if it does
-not, and with 2 if its setup fails. This program fails if a `steady` case shows its bug in none of
-its attempts, so that the list of known issues cannot go out of date.
+not, and with 2 if its setup fails. This program fails if a `steady` or `slow` case does not show
+its bug, so that the list of known issues cannot go out of date.
 
-The kind `fixed` is the cases of fixed bugs in cases.txt, which must pass. Some cases need release
-0.4.0 as $PASTNET_PREVIOUS_BINARY.
+The kind `fixed` is the cases of fixed bugs in cases.txt, which must pass. The id of such a case is
+its script's name and its arguments, joined by hyphens.
 """
 
 import argparse
@@ -39,7 +39,10 @@ class Case:
 def read_cases() -> list[Case]:
     lines = (DIRECTORY / "cases.txt").read_text().splitlines()
     rows = [line.split() for line in lines if line and not line.startswith("#")]
-    cases = [Case(row[0], "fixed", row[1:]) for row in rows]
+    cases = [
+        Case("-".join([Path(row[0]).stem, *row[1:]]).replace("_", "-"), "fixed", row)
+        for row in rows
+    ]
     for path in sorted((REPOSITORY / "known-issues").glob("*.toml")):
         for case in tomllib.loads(path.read_text()).get("cases", []):
             cases.append(Case(case["id"], case["kind"], case["command"].split()))
@@ -51,7 +54,7 @@ def run_script(command: list[str], log_path: Path) -> str:
         **os.environ,
         "PASTNET_BINARY": os.environ.get("PASTNET", str(REPOSITORY / "target/release/pastnet")),
         "PASTNET_SOURCE": str(REPOSITORY),
-        "PYTHONPATH": str(DIRECTORY),
+        "PYTHONPATH": str(DIRECTORY / "helpers"),
         "PYTHONDONTWRITEBYTECODE": "1",
     }
     command = [str(DIRECTORY / command[0]), *command[1:]]
@@ -76,15 +79,15 @@ def run_case(case: Case, log_directory: Path) -> bool:
     for _ in range(STEADY_ATTEMPT_COUNT if is_steady else 1):
         start_time = time.monotonic()
         result = run_script(case.command, log_directory / f"{case.id}.log")
-        print(f"{case.id:14} {result:17} {time.monotonic() - start_time:4.0f} s", flush=True)
+        print(f"{result:13} {time.monotonic() - start_time:4.0f} s  {case.id}", flush=True)
         if result == (PASS_RESULT if case.kind == "fixed" else FAULT_RESULT):
             return True
-    return case.kind in ("intermittent", "slow") and result == PASS_RESULT
+    return case.kind == "intermittent" and result == PASS_RESULT
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("patterns", nargs="*", help="ids, such as 'storage-*'")
+    parser.add_argument("patterns", nargs="*", help="ids, such as 'recovery-*'")
     parser.add_argument("--jobs", type=int, default=1, help="cases that run at once")
     parser.add_argument(
         "--kind",

@@ -1,13 +1,12 @@
 """With a damaged month checkpoint, an exhibit of a sensor that was added in that month must use the hourly checkpoints.
 
-control: the month checkpoint is deleted instead. Needs libfaketime.
+control: the month checkpoint is deleted instead.
 """
 
-import sys
 import time
 from pathlib import Path
 
-from harness import Cluster, check_condition, format_time, run_main, wait_until
+from harness import IS_CONTROL, Cluster, check_condition, format_time, run_main, wait_until
 
 DAY_S = 86_400
 MONTH_S = 30 * DAY_S
@@ -50,7 +49,7 @@ def main() -> None:
         content = bytearray(path.read_bytes())
         content[len(content) // 2] ^= 4
         path.unlink()
-        if "control" not in sys.argv:
+        if not IS_CONTROL:
             path.write_bytes(content)
     period = ["--from", format_time(month_s), "--to", end_time]
     result, _, counts = cluster.make_exhibit(

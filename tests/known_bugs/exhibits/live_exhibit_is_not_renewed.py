@@ -2,12 +2,18 @@
 
 import csv
 import json
-import sys
 import time
 
-from harness import STATIONS, Cluster, check_condition, format_time, parse_time_ms, run_main
+from harness import (
+    IS_CONTROL,
+    STATIONS,
+    Cluster,
+    check_condition,
+    format_time,
+    parse_time_ms,
+    run_main,
+)
 
-IS_CONTROL = sys.argv[-1] == "control"
 EXHIBIT_COUNT = 6
 
 

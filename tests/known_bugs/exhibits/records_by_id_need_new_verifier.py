@@ -1,15 +1,14 @@
 """The upgrade step for an exhibit of release 0.4.0, after one station that signed nothing of it was replaced.
 
-The present verifier accepts it under the records for its id, and release 0.4.0 under those for its path. Under those for the id,
-release 0.4.0 accepts it or reports an unsupported version (exit code 4). Needs $PASTNET_PREVIOUS_BINARY.
+The present verifier accepts it under the records for its id and for its path. Release 0.4.0, which cannot read the replacement's record,
+reports an unsupported version (exit code 4), and never that the exhibit is changed or rejected.
 """
 
-import os
 import re
 
-from harness import BINARY, Cluster, check_condition, run_main
+from harness import BINARY, Cluster, check_condition, get_previous_binary, run_main
 
-PREVIOUS_BINARY = os.environ["PASTNET_PREVIOUS_BINARY"]
+PREVIOUS_BINARY = get_previous_binary()
 
 
 def main():
@@ -29,8 +28,9 @@ def main():
     cluster.run_command("replace-station", *options)
     for selection, binary, expected_codes in (
         (exhibit_id, BINARY, [0]),
-        (exhibit_id, PREVIOUS_BINARY, [0, 4]),
-        ("exhibit", PREVIOUS_BINARY, [0]),
+        ("exhibit", BINARY, [0]),
+        (exhibit_id, PREVIOUS_BINARY, [4]),
+        ("exhibit", PREVIOUS_BINARY, [4]),
     ):
         cluster.run_command("records", selection, "--output", "records.json")
         options = ["exhibit", "--root", cluster.fingerprint, "--records", "records.json"]

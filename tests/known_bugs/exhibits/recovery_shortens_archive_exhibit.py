@@ -1,14 +1,21 @@
 """An exhibit from the archive must have a sensor's archived rows after a replacement, a recovery and another sensor's late reading.
 
-control: the cell is not recovered. Needs libfaketime.
+control: the cell is not recovered.
 """
 
-import sys
 import time
 from pathlib import Path
 
-from harness import STATIONS, Cluster, check_condition, format_time, run_main, wait_until
-from mock_sensor import MockSensor
+from harness import (
+    IS_CONTROL,
+    STATIONS,
+    Cluster,
+    check_condition,
+    format_time,
+    run_main,
+    wait_until,
+)
+from scripted_sensor import ScriptedSensor
 
 OPTIONS = ["--window-length=1", "--testimony-interval=200ms", "--seal-interval=2s"]
 DAY_S = 86_400
@@ -21,7 +28,7 @@ def main() -> None:
     cluster.clock_offset_s = 0
     cluster.start_stations()
     archive = Path(cluster.deployment, "gateway", "archive")
-    punctual, delayed = MockSensor(cluster, 0), MockSensor(cluster, 1)
+    punctual, delayed = ScriptedSensor(cluster, 0), ScriptedSensor(cluster, 1)
 
     def wait_for_seal(previous_count: int) -> None:
         if not wait_until(
@@ -37,7 +44,7 @@ def main() -> None:
         time.sleep(0.2)
         end_s = time.time()
         punctual.send_reading(STATIONS[0], end_s)
-        late_frames.append(delayed.create_frame(STATIONS[0], int(end_s * 1000)))
+        late_frames.append(delayed.create_reading_frame(STATIONS[0], int(end_s * 1000)))
     wait_for_seal(0)
     # The gateway repeats the last checkpoint after the recovery, so the exhibit ends before it.
     seal_count = len(cluster.list_segments(STATIONS[4], "seal"))
@@ -52,12 +59,12 @@ def main() -> None:
     cluster.kill_gateway()
     seal_count = len(cluster.list_segments(STATIONS[4], "seal"))
     for frame in late_frames[2:5]:
-        delayed.send_frame(STATIONS[0], frame)
+        delayed.send_datagram(STATIONS[0], frame)
     wait_for_seal(seal_count)
     declared_at = format_time(start_s - DAY_S / 2)
     cluster.run_command("declare", "--station", STATIONS[0], "--at", declared_at, *SIGN_OPTIONS)
     cluster.run_command("replace-station", "--id", STATIONS[0], *SIGN_OPTIONS)
-    if "control" not in sys.argv:
+    if not IS_CONTROL:
         cluster.stop_stations(*STATIONS[1:4])
         cluster.run_command("recover-cell", "--lost", *STATIONS[1:4], *SIGN_OPTIONS)
     cluster.start_stations()

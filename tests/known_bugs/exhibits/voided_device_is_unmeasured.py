@@ -8,16 +8,18 @@ import re
 import sys
 import time
 
-from exhibit_helpers import create_cluster, get_archive_path, wait_until_archived, write_file
-from harness import check_condition, format_time, run_main
+from archives import get_archive_path, wait_until_archived
+from clusters import start_cluster
+from commands import write_file
+from harness import IS_CONTROL, check_condition, format_time, run_main
 
 HEADER = "id,site,variables,units,sample period,parallel meter\n"
 
 
 def main() -> None:
-    mode = "control" if "control" in sys.argv else sys.argv[1]
+    mode = "control" if IS_CONTROL else sys.argv[1]
     site = "canal" if mode == "only_device" else "weir"
-    cluster = create_cluster(HEADER + "pump-a,weir,discharge,m3/s,1s,yes\n")
+    cluster = start_cluster(HEADER + "pump-a,weir,discharge,m3/s,1s,yes\n")
     cluster.run_command("key", "issue", "--role=operator", "--name=field", "--output=field.key")
     table = write_file(cluster, "second.csv", HEADER + f"pump-b,{site},discharge,m3/s,1s,yes\n")
     environment = {"PASTNET_OPERATOR_KEY": "field.key"}

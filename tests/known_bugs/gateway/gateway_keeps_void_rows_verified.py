@@ -5,11 +5,11 @@ Two members are paused for 15 s, so a few seals have only five signers, three of
 
 import os
 import signal
-import sys
 import time
 
-from gateway_support import get_upsert_key, send_request, start_additional_gateway
+from gateways import get_upsert_key, send_request, start_additional_gateway
 from harness import (
+    IS_CONTROL,
     STATIONS,
     Cluster,
     check_condition,
@@ -31,7 +31,7 @@ def main():
     cluster.start_fleet()
     time.sleep(12)
     pids = cluster.get_station_pids()
-    for _ in range(0 if "control" in sys.argv else 2):
+    for _ in range(0 if IS_CONTROL else 2):
         cluster.paused_pids = [pids[station] for station in STATIONS[5:]]
         for pid in cluster.paused_pids:
             os.kill(pid, signal.SIGSTOP)

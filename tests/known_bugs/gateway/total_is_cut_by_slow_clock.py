@@ -5,10 +5,10 @@ Two members are off, and the clock of a third steps back by 50 s. With `control`
 
 import json
 import os
-import sys
 import time
 
 from harness import (
+    IS_CONTROL,
     Cluster,
     check_condition,
     create_faketime_environment,
@@ -48,7 +48,7 @@ def main():
     )
     expected_total = json.loads(cluster.fetch_url(path)[1])["total"]
     cluster.kill_stations("station-5", "station-6")
-    write_clock_offset(clock_path, -600 if "control" in sys.argv else -50)
+    write_clock_offset(clock_path, -600 if IS_CONTROL else -50)
     time.sleep(9)
     status, body = cluster.fetch_url(path)
     options = ["--site", "site-0", "--variable", "discharge", "--from", from_time, "--to", to_time]

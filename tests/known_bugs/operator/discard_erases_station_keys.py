@@ -8,10 +8,10 @@ delays its commit (adapted: the command now refreshes after its prompt). The ope
 import os
 import shutil
 import subprocess
-import sys
 
 from harness import (
     BINARY,
+    IS_CONTROL,
     STATIONS,
     Cluster,
     check_condition,
@@ -77,7 +77,7 @@ def main():
     )
     cluster.run_command("add", "--sensors", 1, "--sample-period", "1s", "--offline")
     cluster.run_command("up", "--no-gateway")
-    if "control" not in sys.argv:
+    if not IS_CONTROL:
         with open(cluster.get_path("spring.csv"), "w") as table:
             table.write("id,site\nspring,spring\n")
         cluster.run_command("add", "--sensors-file", "spring.csv", deployment=laptop)

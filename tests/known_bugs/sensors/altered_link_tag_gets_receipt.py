@@ -9,6 +9,7 @@ import sys
 
 from device import Device
 from harness import (
+    IS_CONTROL,
     Cluster,
     check_condition,
     count_verdicts,
@@ -35,7 +36,7 @@ class ProxiedDevice(Device):
         super().send_packet(invert_byte(packet, -1) if self.is_altering else packet)
 
     def handle_reply(self, reply):
-        is_restored = self.is_altering and "control" not in sys.argv
+        is_restored = self.is_altering and not IS_CONTROL
         super().handle_reply(invert_byte(reply, RECEIPT_TAG_END) if is_restored else reply)
 
 

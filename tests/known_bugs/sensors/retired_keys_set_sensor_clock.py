@@ -3,19 +3,20 @@
 The sensor is jammed while three stations are replaced. The attacker has their slot secrets and those of two members. It
 answers the sensor's frames itself, with a time that is CLOCK_SHIFT_S behind, and then lets the rekey messages through, but no
 ack. All stations run unchanged. With `control`, the sensor is not jammed during the replacements.
-Needs `pip install blake3`. Only this test's own deployment is addressed.
+ Only this test's own deployment is addressed.
 """
 
 import glob
 import os
 import struct
-import sys
 import time
+
+import blake3
 
 from device import Device
 from frame_cipher import decrypt_request, derive_value_key
-from harness import STATIONS, Cluster, check_condition, parse_time_ms, run_main
-from mock_sensor import blake3, compute_hash
+from harness import IS_CONTROL, STATIONS, Cluster, check_condition, parse_time_ms, run_main
+from scripted_sensor import compute_hash
 
 SENSOR = bytes(4)
 CLOCK_SHIFT_S = 20
@@ -89,7 +90,7 @@ def main():
         slot, slot_secret = int(os.path.basename(path).split("-")[2]), open(path, "rb").read()[1:]
         link_keys[slot] = compute_hash(slot_secret, 6, SENSOR)[:16]
     device.value_key = derive_value_key(cluster, slot, slot_secret, SENSOR)
-    device.is_jammed = "control" not in sys.argv
+    device.is_jammed = not IS_CONTROL
     for station in STATIONS[:3]:
         device.run_during_replacement(station)
     device.run_for(8)

@@ -12,7 +12,16 @@ import sys
 import tempfile
 import time
 
-from harness import BINARY, Cluster, check_condition, log_message, run_main
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    Cluster,
+    check_condition,
+    get_firmware_binary,
+    get_previous_binary,
+    log_message,
+    run_main,
+)
 
 SAMPLE_PERIOD = os.environ.get("SAMPLE_PERIOD", "1s")
 OUTAGE_S = int(os.environ.get("OUTAGE_S", "120"))
@@ -28,7 +37,7 @@ def start_cluster(audible_stations):
         table.flush()
         options = "--stations", 10, "--sensors-file", table.name, "--window-length", 1
         # An earlier release cannot read the registry of this one.
-        binary = os.environ["PASTNET_PREVIOUS_BINARY"] if "released" in sys.argv[1:] else BINARY
+        binary = get_firmware_binary()
         cluster = Cluster(*options, binary=binary)
     cluster.binary = BINARY
     cluster.run_command("up", "--no-gateway")
@@ -41,10 +50,10 @@ def main():
     cluster, members = start_cluster(audible_stations)
     if any((station in members) != has_members for station in audible_stations):
         raise RuntimeError(f"unexpected members {members}")
-    options = [] if "control" in sys.argv[1:] else ["--max-frame-bytes", 51]
+    options = [] if IS_CONTROL else ["--max-frame-bytes", 51]
     station_binary = cluster.binary
     if "released" in sys.argv[1:]:
-        cluster.binary = os.environ["PASTNET_PREVIOUS_BINARY"]
+        cluster.binary = get_previous_binary()
     fleet = cluster.start_fleet("--duration", f"{OUTAGE_S + 25}s", "--json", *options)
     cluster.binary = station_binary
     time.sleep(20)

@@ -5,7 +5,9 @@ The sensor's series has a gap. The forged frame fills it, and names a stopped me
 
 import time
 
+from clusters import start_two_sensor_cluster
 from harness import (
+    IS_CONTROL,
     STATIONS,
     check_condition,
     count_verdicts,
@@ -13,15 +15,14 @@ from harness import (
     run_main,
     wait_until,
 )
-from mock_sensor import MockSensor
-from verdict_support import IS_CONTROL, create_cluster
+from scripted_sensor import ScriptedSensor
 
 GAP_INDEX = 5
 
 
 def main():
-    cluster = create_cluster()
-    sensor, start_s = MockSensor(cluster), time.time() - 60
+    cluster = start_two_sensor_cluster()
+    sensor, start_s = ScriptedSensor(cluster), time.time() - 60
     for index in range(10):
         if index != GAP_INDEX:
             sensor.next_index = index
@@ -33,12 +34,14 @@ def main():
         )
     if not IS_CONTROL:
         cluster.stop_stations(STATIONS[0])
-    sensor.secrets, sensor.next_index = dict.fromkeys(sensor.secrets, bytes(32)), GAP_INDEX
-    frame = sensor.create_frame(STATIONS[0], int((start_s + GAP_INDEX) * 1000), 99)
+    for slot in sensor.slots.values():
+        sensor.derive_keys(slot, bytes(32))
+    sensor.next_index = GAP_INDEX
+    frame = sensor.create_reading_frame(STATIONS[0], int((start_s + GAP_INDEX) * 1000), 99)
 
     def send_forgery():
         """Returns the rows of the gap."""
-        sensor.send_frame(STATIONS[1], frame)
+        sensor.send_datagram(STATIONS[1], frame)
         return [row for row in cluster.query_rows()[1] if int(row["index"]) == GAP_INDEX]
 
     rows = wait_until(send_forgery, 70, 3)

@@ -5,23 +5,17 @@ A stolen operator key withdraws the cell's declaration with a date a day ahead. 
 
 import time
 
-from harness import check_condition, count_verdicts, run_main, wait_until
-from mock_sensor import MockSensor
-from verdict_support import (
-    IS_CONTROL,
-    create_cluster,
-    issue_key,
-    list_cell_declarations,
-    send_fork,
-    send_readings,
-    sign_record,
-)
+from clusters import start_two_sensor_cluster
+from commands import list_cell_declarations
+from harness import IS_CONTROL, check_condition, count_verdicts, run_main, wait_until
+from records import issue_key, sign_record
+from scripted_sensor import ScriptedSensor, send_fork, send_readings
 
 
 def main():
-    cluster = create_cluster()
+    cluster = start_two_sensor_cluster()
     stolen_key = issue_key(cluster, "operator", "field-team")
-    sensor = MockSensor(cluster)
+    sensor = ScriptedSensor(cluster)
     send_fork(sensor)
     declarations = wait_until(lambda: list_cell_declarations(cluster), 60)
     if not declarations:

@@ -1,27 +1,27 @@
-"""R4, V21: a record must do what its command reports, although an operator's machine had a clock that was an hour ahead.
+"""A record must do what its command reports, although an operator's machine had a clock that was an hour ahead.
 
 `revocation` (default): the key is revoked with such a clock. A later revocation, with the true time, voids the thief's withdrawal.
 `withdrawal`: a cell's declaration is withdrawn with such a clock, and the sensor is then cloned.
 With `control` the clock is correct.
 """
 
-import os
 import sys
 import time
 
-from harness import BINARY, check_condition, count_verdicts, log_message, run_main, wait_until
-from mock_sensor import MockSensor
-from verdict_support import (
+from clusters import copy_reader_machine, start_two_sensor_cluster
+from commands import describe_result, list_cell_declarations, run_with_clock_offset
+from harness import (
+    BINARY,
     IS_CONTROL,
-    copy_machine,
-    create_cluster,
-    describe_result,
-    issue_key,
-    list_cell_declarations,
-    run_with_clock_offset,
-    send_fork,
-    send_readings,
+    check_condition,
+    count_verdicts,
+    get_previous_binary,
+    log_message,
+    run_main,
+    wait_until,
 )
+from records import issue_key
+from scripted_sensor import ScriptedSensor, send_fork, send_readings
 
 OFFSET_S = 0 if IS_CONTROL else 3600
 
@@ -31,16 +31,16 @@ def check_revocation(cluster):
     cluster.run_fleet("3s")
     assert cluster.wait_until_verified()
     declaration = cluster.declare_sensor("sensor-0", time.time() - 600)
-    thief = copy_machine(cluster, "thief", stolen_key)
+    thief = copy_reader_machine(cluster, "thief", stolen_key)
     withdrawal = cluster.run_command(
         "withdraw", declaration, "--reason", "By the thief", "--yes", deployment=thief
     ).stdout.split()[-1]
-    # Adapted: the present release refuses this clock, so 0.4.0 signs the future-dated revocation.
-    binary, cluster.binary = cluster.binary, os.environ["PASTNET_PREVIOUS_BINARY"]
     run_with_clock_offset(
         cluster, OFFSET_S, "key", "revoke", "--name", "field-team", "--reason", "Stolen", "--yes"
     )
-    cluster.binary = binary
+    cluster.run_command("down")
+    cluster.binary = BINARY
+    cluster.run_command("up")
     result = cluster.run_command(
         "key",
         "revoke",
@@ -62,7 +62,7 @@ def check_revocation(cluster):
 
 
 def check_withdrawal(cluster):
-    sensor = MockSensor(cluster)
+    sensor = ScriptedSensor(cluster)
     send_fork(sensor)
     assert wait_until(lambda: list_cell_declarations(cluster), 60)
     time.sleep(11)
@@ -95,10 +95,9 @@ def check_withdrawal(cluster):
 
 def main():
     if "withdrawal" in sys.argv:
-        return check_withdrawal(create_cluster())
-    # The earlier release cannot read the registry of this one.
-    previous_binary = os.environ["PASTNET_PREVIOUS_BINARY"]
-    return check_revocation(create_cluster(binary=previous_binary, station_binary=BINARY))
+        return check_withdrawal(start_two_sensor_cluster())
+    # The present release refuses that clock, so 0.4.0 signs the future-dated revocation.
+    return check_revocation(start_two_sensor_cluster(get_previous_binary()))
 
 
 run_main(main)

@@ -1,4 +1,4 @@
-"""R4, X9: honest stations must not store what a key signs after its revocation.
+"""Honest stations must not store what a key signs after its revocation.
 
 A captured relay has ten records of 3 MB in its `keys/registry`, and its unchanged program passes them on. With `control` it has none.
 """
@@ -6,14 +6,15 @@ A captured relay has ten records of 3 MB in its `keys/registry`, and its unchang
 import time
 from pathlib import Path
 
-from harness import check_condition, run_main
-from verdict_support import IS_CONTROL, create_cluster, issue_key, sign_record
+from clusters import start_two_sensor_cluster
+from harness import IS_CONTROL, check_condition, run_main
+from records import issue_key, sign_record
 
 MAX_GROWTH_BYTES = 10_000_000
 
 
 def main():
-    cluster = create_cluster()
+    cluster = start_two_sensor_cluster()
     cluster.confirms_time = False
     cluster.run_command("add", "--stations", 1, "--relay-only")
     stolen_key = issue_key(cluster, "operator", "field-team")

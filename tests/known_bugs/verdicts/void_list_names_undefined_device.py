@@ -2,13 +2,14 @@
 
 import time
 
-from exhibit_helpers import create_cluster, run_python_verifier, run_verifier
+from clusters import start_cluster
+from commands import run_python_verifier, run_verifier
 from harness import check_condition, run_main
-from verdict_support import issue_key, sign_record
+from records import issue_key, sign_record
 
 
 def main() -> None:
-    cluster = create_cluster("id,site,variables,units,sample period\nnorth,pump,flow,m3/s,1s\n")
+    cluster = start_cluster("id,site,variables,units,sample period\nnorth,pump,flow,m3/s,1s\n")
     stolen_key = issue_key(cluster, "operator", "field")
     cluster.run_fleet("4s")
     line = sign_record(cluster, stolen_key, "sites", {"cell": 0, "sites": [[0, 77]]}, ["pump"])[1]
