@@ -85,6 +85,31 @@ its readings are those of flow and backflow, which must be exact. Replacing the 
 It was a gap, in neither bound. Listing uncounted time as an exception would depend on the range, because the old logger's last reading can be outside it. Every successor now continues its predecessor's
 readings, with an unknown change unless it has the same register, so the existing margins and resolutions apply. Two loggers that overlap lose one step's exactness.
 
+## A register that idles at 0
+
+A 0 was a value for one horizon after a meter change with the first value 0, and blank from then on. The same idle register thus changed from measured to disconnected at a time that no reading marks.
+Under a further day of zeros was bridged like a dropout, so the first flow was spread back over them. The histories had such registers, but only their whole total was checked.
+
+A 0 is suspect because the register was known to be higher. It is now kept while the last known value is 0, for any time, and the horizon is gone from that clause.
+
+| Option | Result |
+|---|---|
+| An exception from the end of the horizon on | Its least volume is spread over the idle days too, so their lower bound is above the truth |
+| Keep each 0 after such a change | A later disconnection would count the whole register again |
+| Let the kept zeros take part in the search for glitches | Whether a reading above 0 counts would depend on all readings since the change. A reader could not tell where to stop |
+| Leave all zeros out of that search | A spike on the idle register has no level to return to, and counts. The earlier rule removed it during the first day |
+| Extend each sequence by its adjacent zeros, before the search | 171 of the 100,000 histories got a wrong bound. After a disconnection, the true readings before a dip looked like a spike from 0 |
+| The same, only for the falls that remain after the search | Chosen. None fails |
+
+A kept 0 does depend on all readings since the change, so it does not limit a total's range at its start. A blank one never did.
+
+The cost: a logger that is disconnected from the meter change on looks like an idle register, where it gave `blank` after two days. Its volume counts when it first reads, like that of any register that stood still.
+After a spike the zeros are blank again, because a first run and then a disconnection have the same readings.
+
+The 100,000 histories are unchanged, and each of their days is now checked too. Two days count as one if a fault is within a day's readings of midnight. With a distance of 24 hours instead, about 90 histories failed.
+The six that were examined had a small dip after an outage: up to a day of true readings before the outage is then omitted as a possible spike, and its flow is spread over the silence.
+20,000 further histories have a new register that idles for up to six days.
+
 ## A burst of random values
 
 An independent test found a total of 2,167,772 gal for a day of 6,188. Five random readings went above and below the level, so neither a dip nor a spike explained them, and the rise between

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from datetime import date, timedelta
 from fractions import Fraction
-from itertools import accumulate, groupby, pairwise
+from itertools import accumulate, groupby, pairwise, takewhile
 from math import inf
 from typing import NamedTuple
 
@@ -73,11 +73,7 @@ class Sample(NamedTuple):
     def is_blank(self) -> bool:
         if self.value:
             return self.value < 0 or 0 < self.modulus <= self.value
-        is_scheduled = any(start <= self.time_ms < end for start, end, _ in self.facts.schedules)
-        return not is_scheduled and not any(
-            values and values[1] == 0 and 0 <= self.time_ms - at_ms < HORIZON_MS
-            for at_ms, values in self.facts.meter_changes
-        )
+        return not any(start <= self.time_ms < end for start, end, _ in self.facts.schedules)
 
 
 def are_separate(a: Sample, b: Sample) -> bool:
@@ -183,17 +179,51 @@ def list_sequences(context: list[Sample]) -> list[list[tuple[int, int, int]]]:
     return parts
 
 
+def add_adjacent_zeros(context: list[Sample], points: list[tuple[int, int, int]]) -> None:
+    """Extends the sequence points by the nearest 0 of the blank readings at each of its ends."""
+    first, last = (
+        bisect_left(context, points[index][0], key=lambda item: item.time_ms) for index in (0, -1)
+    )
+    before, after = (
+        next((item for item in takewhile(Sample.is_blank, samples) if item.value == 0), None)
+        for samples in (context[:first][::-1], context[last + 1 :])
+    )
+    if after and (change := find_link(context[last], after).change) is not None:
+        points.append((after.time_ms, points[-1][1] + change, 0))
+    if before and (change := find_link(before, context[first]).change) is not None:
+        points.insert(0, (before.time_ms, points[0][1] - change, 0))
+
+
+def is_at_zero(previous: Sample | None, was_at_zero: bool, sample: Sample) -> bool:
+    """Returns whether the last known value before sample is 0. was_at_zero holds after previous."""
+    from_ms = previous.time_ms if previous else -1
+    changes = [item for item in sample.facts.meter_changes if from_ms < item[0] <= sample.time_ms]
+    if changes:
+        _, values = max(reversed(changes), key=lambda item: item[0])
+        return values is not None and values[1] == 0
+    return was_at_zero and previous is not None and find_link(previous, sample).change is not None
+
+
+def remove_glitches(points: list[tuple[int, int, int]]) -> set[int]:
+    """Removes the glitches from the sequence points, and returns their times."""
+    times: set[int] = set()
+    while found := {
+        time_ms
+        for low in range(1, len(points))
+        if points[low][1] < points[low - 1][1] and (ends := find_shortest_glitch(points, low))
+        for time_ms, *_ in points[ends[0] + 1 : ends[1]]
+    }:
+        times |= found
+        points[:] = [item for item in points if item[0] not in found]
+    return times
+
+
 def list_glitch_times(context: list[Sample]) -> set[int]:
     times: set[int] = set()
     for points in list_sequences(context):
-        while found := {
-            time_ms
-            for low in range(1, len(points))
-            if points[low][1] < points[low - 1][1] and (ends := find_shortest_glitch(points, low))
-            for time_ms, *_ in points[ends[0] + 1 : ends[1]]
-        }:
-            times |= found
-            points[:] = [item for item in points if item[0] not in found]
+        times |= remove_glitches(points)
+        add_adjacent_zeros(context, points)
+        times |= remove_glitches(points)
     return times
 
 
@@ -308,12 +338,13 @@ class Register:
         self.decrease_times = [
             b.time_ms for a, b in pairwise(self.samples) if measure_decrease(a, b)
         ]
-        self.kept_times: list[int] = []
+        self.kept: dict[int, Sample] = {}  # By time.
         self.daily_fall_times: set[int] = set()
         self.glitches_by_day: dict[int, list[Sample]] = {}
         self.contested: dict[int, bool] = {}  # By time: whether a kept reading is isolated.
         self.contexts_by_day: dict[int, tuple[int, int]] = {}
         times = [item.time_ms for item in self.samples]
+        at_zero = False
         for day, indices in groupby(range(len(times)), key=lambda index: times[index] // DAY_MS):
             first = bisect_left(times, (day - 2) * DAY_MS) - 1
             last = bisect_left(times, (day + 3) * DAY_MS)
@@ -325,26 +356,40 @@ class Register:
             kept = []
             for index in indices:
                 a, b = self.samples[max(index - 1, 0)], self.samples[index]
-                if not b.is_blank() and b.time_ms not in glitch_times:
+                if b.is_blank():
+                    at_zero = is_at_zero(a if index else None, at_zero, b)
+                    is_kept = at_zero and b.value == 0
+                else:
+                    is_kept = b.time_ms not in glitch_times
+                    at_zero = is_kept and b.value == 0
+                if is_kept:
                     kept.append(b)
                 if is_deep_fall(a, b) and is_daily_fall(context, a, b):
                     self.daily_fall_times.add(b.time_ms)
-            self.kept_times += [item.time_ms for item in kept]
+            self.kept |= {item.time_ms: item for item in kept}
             self.contested |= judge_rivals(context, kept)
 
     def get_dependency(self, from_ms: int, to_ms: int, has_later_reading: bool) -> tuple[int, int]:
         """Returns the times of the readings that decide the total from from_ms to to_ms."""
         contexts = self.contexts_by_day
-        before = [contexts[item // DAY_MS][0] for item in self.kept_times if item <= from_ms]
-        after = [contexts[item // DAY_MS][1] for item in self.kept_times if item >= to_ms]
+        value_times = (time_ms for time_ms, item in self.kept.items() if not item.is_blank())
+        before = [contexts[item // DAY_MS][0] for item in value_times if item <= from_ms]
+        after = [contexts[item // DAY_MS][1] for item in self.kept if item >= to_ms]
         return max(before, default=0 if has_later_reading else from_ms), min(after, default=NEVER)
 
+    def is_omitted_blank(self, sample: Sample) -> bool:
+        return sample.is_blank() and sample.time_ms not in self.kept
+
     def list_steps(self) -> Iterator[Step]:
-        samples, kept, start = self.samples, set(self.kept_times), 0
+        samples, kept, start = self.samples, self.kept, 0
         for index, sample in enumerate(samples):
             following = samples[index + 1] if index + 1 < len(samples) else None
             is_last = not following or are_separate(sample, following)
-            ends_blanks = following and samples[start].is_blank() and following.time_ms in kept
+            ends_blanks = (
+                following
+                and not self.is_omitted_blank(following)
+                and all(map(self.is_omitted_blank, (samples[start], sample)))
+            )
             if index > start and (sample.time_ms in kept or is_last or ends_blanks):
                 yield self.create_step(start, index)
                 start = index
@@ -374,7 +419,7 @@ class Register:
     def find_doubt(self, start: int, end: int, is_rollover: bool) -> str | None:
         """Returns why the omitted readings of a step could hide a restart, if they could."""
         course = self.samples[start : end + 1]
-        blank_times = [item.time_ms for item in course if item.is_blank()]
+        blank_times = [item.time_ms for item in course[1:-1] if item.is_blank()]
         if blank_times and blank_times[-1] - blank_times[0] >= HORIZON_MS:
             return "blank"
         if len(course) == 2 or is_rollover:
@@ -388,8 +433,8 @@ class Register:
         """Returns the kind of exception, the least volume, and the accepted volume."""
         a, b = self.samples[start], self.samples[end]
         link, duration_ms = find_link(a, b), b.time_ms - a.time_ms
-        if a.is_blank() or b.is_blank():
-            return "blank", 0, b.value if a.value == 0 and not b.is_blank() else 0
+        if self.is_omitted_blank(a) or self.is_omitted_blank(b):
+            return "blank", 0, b.value if a.value == 0 and b.time_ms in self.kept else 0
         if (change := link.change) is None:
             return "meter_change", 0, 0
         can_restart = limit is None or b.value <= limit

@@ -23,8 +23,8 @@ pub(super) struct SiteDevices<'a> {
 /// The readings of a register that are next to the range of the totals.
 #[derive(Clone, Copy, Default)]
 struct Extent {
-    /// The start of the context of the last kept one until the start of the range, and the end of the
-    /// context of the first from its end on.
+    /// The start of the context of the last kept one that is not blank until the start of the range,
+    /// and the end of the context of the first kept one from its end on.
     before_ms: Option<u64>,
     after_ms: Option<u64>,
     has_sample_after_start: bool,
@@ -292,10 +292,12 @@ impl StepSink for Sink<'_> {
         self.sums.add_decrease(time_ms);
     }
 
-    fn add_kept_reading(&mut self, time_ms: u64, context_ms: &Range<u64>) {
+    fn add_kept_reading(&mut self, time_ms: u64, is_blank: bool, context_ms: &Range<u64>) {
         let extent = &mut self.log.extent;
         if time_ms <= self.log.range_ms.start {
-            extent.before_ms = Some(context_ms.start);
+            if !is_blank {
+                extent.before_ms = Some(context_ms.start);
+            }
         } else if time_ms >= self.log.range_ms.end {
             extent.after_ms.get_or_insert(context_ms.end);
         }

@@ -18,6 +18,7 @@ use super::sites::{HOUR_MS, NEW_SENSOR, OLD_SENSOR, Season};
 
 const CORRECTED_TOTAL: &str = "under a corrected rule, the total of site \"weir\" changes";
 const RANDOM_CASE_COUNT: u64 = 60;
+const NEW_REGISTER_CASE_COUNT: u64 = 20;
 
 /// A name, the modulus, the hourly values, the hour and values of a meter change, the total, and
 /// whether versions 4 and 5 have that total too.
@@ -185,11 +186,35 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
         gauge.totals.boundaries_ms = Vec::from_iter((0..290).map(|it| START_MS + it * HOUR_MS));
         add_gauge(cases, name, (0, "no upper bound"), &gauge);
     }
+    // The register is exchanged at hour 1.5, and then reads 0 until 37 m3 pass in hour 34.
+    let mut gauge = create_hourly_gauge(cases.history.clone(), "", 73, |hour| match hour {
+        ..2 => Some(1000),
+        2..35 => Some(0),
+        _ => Some(37),
+    });
+    gauge.add_meter_change(1.5, 1000, 0);
+    gauge.totals.boundaries_ms = vec![START_MS, START_MS + 34 * HOUR_MS];
+    add_gauge(
+        cases,
+        "idle-at-zero",
+        (0, " 0.000000 m3 (coverage 1.000000)"),
+        &gauge,
+    );
     add_margin_cases(cases);
     add_logger_cases(cases);
     for seed in 0..RANDOM_CASE_COUNT {
         let gauge = generate_gauge(cases.history.clone(), &mut ChaCha8Rng::seed_from_u64(seed));
         add_gauge(cases, &format!("random-{seed}"), (0, "Totals of"), &gauge);
+    }
+    for seed in 0..NEW_REGISTER_CASE_COUNT {
+        let gauge =
+            generate_new_register(cases.history.clone(), &mut ChaCha8Rng::seed_from_u64(seed));
+        add_gauge(
+            cases,
+            &format!("new-register-{seed}"),
+            (0, "Totals of"),
+            &gauge,
+        );
     }
 }
 
@@ -315,6 +340,40 @@ fn add_margin_cases(cases: &mut CaseWriter<'_>) {
             },
         );
     }
+}
+
+/// Returns a register that is exchanged for one at 0 up to three times, and idles for days. Its faults are
+/// spikes, impossible values, disconnections and silences.
+pub fn generate_new_register(history: History, random: &mut ChaCha8Rng) -> Gauge {
+    const HOUR_COUNT: u64 = 720;
+    let modulus = ["", "100000"].choose(random).unwrap();
+    let change_hours = [0; 3].map(|_| random.random_range(0..4) * random.random_range(0..200));
+    let (mut register, mut changes, mut idle_end) = (0, Vec::new(), 0);
+    let (mut fault, mut fault_end) = (None, 0);
+    let mut gauge = create_hourly_gauge(history, modulus, HOUR_COUNT, |hour| {
+        if change_hours.contains(&hour) {
+            changes.push((hour as f64, std::mem::take(&mut register)));
+            idle_end = hour + random.random_range(1..400);
+        }
+        register += 7 * i64::from(hour >= idle_end && random.random());
+        if hour >= fault_end && random.random_ratio(1, 60) {
+            fault = *[None, Some(0), Some(-9999), Some(9000), Some(99_999)]
+                .choose(random)
+                .unwrap();
+            fault_end = hour + [1, 1, 2, 5, 23, 26, 130].choose(random).unwrap();
+        }
+        if hour < fault_end {
+            fault
+        } else {
+            Some(register)
+        }
+    });
+    for (hour, last) in changes {
+        gauge.add_meter_change(hour, last, 0);
+    }
+    let hours = (random.random_range(0..400)..).step_by(9).take(30);
+    gauge.totals.boundaries_ms = Vec::from_iter(hours.map(|hour: u64| START_MS + hour * HOUR_MS));
+    gauge
 }
 
 /// Returns a register with any mix of faults and annotations, on which the verifiers must agree.

@@ -12,7 +12,9 @@ use pastnet_verify::totals::{
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::cases::counters::{create_annotated_gauge, create_hourly_gauge, generate_gauge};
+use super::cases::counters::{
+    create_annotated_gauge, create_hourly_gauge, generate_gauge, generate_new_register,
+};
 use super::*;
 
 fn list_readings(gauge: &Gauge) -> Vec<Reading> {
@@ -62,8 +64,20 @@ fn compute_gauge_totals(gauge: &Gauge, readings: &[Reading], hours: Range<u64>) 
 
 #[test]
 fn hour_has_one_total_in_every_range() {
+    check_range_independence(0..300, generate_gauge);
+}
+
+#[test]
+fn hour_of_a_new_register_has_one_total_in_every_range() {
+    check_range_independence(0..100, generate_new_register);
+}
+
+fn check_range_independence(
+    seeds: Range<u64>,
+    generate_gauge: fn(History, &mut ChaCha8Rng) -> Gauge,
+) {
     let history = History::new(1);
-    for seed in 0..300 {
+    for seed in seeds {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let gauge = generate_gauge(history.clone(), random);
         let (readings, hour_count) = (list_readings(&gauge), gauge.values.len() as u64);

@@ -135,11 +135,34 @@ impl CounterFacts {
         if value != 0 {
             return value < 0 || (1..=value).contains(&self.get_modulus(time_ms));
         }
-        let changes =
-            self.list_meter_changes((time_ms + 1).saturating_sub(HORIZON_MS)..time_ms + 1);
         !(self.reset_schedules.iter()).any(|(range_ms, _)| range_ms.contains(&time_ms))
-            && !(changes.iter())
-                .any(|change| change.values.is_some_and(|(_, first)| first.mantissa == 0))
+    }
+
+    /// Returns whether the last known value of the register before `sample` is 0. `was_at_zero` is
+    /// that after `previous`, the reading before it. `facts` has those of each device.
+    pub(super) fn is_at_zero(
+        facts: &[Self],
+        previous: Option<&Sample>,
+        was_at_zero: bool,
+        sample: &Sample,
+    ) -> bool {
+        let range_ms = previous.map_or(0, |it| it.timestamp_ms + 1)..sample.timestamp_ms + 1;
+        match facts[sample.device_index].list_meter_changes(range_ms) {
+            [.., change] => change.values.is_some_and(|(_, first)| first.mantissa == 0),
+            [] => {
+                was_at_zero
+                    && previous.is_some_and(|it| Self::find_change(facts, it, sample).is_some())
+            }
+        }
+    }
+
+    /// Returns the change from `from` to `to`, or `None` if it is unknown.
+    pub(super) fn find_change(facts: &[Self], from: &Sample, to: &Sample) -> Option<i128> {
+        match Self::find_link(facts, from, to) {
+            Link::Difference { change, .. } => Some(change),
+            Link::Reset { .. } => Some(to.get_value()),
+            Link::Separate | Link::UnknownChange => None,
+        }
     }
 
     fn list_meter_changes(&self, range_ms: Range<u64>) -> &[MeterChange] {

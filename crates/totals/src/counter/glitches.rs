@@ -1,6 +1,6 @@
 //! Finds the readings from which a register returns within the horizon.
 
-use super::{HORIZON_MS, Sample};
+use super::{CounterFacts, HORIZON_MS, Sample};
 
 /// A reading, and how it relates to earlier ones.
 #[derive(Clone, Copy)]
@@ -29,19 +29,26 @@ pub(super) struct Point {
     pub value: i128,
 }
 
-/// Splits `entries` at each unknown change. Returns nothing if the level never falls.
+impl Point {
+    fn new(entries: &[Entry], index: usize, level: i128) -> Self {
+        let sample = &entries[index].sample;
+        Self {
+            index,
+            time_ms: sample.timestamp_ms,
+            level,
+            value: sample.get_value(),
+        }
+    }
+}
+
+/// Splits `entries` at each unknown change. Returns nothing if none is blank and the level never falls.
 pub(super) fn list_sequences(entries: &[Entry]) -> Vec<Vec<Point>> {
     let mut sequences: Vec<Vec<Point>> = Vec::new();
-    if entries.iter().all(|entry| entry.change.unwrap_or(0) >= 0) {
+    if (entries.iter()).all(|entry| !entry.is_blank && entry.change.unwrap_or(0) >= 0) {
         return sequences;
     }
     for (index, entry) in entries.iter().enumerate().filter(|(_, it)| !it.is_blank) {
-        let create_point = |level| Point {
-            index,
-            time_ms: entry.sample.timestamp_ms,
-            level,
-            value: entry.sample.get_value(),
-        };
+        let create_point = |level| Point::new(entries, index, level);
         match sequences.last_mut().zip(entry.change) {
             Some((points, change)) => points.push(create_point(
                 points[points.len() - 1].level.saturating_add(change),
@@ -52,11 +59,42 @@ pub(super) fn list_sequences(entries: &[Entry]) -> Vec<Vec<Point>> {
     sequences
 }
 
-/// Returns the indices of the glitches among `entries`, ascending.
-pub(super) fn list_glitches(entries: &[Entry]) -> Vec<usize> {
+/// Adds the nearest 0 of the blank readings at each end of the sequence `points`, if its change is
+/// known. The register can have stood there, so a spike can start from it or return to it.
+/// Returns whether there was one.
+fn add_adjacent_zeros(facts: &[CounterFacts], entries: &[Entry], points: &mut Vec<Point>) -> bool {
+    let (first, last) = (points[0], points[points.len() - 1]);
+    let is_blank = |index: &usize| entries[*index].is_blank;
+    let is_zero = |index: &usize| entries[*index].sample.get_value() == 0;
+    let find_change = |from: usize, to: usize| {
+        CounterFacts::find_change(facts, &entries[from].sample, &entries[to].sample)
+    };
+    let before = (0..first.index).rev().take_while(is_blank).find(is_zero);
+    let start = before.and_then(|index| {
+        let level = first.level.saturating_sub(find_change(index, first.index)?);
+        Some(Point::new(entries, index, level))
+    });
+    let after = (last.index + 1..entries.len())
+        .take_while(is_blank)
+        .find(is_zero);
+    let end = after.and_then(|index| {
+        let level = last.level.saturating_add(find_change(last.index, index)?);
+        Some(Point::new(entries, index, level))
+    });
+    points.splice(..0, start);
+    points.extend(end);
+    start.or(end).is_some()
+}
+
+/// Returns the indices of the glitches among `entries`, ascending. `facts` has those of each device.
+pub(super) fn list_glitches(facts: &[CounterFacts], entries: &[Entry]) -> Vec<usize> {
     let mut glitches = Vec::new();
     for mut points in list_sequences(entries) {
         while remove_glitches(&mut points, &mut glitches) {}
+        // A 0 can also be a disconnection, so it explains only the falls that remain.
+        if add_adjacent_zeros(facts, entries, &mut points) {
+            while remove_glitches(&mut points, &mut glitches) {}
+        }
     }
     glitches.sort_unstable();
     glitches

@@ -34,12 +34,59 @@ struct Reading {
     truth: i64,
 }
 
+/// Checks the bounds of each UTC day of `readings`, from its first reading to that of the next day.
+/// A step holds its volume evenly, so two days are checked as one if `is_near_fault` is true for the
+/// index of the reading between them.
+fn check_days(
+    readings: &[Reading],
+    steps: &[Step],
+    is_near_fault: impl Fn(usize) -> bool,
+) -> Result<(), String> {
+    let get_day = |index: usize| readings[index].time_ms / DAY_MS;
+    let starts =
+        (1..readings.len()).filter(|it| get_day(it - 1) < get_day(*it) && !is_near_fault(*it));
+    let mut boundaries = vec![&readings[0]];
+    boundaries.extend(starts.map(|index| &readings[index]));
+    boundaries.extend(readings.last());
+    for pair in boundaries.windows(2) {
+        let (from_ms, to_ms) = (pair[0].time_ms, pair[1].time_ms);
+        let shares = steps.iter().filter_map(|step| {
+            let (start_ms, end_ms) = (step.from.timestamp_ms, step.to.timestamp_ms);
+            let overlap_ms = end_ms.min(to_ms).saturating_sub(start_ms.max(from_ms));
+            let divide = |volume| volume / i128::from(end_ms - start_ms) * i128::from(overlap_ms);
+            (overlap_ms > 0).then(|| {
+                let mut share = Step {
+                    volume: divide(step.volume),
+                    ..*step
+                };
+                if let Certainty::Exception { maximum, .. } = &mut share.certainty {
+                    *maximum = maximum.map(divide);
+                }
+                share
+            })
+        });
+        let (minimum, maximum, kinds) = add_steps(&Vec::from_iter(shares));
+        let truth = pair[1].truth - pair[0].truth;
+        if minimum > truth || maximum.is_some_and(|maximum| maximum < truth) {
+            let day = (from_ms - START_MS) / DAY_MS;
+            return Err(format!(
+                "day {day}: truth {truth}, bounds {minimum} to {maximum:?}, {kinds:?}"
+            ));
+        }
+    }
+    Ok(())
+}
+
 struct History {
     event: Event,
     facts: CounterFacts,
     readings: Vec<Reading>,
     /// Whether the rule promises a total without an exception.
     is_exact: bool,
+    /// The times of the glitches, and of the readings at which an undeclared event shows.
+    faults_ms: Vec<u64>,
+    /// The number of readings in a day without a silence.
+    day_length: usize,
 }
 
 /// Returns the volume of each of `count` sample periods: a pump's short runs, a pivot's long ones, or a leak.
@@ -101,7 +148,7 @@ impl History {
             }
             _ => {}
         }
-        let (mut readings, mut truth) = (Vec::new(), 0);
+        let (mut readings, mut faults_ms, mut truth) = (Vec::new(), Vec::new(), 0);
         for index in 0..count {
             let is_reset = matches!(event, Event::DailyReset { .. }) && index % day_length == 0;
             if is_reset && (index == 0 || flows[index - 1] == 0) {
@@ -127,6 +174,14 @@ impl History {
             }
             let is_blank =
                 event == Event::Disconnection && (event_index..event_end).contains(&index);
+            let is_fault = match event {
+                Event::None | Event::Rollover | Event::NewWell => false,
+                Event::Disconnection => is_blank,
+                Event::LongBackflow | Event::Jump => index == event_index,
+                Event::Exchange { is_declared } => !is_declared && index == event_index,
+                Event::DailyReset { is_declared } => !is_declared,
+            };
+            faults_ms.extend(is_fault.then_some(get_time_ms(index)));
             readings.push(Reading {
                 time_ms: get_time_ms(index),
                 value: if is_blank { 0 } else { value },
@@ -138,6 +193,8 @@ impl History {
             facts,
             readings,
             is_exact: event == Event::None,
+            faults_ms,
+            day_length,
         };
         history.is_exact |= has_max_flow && event == Event::Rollover;
         // Glitches and outages follow the other events and the blank readings, and stay out of the ends.
@@ -180,6 +237,7 @@ impl History {
             let (previous, kind) = (self.readings[index - 1].value, random.random_range(0..6));
             let garbage = random.random_range(100 * MAX_FLOW..MODULUS / 4);
             for reading in &mut self.readings[index..index + length] {
+                self.faults_ms.push(reading.time_ms);
                 reading.value = match kind {
                     0 => 0,
                     1 if has_modulus => (previous + garbage) % MODULUS,
@@ -213,6 +271,8 @@ fn check_history(seed: u64) -> Result<bool, String> {
         facts,
         readings,
         is_exact,
+        faults_ms,
+        day_length,
     } = History::generate(seed);
     let steps = list_steps(&facts, readings.iter().map(|it| (it.time_ms, it.value)));
     let truth = readings[readings.len() - 1].truth - readings[0].truth;
@@ -226,6 +286,14 @@ fn check_history(seed: u64) -> Result<bool, String> {
             "seed {seed}, {event:?}, max flow {has_max_flow}: truth {truth}, bounds {minimum} to {maximum:?}, {kinds:?}"
         ));
     }
+    // A glitch can cost the readings of a horizon on each side, in which a silence takes no time.
+    let is_near_fault = |index: usize| {
+        let [first_ms, last_ms] = [index.saturating_sub(day_length), index + day_length]
+            .map(|it| readings[it.min(readings.len() - 1)].time_ms);
+        (faults_ms.iter()).any(|it| (first_ms..=last_ms).contains(it))
+    };
+    check_days(&readings, &steps, is_near_fault)
+        .map_err(|error| format!("seed {seed}, {event:?}: {error}"))?;
     // A step is the same in any range that has its context.
     let step = steps[seed as usize % steps.len()];
     let context_ms =
@@ -280,6 +348,82 @@ fn check_recurring_garbage(seed: u64) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// Checks each day of a register that is stated to start at 0, and idles for up to six days. It can show
+/// a spike or an impossible value meanwhile, or be disconnected within a day of its first flow.
+fn check_new_register(seed: u64) -> Result<(), String> {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut facts = create_facts(HOUR_MS);
+    if random.random() {
+        facts = facts.with_max_flow(MAX_FLOW);
+    }
+    if random.random() {
+        facts = facts.with_modulus(MODULUS);
+    }
+    // With a `change_index` of 0, the first reading follows the change.
+    let change_index = random.random_range(0..2) * random.random_range(1..96);
+    let flow_index = change_index + random.random_range(2..6 * 24);
+    let mut flows = generate_flows(random, 16 * 24, HOUR_MS);
+    flows[change_index..flow_index].fill(0);
+    flows[flow_index] = random.random_range(1..MAX_FLOW);
+    let (mut readings, mut value, mut truth) = (Vec::new(), 50_000, 0);
+    for (index, flow) in flows.into_iter().enumerate() {
+        let time_ms = START_MS + index as u64 * HOUR_MS;
+        if index == change_index {
+            facts.meter_changes.push(MeterChange {
+                at_ms: time_ms - 1,
+                values: Some((Decimal::new(value, 0), Decimal::new(0, 0))),
+            });
+            value = 0;
+        }
+        (truth, value) = (truth + flow, value + flow);
+        readings.push(Reading {
+            time_ms,
+            value,
+            truth,
+        });
+    }
+    let idle_index = random.random_range(change_index + 1..flow_index);
+    let glitch_indices = idle_index..flow_index.min(idle_index + random.random_range(1..6));
+    let start = flow_index + random.random_range(1..24);
+    // The last element is the range of the readings that leave the time of a flow unknown.
+    let (indices, fault_value, uncertain_indices) = match random.random_range(0..4) {
+        0 => (0..0, 0, 0..0),
+        1 => (glitch_indices.clone(), -9999, glitch_indices),
+        2 => (glitch_indices, MODULUS / 4, idle_index..flow_index),
+        _ => {
+            let end = start + random.random_range(1..5 * 24);
+            (start..end, 0, flow_index..end)
+        }
+    };
+    let is_exact = fault_value < 0 || indices.is_empty();
+    for reading in &mut readings[indices.clone()] {
+        reading.value = fault_value;
+    }
+    let steps = list_steps(&facts, readings.iter().map(|it| (it.time_ms, it.value)));
+    let (.., kinds) = add_steps(&steps);
+    match is_exact && !kinds.is_empty() {
+        true => Err(format!("{kinds:?}")),
+        false => check_days(&readings, &steps, |it| uncertain_indices.contains(&it)),
+    }
+    .map_err(|error| {
+        format!(
+            "seed {seed}, idle in {change_index}..{flow_index}, {fault_value} in {indices:?}: {error}"
+        )
+    })
+}
+
+#[test]
+fn truth_lies_between_the_bounds_of_each_day_of_a_new_register() {
+    let results = (0..20_000).into_par_iter().map(check_new_register);
+    let errors: Vec<_> = results.filter_map(Result::err).collect();
+    assert!(
+        errors.is_empty(),
+        "{} histories fail: {:#?}",
+        errors.len(),
+        &errors[..errors.len().min(15)]
+    );
 }
 
 /// A register shows random values for a few hours. One that is near the truth has the readings of flow.

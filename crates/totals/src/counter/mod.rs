@@ -65,8 +65,9 @@ pub(crate) trait StepSink {
     fn add_step(&mut self, step: Step);
     /// The reading at `time_ms` is below the previous one, and no fact explains that.
     fn add_decrease(&mut self, time_ms: u64);
-    /// The reading at `time_ms` is neither blank nor a glitch. Any reading in `context_ms` could change that.
-    fn add_kept_reading(&mut self, time_ms: u64, context_ms: &Range<u64>);
+    /// The reading at `time_ms` is kept. Any reading in `context_ms` could change that, and so could
+    /// each earlier one if it `is_blank`.
+    fn add_kept_reading(&mut self, time_ms: u64, is_blank: bool, context_ms: &Range<u64>);
 }
 
 /// Turns the samples of one register into steps. Its memory grows with the readings of five days.
@@ -81,6 +82,8 @@ pub(crate) struct Register {
     /// The start of the open step, and the last judged sample.
     open_step: Option<(Sample, Sample)>,
     course: Course,
+    /// Whether only blank readings follow a kept 0, or a meter change with the first value 0.
+    is_at_zero: bool,
 }
 
 impl Register {
@@ -99,15 +102,16 @@ impl Register {
             sample.timestamp_ms = sample.timestamp_ms.max(newest.timestamp_ms + 1);
         }
         let is_blank = own_facts.is_blank(&sample);
-        let find_link = |from: &Sample| CounterFacts::find_link(facts, from, &sample);
         let lower = (self.newest.replace(sample)).filter(|it| it.get_value() > sample.get_value());
-        let fall = lower.map_or(0, |from| match find_link(&from) {
-            Link::Difference {
-                has_meter_change: false,
-                is_rollover,
-                ..
-            } if is_blank || !is_rollover => from.get_value() - sample.get_value(),
-            _ => 0,
+        let fall = lower.map_or(0, |from| {
+            match CounterFacts::find_link(facts, &from, &sample) {
+                Link::Difference {
+                    has_meter_change: false,
+                    is_rollover,
+                    ..
+                } if is_blank || !is_rollover => from.get_value() - sample.get_value(),
+                _ => 0,
+            }
         });
         if fall > 0 {
             sink.add_decrease(sample.timestamp_ms);
@@ -117,11 +121,7 @@ impl Register {
         } else {
             self.newest_value.replace(sample)
         };
-        let change = previous.and_then(|from| match find_link(&from) {
-            Link::Difference { change, .. } => Some(change),
-            Link::Reset { .. } => Some(sample.get_value()),
-            Link::Separate | Link::UnknownChange => None,
-        });
+        let change = previous.and_then(|from| CounterFacts::find_change(facts, &from, &sample));
         self.entries.push(Entry {
             sample,
             is_blank,
@@ -152,7 +152,7 @@ impl Register {
         glitches: &[usize],
     ) {
         if let Some((from, to)) = self.open_step.filter(|(from, to)| from != to) {
-            let mut course = std::mem::take(&mut self.course);
+            let mut course = self.course;
             // The step's own end was counted when it was judged.
             course.omitted_count -= 1;
             let is_jitter = || is_jitter(context, glitches, &from, &to);
@@ -161,6 +161,7 @@ impl Register {
                 sink.add_step(step);
             }
             self.open_step = Some((to, to));
+            self.course = Course::new(course.has_blank_end);
         }
     }
 
@@ -186,7 +187,7 @@ impl Register {
         } else {
             u64::MAX
         };
-        let glitches = list_glitches(&entries);
+        let glitches = list_glitches(facts, &entries);
         let levels = Vec::from_iter(list_sequences(&entries).into_iter().map(Levels::new));
         for index in self.next_index - expired_count..day_end {
             let Entry {
@@ -196,22 +197,37 @@ impl Register {
                 ..
             } = entries[index];
             let own_facts = &facts[sample.device_index];
-            let is_kept = !is_blank && glitches.binary_search(&index).is_err();
             let previous = self.open_step.map(|(_, previous)| previous);
+            let is_zero = sample.get_value() == 0;
+            let is_at_zero =
+                CounterFacts::is_at_zero(facts, previous.as_ref(), self.is_at_zero, &sample);
+            let is_kept = match is_blank {
+                true => is_zero && is_at_zero,
+                false => glitches.binary_search(&index).is_err(),
+            };
+            self.is_at_zero = if is_blank {
+                is_at_zero
+            } else {
+                is_zero && is_kept
+            };
+            let is_omitted_blank = is_blank && !is_kept;
             let is_separate =
                 previous.is_none_or(|previous| CounterFacts::are_separate(&previous, &sample));
             // Blank readings at the ends of a channel have no value around them, so they end steps.
-            let follows_blanks =
-                (self.open_step).is_some_and(|(from, _)| facts[from.device_index].is_blank(&from));
-            if is_separate || (is_kept && follows_blanks) {
+            let follows_blanks = self.course.has_blank_start && self.course.has_blank_end;
+            if is_separate || (follows_blanks && !is_omitted_blank) {
                 self.close_step(facts, sink, &[], &[]);
             }
             match self.open_step.as_mut().filter(|_| !is_separate) {
-                None => (self.open_step, self.course) = (Some((sample, sample)), Course::default()),
+                None => {
+                    self.open_step = Some((sample, sample));
+                    self.course = Course::new(is_omitted_blank);
+                }
                 Some((_, last)) => {
                     let course = &mut self.course;
                     course.omitted_count += 1;
-                    if is_blank {
+                    course.has_blank_end = is_omitted_blank;
+                    if is_omitted_blank {
                         let blank_ms = course.blank_ms.get_or_insert((sample.timestamp_ms, 0));
                         blank_ms.1 = sample.timestamp_ms;
                     }
@@ -227,9 +243,10 @@ impl Register {
             if is_kept {
                 let position =
                     levels.partition_point(|it| it.get_start_ms() <= sample.timestamp_ms);
-                let rivalry = (position.checked_sub(1)).map_or(Rivalry::None, |it| {
-                    levels[it].judge_reading(own_facts, &sample)
-                });
+                let rivalry = (position.checked_sub(1).filter(|_| !is_blank))
+                    .map_or(Rivalry::None, |it| {
+                        levels[it].judge_reading(own_facts, &sample)
+                    });
                 self.course.rivalry = self.course.rivalry.max(rivalry);
                 self.close_step(facts, sink, &entries, &glitches);
                 self.course.rivalry = rivalry;
@@ -237,7 +254,7 @@ impl Register {
                     previous.get_value() == sample.get_value()
                         && sample.timestamp_ms - previous.timestamp_ms <= own_facts.hold_ms
                 });
-                sink.add_kept_reading(sample.timestamp_ms, &context_ms);
+                sink.add_kept_reading(sample.timestamp_ms, is_blank, &context_ms);
             }
         }
         (self.entries, self.next_index) = (entries, day_end);

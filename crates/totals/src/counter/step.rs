@@ -77,7 +77,10 @@ pub(crate) struct Step {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Course {
     pub omitted_count: u64,
-    /// The times of the first and the last blank reading.
+    /// Whether its first and its last reading are blank and not kept.
+    pub has_blank_start: bool,
+    pub has_blank_end: bool,
+    /// The times of the first and the last blank reading that is not kept.
     pub blank_ms: Option<(u64, u64)>,
     pub max_rise: i128,
     pub max_deep_fall: i128,
@@ -86,6 +89,15 @@ pub(super) struct Course {
     pub has_daily_fall: bool,
     /// Whether the reading before the step, within a hold, has the value of its start.
     pub starts_idle: bool,
+}
+
+impl Course {
+    pub fn new(has_blank_start: bool) -> Self {
+        Self {
+            has_blank_start,
+            ..Self::default()
+        }
+    }
 }
 
 impl Step {
@@ -129,11 +141,10 @@ impl Step {
             }
             _ => is_like_reset.then_some(PossibleReset),
         };
-        let is_blank = |sample: &Sample| all_facts[sample.device_index].is_blank(sample);
         let (kind, volume, accepted) = match link {
             Link::Separate => return None,
-            _ if is_blank(&to) => (Some(Blank), 0, 0),
-            _ if is_blank(&from) => (Some(Blank), 0, if start == 0 { end } else { 0 }),
+            _ if course.has_blank_end => (Some(Blank), 0, 0),
+            _ if course.has_blank_start => (Some(Blank), 0, if start == 0 { end } else { 0 }),
             Link::UnknownChange => (Some(MeterChange), 0, 0),
             Link::Reset {
                 is_at_start,

@@ -21,7 +21,7 @@ impl StepSink for Vec<Step> {
 
     fn add_decrease(&mut self, _: u64) {}
 
-    fn add_kept_reading(&mut self, _: u64, _: &Range<u64>) {}
+    fn add_kept_reading(&mut self, _: u64, _: bool, _: &Range<u64>) {}
 }
 
 /// Returns the facts of a register in litres that is read every `period_ms`.
@@ -409,17 +409,9 @@ fn extreme_values_do_not_overflow() {
     assert_eq!(evaluate_values(&facts, &values), create_exact(1));
 }
 
-/// An expected failure: from the horizon after the change on, the zeros are blank, so the step spans them.
 #[test]
-#[should_panic(expected = "flow is spread over readings of 0")]
 fn new_register_that_idles_at_zero_has_no_flow_meanwhile() {
-    let facts = CounterFacts {
-        meter_changes: vec![MeterChange {
-            at_ms: START_MS + 1,
-            values: Some((Decimal::new(1000, 0), Decimal::new(0, 0))),
-        }],
-        ..create_facts(HOUR_MS)
-    };
+    let facts = create_exchange_facts();
     let values = [1000].into_iter().chain([0; 34]).chain([37, 74]);
     let steps = list_steps(&facts, (START_MS..).step_by(HOUR_MS as usize).zip(values));
     assert_eq!(add_steps(&steps), create_exact(74));
@@ -429,5 +421,62 @@ fn new_register_that_idles_at_zero_has_no_flow_meanwhile() {
         start_ms,
         START_MS + 34 * HOUR_MS,
         "flow is spread over readings of 0"
+    );
+}
+
+/// Returns the facts of a register that is exchanged after its first reading, at 1000, for one at 0.
+fn create_exchange_facts() -> CounterFacts {
+    CounterFacts {
+        meter_changes: vec![MeterChange {
+            at_ms: START_MS + 1,
+            values: Some((Decimal::new(1000, 0), Decimal::new(0, 0))),
+        }],
+        ..create_facts(HOUR_MS)
+    }
+}
+
+#[test]
+fn zeros_after_the_first_flow_of_a_new_register_are_blank() {
+    let runs = [(1000, 1), (0, 2), (10, 1), (20, 1), (0, 200), (5000, 1)];
+    assert_eq!(
+        evaluate_runs(&create_exchange_facts(), &runs),
+        (5000, None, vec![Blank])
+    );
+}
+
+#[test]
+fn spike_on_a_register_at_zero_adds_no_volume() {
+    for (before_count, after_count, expected) in [
+        (0, 200, (37, None, vec![Blank])),
+        (200, 0, create_exact(37)),
+        (200, 3, create_exact(37)),
+        (200, 200, (37, None, vec![Blank])),
+    ] {
+        let runs = [
+            (1000, 1),
+            (0, before_count),
+            (9000, 2),
+            (0, after_count),
+            (37, 1),
+        ];
+        assert_eq!(
+            evaluate_runs(&create_exchange_facts(), &runs),
+            expected,
+            "{runs:?}"
+        );
+    }
+    assert_eq!(
+        evaluate_values(&create_facts(HOUR_MS), &[0, 0, 9000, 0, 9000, 37, 74]),
+        (37, None, vec![Blank])
+    );
+}
+
+#[test]
+fn register_stays_at_zero_after_its_reset_schedule() {
+    let mut facts = create_facts(HOUR_MS).with_daily_reset();
+    facts.reset_schedules[0].0.end = START_MS + 2 * HOUR_MS;
+    assert_eq!(
+        evaluate_runs(&facts, &[(0, 200), (37, 1)]),
+        create_exact(37)
     );
 }
