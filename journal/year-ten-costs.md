@@ -32,7 +32,7 @@ Right after such a declaration, a total of ten years once got status 504, and to
 lagging range asked the stations for its whole range. It now asks for two days, and then twice as much each time, and returns to the replica in between.
 
 That did not end it. In the next run the same total got 504 after a restart, and the stored series had two calendar months of one sensor open, which the follower was reading from the stations. The range
-ends exactly at the table's partitions. A new replica served it from the same table, so the table was intact. Pruning also works by partition, and is the next suspect.
+ends exactly at the table's partitions. A new replica served it from the same table, so the table was intact. Pruning also works by partition, and [raced with reads](bugs/bug-old-months-read-again.md).
 
 ## The archiver
 

@@ -186,8 +186,10 @@ mod tests {
     use pastnet_evidence::test_support::{SENSOR, START_MS};
 
     use super::*;
+    use crate::database::Database;
     use crate::read::tests::{create_cell, create_proof};
     use crate::series::tests::create_facts;
+    use crate::{TableState, lock_mutex};
 
     #[test]
     fn an_hour_stays_in_the_database_if_the_table_has_another_receive_time() {
@@ -220,6 +222,55 @@ mod tests {
         let snapshot = cell.create_snapshot(Some(create_proof(range_ms.end)));
         let loaded = snapshot.load_range(crate::create_range(SENSOR, &get_hours_ms(1, 4)), 9);
         let expected = Vec::from_iter(stored[1..4].iter().map(|facts| context.evaluate(facts)));
+        assert_eq!(loaded.readings, expected);
+    }
+
+    #[test]
+    fn hours_that_are_pruned_during_a_read_stay_closed() {
+        let directory = tempfile::tempdir().unwrap();
+        let cell = create_cell(directory.path());
+        // Without a reader, `load_range` reports each range for which it has asked the table.
+        let (_sender, receiver) = tokio::sync::watch::channel(TableState::default());
+        cell.table.get_or_init(|| receiver);
+        let start_ms = START_MS.next_multiple_of(DAY_MS);
+        let get_days_ms = |from, to| start_ms + from * DAY_MS..start_ms + to * DAY_MS;
+        let context = VerdictContext::new(&cell.apply_records(), SENSOR, 0);
+        let stored = Vec::from_iter(
+            (0..72).map(|index| create_facts(index, start_ms + u64::from(index) * HOUR_MS, 4)),
+        );
+        let range_ms = get_days_ms(0, 3);
+        {
+            let mut state = cell.lock_state();
+            let series = state.edit_series(SENSOR).unwrap();
+            series.acknowledge_basis(start_ms);
+            let readings = Vec::from_iter(&stored);
+            series.apply_update((start_ms, &context), (&range_ms, None), &readings, &[]);
+        }
+        cell.store_series(&[SENSOR]);
+        let prune_range = |database: &mut Database, range_ms: Range<u64>| {
+            delete_hours(database, SENSOR, &range_ms);
+            let mut state = cell.lock_state();
+            (state.edit_series(SENSOR).unwrap().table_ranges_ms).insert(range_ms);
+        };
+        let snapshot = cell.create_snapshot(Some(create_proof(range_ms.end)));
+        let loaded = std::thread::scope(|scope| {
+            let mut database = cell.lock_database();
+            prune_range(&mut database, get_days_ms(0, 1));
+            let range = crate::create_range(SENSOR, &range_ms);
+            let reader = scope.spawn(move || snapshot.load_range(range, usize::MAX));
+            // The read has seen the series, and needs the database next.
+            while lock_mutex(&cell.unserved_table_ranges).is_empty() && !reader.is_finished() {
+                std::thread::yield_now();
+            }
+            prune_range(&mut database, get_days_ms(1, 2));
+            drop(database);
+            reader.join().unwrap()
+        });
+        assert_eq!(cell.lock_state().reopened_ranges, []);
+        let unserved_ms = lock_mutex(&cell.unserved_table_ranges)[&SENSOR].clone();
+        assert_eq!(unserved_ms, get_days_ms(0, 2));
+        assert_eq!(loaded.unknown_ms, collect_ranges([unserved_ms]));
+        let expected = Vec::from_iter(stored[48..].iter().map(|facts| context.evaluate(facts)));
         assert_eq!(loaded.readings, expected);
     }
 }

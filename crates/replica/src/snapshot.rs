@@ -16,6 +16,7 @@ use crate::Statistics;
 use crate::attestation::Attestation;
 use crate::history::{CellTerms, Coverage, History, load_hours};
 use crate::series::{Content, has_verified_row, is_overlapping, needs_reopening};
+use crate::table::{TableParts, collect_ranges};
 use crate::{Cell, Proof};
 
 /// A reopened range that the follower has not delivered for this long is no longer served as `pending`.
@@ -164,23 +165,34 @@ impl Snapshot<'_> {
         }
         (series.empty_ranges_ms.iter()).for_each(|range_ms| drop(coverage.add_range(range_ms)));
         let versions = series.entry_versions.narrow(&coverage.range_ms);
-        let table_ms = series.select_table_ranges(&coverage.range_ms);
+        let mut table_ms = series.select_table_ranges(&coverage.range_ms);
         drop(state);
-        let mut tabled = self.load_table(sensor, &table_ms, &mut coverage, max_count);
+        let mut tabled = TableParts::default();
+        let mut gaps_ms = loop {
+            self.load_table(sensor, &table_ms, &mut coverage, max_count, &mut tabled);
+            let gaps_ms = collect_ranges(coverage.list_gaps());
+            if gaps_ms.is_empty() {
+                break Vec::new();
+            }
+            // What was closed and not in memory has been stored, or is being stored under this lock.
+            let mut database = self.cell.lock_database();
+            // Pruning needs the lock too, and may have moved some of that to the table since.
+            table_ms = (self.cell.lock_state().series.get(sensor))
+                .map(|series| &series.select_table_ranges(&coverage.range_ms) & &gaps_ms)
+                .unwrap_or_default();
+            if table_ms.is_empty() {
+                load_hours(
+                    &mut database,
+                    sensor,
+                    &mut coverage,
+                    &versions,
+                    max_count,
+                    add_closed,
+                );
+                break coverage.list_gaps();
+            }
+        };
         loaded.unknown_ms.extend(tabled.unavailable_ms);
-        // What was closed and not in memory has been stored, or is being stored under this lock.
-        let mut gaps_ms = coverage.list_gaps();
-        if !gaps_ms.is_empty() {
-            load_hours(
-                &mut self.cell.lock_database(),
-                sensor,
-                &mut coverage,
-                &versions,
-                max_count,
-                add_closed,
-            );
-            gaps_ms = coverage.list_gaps();
-        }
         gaps_ms.extend(tabled.lost_ms);
         tabled.readings.append(&mut closed);
         tabled.readings.iter_mut().for_each(&mut check_closed);

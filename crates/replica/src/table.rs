@@ -159,16 +159,16 @@ impl Snapshot<'_> {
         ))
     }
 
-    /// Covers the parts of `table_ms` that `coverage` lacks. After about `max_count` readings it ends `coverage` with
-    /// the present partition.
+    /// Covers the parts of `table_ms` that `coverage` lacks, and adds them to `parts`. After about `max_count`
+    /// readings it ends `coverage` with the present partition.
     pub(crate) fn load_table(
         &self,
         sensor: SensorId,
         table_ms: &RangeSet<u64>,
         coverage: &mut Coverage,
         max_count: usize,
-    ) -> TableParts {
-        let mut parts = TableParts::default();
+        parts: &mut TableParts,
+    ) {
         let mut needed_ms = collect_ranges(table_ms.iter().flat_map(|it| coverage.add_range(it)));
         let reader = self.cell.get_table_reader();
         if self.cell.table.get().is_none() {
@@ -208,16 +208,12 @@ impl Snapshot<'_> {
                 break;
             }
         }
-        if let Some((first_ms, last_ms)) = parts
-            .unavailable_ms
-            .first()
-            .zip(parts.unavailable_ms.last())
-        {
+        let unavailable_ms = collect_ranges(parts.unavailable_ms.iter().cloned());
+        if let Some((first_ms, last_ms)) = unavailable_ms.first().zip(unavailable_ms.last()) {
             let mut unserved = lock_mutex(&self.cell.unserved_table_ranges);
             let range_ms = unserved.entry(sensor).or_insert(first_ms.clone());
             *range_ms = range_ms.start.min(first_ms.start)..range_ms.end.max(last_ms.end);
         }
-        parts
     }
 }
 
