@@ -24,3 +24,32 @@ A member refuses those of a revoked signer, so `exhibit` warns if it has lost th
 - The quota is for each signer, not for each reader: most deployments have one reader key. A reader that uses it up leaves other exhibits where they were before, with a warning.
 - Successors do not copy these files. An exhibit needs `k + 1` valid summaries, and the first signers to be replaced find the most holders.
 - The signer cannot keep its own summaries: it is often dead, and it signs one for every poll.
+
+## An exhibit from an archive
+
+Its maker may never reach a station, so nothing could be handed over at the export. The gateway now hands over the signatures of each checkpoint's summaries before it stores
+the checkpoint, under a quota of their own. Without a quorum's answer it stores nothing, and tries again in its next pass. The case is `exhibits/exhibit_after_replacements.py by_site archived`.
+
+| Option | Result |
+|---|---|
+| `replace-station` reads the archive, as `recover-cell` does | Rejected: it needs every archive on every machine, and misses a checkpoint that is read before the revocation and stored after it |
+| One quota with the exhibits | Rejected: filling a new archive would use it up |
+| Store no checkpoint that the members refuse | Rejected: a full quota would stop the archive for two hours, which is worse than a request for other records |
+
+It costs one request to each member for each signer of a checkpoint, so 35 of about 1 KB. The signatures of seals are not handed over: members list those of their own copies.
+
+## No verifier can accept what the members did not keep
+
+Let replacements retire the stations `R` within one key period. Let `E` be a genuine exhibit of that period, with a page of an earlier day that at most `k` stations outside `R` signed.
+No member has kept the page's summaries, and the records `F` are requested for the site.
+
+1. `F` has the registry and summaries of an empty range. It names no reading: the request has no range, and its recipient may hold none. The replacements list only roots of their own key periods.
+2. So `F` is the same in two histories that differ only in whether the page's last seal, after which the sensor was silent, and its readings ever reached the cell.
+3. In the history without them, the genuine exhibit is some `E'`. In the other, an attacker makes the same `E'` after the replacements. It needs the last keys of `R`, which a
+   retired disk can hold, and at most `k` captured members.
+4. A verifier sees `E'` and `F` in both. If it accepts every genuine exhibit, it accepts the forged one, whose total is too low.
+
+So one of three things must reach the verifier's inputs: the digests, through the members; the range, through the request for the records; or the refusal. The first is bounded, because a
+replacement's record lists each digest and a member's disk is finite, and it needs a quorum with free space. Refusing the export instead would make every exhibit of over 4,096 pages impossible.
+What remains is exit code 3 with the true statement that the newer records void signatures, and the advice to request them for the exhibit's path or id.
+A signer's signature of one Merkle root over an exhibit's digests would lift the quota, but not the need for a quorum, and needs a new exhibit format.

@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use pastnet_archive::{Checkpoint, CheckpointId, CheckpointPage};
 use pastnet_client::{Query, Series};
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_evidence::read::{SensorRange, Summary};
-use pastnet_evidence::{Hash, Registry, StatementKind};
+use pastnet_evidence::read::{SensorRange, SignatureUse, SignedItem, Summary, SummarySignatures};
+use pastnet_evidence::{Hash, Registry, Signature, StatementKind};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_storage::SegmentReader;
 use rangemap::RangeSet;
@@ -291,6 +291,28 @@ impl Archiver {
         Ok((id, checkpoint))
     }
 
+    /// Has a quorum of `cell` keep the signatures of `summaries`, each with its digest. It must precede their
+    /// storing, because an exhibit from the archive can leave without the cell's knowledge.
+    pub(crate) async fn keep_summary_signatures(
+        &self,
+        cell: CellId,
+        summaries: Vec<(Hash, &Signature)>,
+    ) -> Result<()> {
+        let signed = (summaries.into_iter())
+            .map(|(digest, signature)| (SignedItem::Summary(digest), signature.clone()));
+        let groups =
+            SummarySignatures::group_signatures(cell, SignatureUse::Archive, signed.collect());
+        // The checkpoint is worth more than this protection, and is repeated if a replacement voids it.
+        for group in self.client.keep_signatures(&groups).await? {
+            tracing::debug!(
+                cell = cell.0,
+                "no quorum keeps the signatures of station {} in a checkpoint",
+                group.station
+            );
+        }
+        Ok(())
+    }
+
     /// Stores `checkpoint` after the records that its summaries name.
     pub(crate) async fn save_checkpoint(
         &self,
@@ -298,6 +320,11 @@ impl Archiver {
         id: &CheckpointId,
         checkpoint: &Checkpoint,
     ) -> Result<()> {
+        let fingerprint = self.client.get_registry().fingerprint();
+        let summaries = checkpoint.pages.iter().flat_map(|page| &page.summaries);
+        let summaries =
+            Vec::from_iter(summaries.map(|it| (it.body.digest(&fingerprint), &it.signature)));
+        self.keep_summary_signatures(cell, summaries).await?;
         self.save_new_records().await?;
         self.archive.save_checkpoint(cell, id, checkpoint).await?;
         self.count_object("checkpoint");

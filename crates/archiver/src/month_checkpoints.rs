@@ -184,6 +184,11 @@ impl Archiver {
             return Ok(());
         }
         let id = create_id(month_ms, CheckpointId::MONTH_ROOT, as_of_ms);
+        let fingerprint = self.client.get_registry().fingerprint();
+        let summaries = pages.iter().flat_map(|page| &page.summaries);
+        let summaries =
+            Vec::from_iter(summaries.map(|it| (it.body.digest(&fingerprint), &it.signature)));
+        self.keep_summary_signatures(cell, summaries).await?;
         self.save_new_records().await?;
         (self.archive.save_month_checkpoint(cell, id, &pages)).await?;
         self.count_object("month_checkpoint");

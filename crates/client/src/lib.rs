@@ -11,6 +11,7 @@ mod driver;
 mod error;
 mod follower;
 mod index_merger;
+mod kept_signatures;
 mod key_period;
 mod operation;
 mod page;

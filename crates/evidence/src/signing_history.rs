@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_protocol::{CellId, StationId};
 
-use crate::read::{MAX_KEPT_SUMMARIES, Summary, SummaryExcerpt, SummarySignatures};
+use crate::read::{MAX_KEPT_SUMMARIES, SignatureUse, Summary, SummaryExcerpt, SummarySignatures};
 use crate::{Hash, Registry, Signature, SignatureVerifier, Statement, get_key_period};
 
 /// The statements that one station is proven to have signed.
@@ -87,7 +87,7 @@ impl SigningHistory {
     ) {
         let mut verifier = SignatureVerifier::default();
         let signed = groups.iter().flat_map(SummarySignatures::list_signatures);
-        for (item, signature) in signed.take(MAX_KEPT_SUMMARIES) {
+        for (item, signature) in signed.take(SignatureUse::COUNT * MAX_KEPT_SUMMARIES) {
             let digest = item.compute_digest(&registry.fingerprint());
             if signature.station == signer && verifier.verify(registry, &digest, &signature).is_ok()
             {

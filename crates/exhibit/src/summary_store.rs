@@ -2,7 +2,7 @@
 //! can list them.
 //!
 //! A replacement voids its station's signatures from the last key period on, apart from those that its
-//! record lists. The local copy serves an exhibit from an archive, and one that no quorum has accepted.
+//! record lists. The local copy serves those that no quorum has accepted.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -10,14 +10,11 @@ use std::fs::{self, File};
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use futures::StreamExt;
-use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
+use anyhow::{Context, Result, bail};
 use pastnet_client::Client;
 use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
 use pastnet_evidence::read::{
-    Request, Response, SignedItem, SummaryExcerpt, SummarySignatures, is_period_exposed,
+    SignatureUse, SignedItem, SummaryExcerpt, SummarySignatures, is_period_exposed,
 };
 use pastnet_evidence::{Registry, Signature, StatementKind};
 use pastnet_protocol::{CellId, StationId};
@@ -61,26 +58,6 @@ fn collect_summaries(exhibit_directory: &Path) -> Result<BTreeMap<StationId, Per
     Ok(by_station)
 }
 
-/// Returns once a quorum of `cell` keeps `signatures`.
-async fn write_signatures(client: &Client, signatures: SummarySignatures) -> Result<()> {
-    let (registry, cell, signer) = (client.get_registry(), signatures.cell, signatures.station);
-    let (request, quorum_size) = (
-        Request::KeepSummaries(signatures),
-        registry.parameters().quorum.size(),
-    );
-    let members = registry.get_members(cell).unwrap_or_default().iter();
-    let responses =
-        FuturesUnordered::from_iter(members.map(|it| client.request(it.station, &request)));
-    let stored =
-        responses.filter(|response| std::future::ready(matches!(response, Ok(Response::Stored))));
-    let stored_count = stored.take(quorum_size).count().await;
-    ensure!(
-        stored_count == quorum_size,
-        "only {stored_count} members of cell {cell} keep the signatures of station {signer}"
-    );
-    Ok(())
-}
-
 /// Returns for each cell the signatures of `pages` that a replacement can void, by signer and period.
 /// Those of recent seals count too, because only one member's copy of a seal may have a signature.
 fn list_exposed_signatures(
@@ -121,17 +98,15 @@ pub(crate) async fn write_back_summaries(client: &Client, exhibit_directory: &Pa
     let (directory, registry) = (exhibit_directory.to_owned(), client.get_registry());
     let list_signatures = move || list_exposed_signatures(&registry, read_pages(&directory)?);
     let by_cell = tokio::task::spawn_blocking(list_signatures).await??;
-    let write_cell = async |(cell, signed): (CellId, Vec<_>)| {
-        let mut result = Ok(());
-        // The others still count if one signer is being replaced.
-        for signatures in SummarySignatures::group_signatures(cell, &signed) {
-            result = result.and(write_signatures(client, signatures).await);
+    let groups = Vec::from_iter(by_cell.into_iter().flat_map(|(cell, signed)| {
+        SummarySignatures::group_signatures(cell, SignatureUse::Exhibit, signed)
+    }));
+    match client.keep_signatures(&groups).await?.first() {
+        Some(SummarySignatures { cell, station, .. }) => {
+            bail!("no quorum of cell {cell} keeps the signatures of station {station}")
         }
-        result
-    };
-    try_join_all(by_cell.into_iter().map(write_cell))
-        .await
-        .map(drop)
+        None => Ok(()),
+    }
 }
 
 impl ExhibitList {
@@ -200,7 +175,8 @@ mod tests {
             excerpts: vec![old.into(), recent.into()],
         };
         let signed = list_exposed_signatures(&cell.registry, [Ok(page)].into_iter()).unwrap();
-        let groups = SummarySignatures::group_signatures(CELL, &signed[&CELL]);
+        let groups =
+            SummarySignatures::group_signatures(CELL, SignatureUse::Exhibit, signed[&CELL].clone());
         let mut history = SigningHistory::default();
         history.add_kept_summaries(&cell.registry, (CELL, StationId(0)), &groups);
         assert_eq!(history.list_roots(CELL, 0), roots[1..]);

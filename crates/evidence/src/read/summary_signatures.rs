@@ -1,4 +1,4 @@
-//! The signatures of an exhibit's summaries and recent seals, which members keep for the replacement of their signer.
+//! The signatures of the summaries and recent seals in exhibits and checkpoints, which members keep for the replacement of their signer.
 
 use pastnet_protocol::{CellId, StationId};
 use serde::{Deserialize, Serialize};
@@ -8,8 +8,19 @@ use crate::{Hash, RootFingerprint, Signature, Statement};
 
 /// The most signatures in one request. The station checks them in its event loop.
 pub const MAX_REQUESTED_SUMMARIES: usize = 256;
-/// The most signatures that a member keeps of one signer in one cell, which is about 400 KB.
+/// The most signatures that a member keeps of one signer in one cell for each [`SignatureUse`], which is about 400 KB.
 pub const MAX_KEPT_SUMMARIES: usize = 4096;
+
+/// What holds a kept signature. Each has its own quota, so that filling an archive displaces no exhibit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SignatureUse {
+    Exhibit,
+    Archive,
+}
+
+impl SignatureUse {
+    pub const COUNT: usize = 2;
+}
 
 /// What a kept signature is of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,6 +51,7 @@ impl SignedItem {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SummarySignatures {
     pub cell: CellId,
+    pub signature_use: SignatureUse,
     pub station: StationId,
     pub period: u32,
     #[serde(with = "serde_bytes")]
@@ -48,11 +60,17 @@ pub struct SummarySignatures {
 }
 
 impl SummarySignatures {
-    /// Groups each run of `signed` items that has one key, into lists that fit a request.
-    pub fn group_signatures(cell: CellId, signed: &[(SignedItem, Signature)]) -> Vec<Self> {
+    /// Groups the `signed` items of each key into lists that fit a request.
+    pub fn group_signatures(
+        cell: CellId,
+        signature_use: SignatureUse,
+        mut signed: Vec<(SignedItem, Signature)>,
+    ) -> Vec<Self> {
+        signed.sort_by_key(|(_, signature)| (signature.station, signature.period));
         let runs = signed.chunk_by(|left, right| left.1.key_proof == right.1.key_proof);
         let create_group = |chunk: &[(SignedItem, Signature)]| Self {
             cell,
+            signature_use,
             station: chunk[0].1.station,
             period: chunk[0].1.period,
             key_proof: chunk[0].1.key_proof.clone(),

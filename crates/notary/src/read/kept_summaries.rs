@@ -1,4 +1,4 @@
-//! Keeps the signatures of exhibits' summaries, so that the replacement of a signer lists them on any machine.
+//! Keeps the signatures of the summaries in exhibits and archives, so that the replacement of a signer lists them on any machine.
 
 use std::collections::HashSet;
 use std::io;
@@ -65,7 +65,9 @@ pub fn keep_summaries(
     if new_count == 0 || !is_period_exposed(signatures.period, latest_period) {
         return Response::Stored;
     }
-    let kept_count: usize = groups.iter().map(|group| group.entries.len()).sum();
+    let has_same_use = |group: &SummarySignatures| group.signature_use == signatures.signature_use;
+    let own_groups = groups.iter().filter(|group| has_same_use(group));
+    let kept_count: usize = own_groups.map(|group| group.entries.len()).sum();
     if new_count > MAX_REQUESTED_SUMMARIES || kept_count + new_count > MAX_KEPT_SUMMARIES {
         return Response::Refused(Refusal::Overloaded);
     }
@@ -78,7 +80,7 @@ pub fn keep_summaries(
     }
     match groups
         .iter_mut()
-        .find(|it| it.key_proof == signatures.key_proof)
+        .find(|it| has_same_use(it) && it.key_proof == signatures.key_proof)
     {
         Some(group) => group.entries.extend(signatures.entries),
         None => groups.push(signatures),
@@ -96,9 +98,9 @@ pub fn keep_summaries(
 mod tests {
     use std::ops::Range;
 
-    use pastnet_evidence::read::SignedItem;
+    use pastnet_evidence::read::{SignatureUse, SignedItem};
     use pastnet_evidence::test_support::{CELL, START_MS, TestCell};
-    use pastnet_evidence::{KEY_PERIOD_MS, RecordBody, Revocation, hash_leaf};
+    use pastnet_evidence::{KEY_PERIOD_MS, RecordBody, Revocation, SigningHistory, hash_leaf};
     use pastnet_storage::MemoryFileSystem;
 
     use super::*;
@@ -114,7 +116,7 @@ mod tests {
         let signed = Vec::from_iter(
             digests.map(|it| (SignedItem::Summary(it), cell.signers[signer].sign(&it))),
         );
-        SummarySignatures::group_signatures(CELL, &signed)
+        SummarySignatures::group_signatures(CELL, SignatureUse::Exhibit, signed)
     }
 
     fn is_stored(data: &MemoryFileSystem, cell: &TestCell, groups: Vec<SummarySignatures>) -> bool {
@@ -143,6 +145,31 @@ mod tests {
         cell.evolve_keys(START_MS + 2 * KEY_PERIOD_MS);
         assert!(is_stored(&data, &cell, sign_digests(&cell, 0, 0..3)));
         assert_eq!(count_kept(&data), 3);
+    }
+
+    #[test]
+    fn full_quota_of_the_archive_displaces_no_exhibit_and_a_replacement_lists_both() {
+        let (cell, data) = (TestCell::new(1), MemoryFileSystem::new(0));
+        let sign_archived = |numbers| {
+            let mut groups = sign_digests(&cell, 0, numbers);
+            (groups.iter_mut()).for_each(|group| group.signature_use = SignatureUse::Archive);
+            groups
+        };
+        let (full, further) = (
+            0..MAX_KEPT_SUMMARIES,
+            MAX_KEPT_SUMMARIES..MAX_KEPT_SUMMARIES + 3,
+        );
+        assert!(is_stored(&data, &cell, sign_archived(full)));
+        assert!(!is_stored(&data, &cell, sign_archived(further.clone())));
+        assert!(is_stored(
+            &data,
+            &cell,
+            sign_digests(&cell, 0, further.clone())
+        ));
+        let (mut history, signer) = (SigningHistory::default(), StationId(0));
+        let groups = load_summaries(&data, CELL, signer);
+        history.add_kept_summaries(&cell.registry, (CELL, signer), &groups);
+        assert_eq!(history.count_roots(), further.end);
     }
 
     #[test]
