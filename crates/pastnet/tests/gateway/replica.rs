@@ -2,6 +2,9 @@
 
 use std::path::PathBuf;
 
+use pastnet_client::Client;
+use pastnet_deployment::time::get_wall_time_ms;
+use pastnet_evidence::{Parameters, RecordBody};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -88,7 +91,7 @@ fn compare_endpoints(cluster: &Cluster, copy: &mut FeedCopy) -> Result<Vec<Value
 /// Compares a random past range with `query`. A reading that is pending or uncertified in one answer
 /// may be decided in the other, because they are as of different times. Any other difference fails at once.
 fn compare_random_range(cluster: &Cluster, random: &mut ChaCha8Rng) {
-    let to_ms = pastnet_deployment::time::get_wall_time_ms() - random.random_range(1000..3000);
+    let to_ms = get_wall_time_ms() - random.random_range(1000..3000);
     let [from, to] =
         [to_ms - random.random_range(1..60_000), to_ms].map(pastnet_client::rows::format_timestamp);
     wait_for("the gateway to equal query", || {
@@ -124,9 +127,7 @@ fn list_replica_files(cluster: &Cluster) -> Vec<PathBuf> {
 
 /// Declares `subject` as of a few seconds ago, and returns the declaration's id.
 pub fn declare_subject(cluster: &Cluster, subject: [&str; 2], age_ms: u64) -> String {
-    let time = pastnet_client::rows::format_timestamp(
-        pastnet_deployment::time::get_wall_time_ms() - age_ms,
-    );
+    let time = pastnet_client::rows::format_timestamp(get_wall_time_ms() - age_ms);
     let output = cluster.run_ok(
         &[
             &["declare", "--at", &time, "--reason", "test", "--yes"],
@@ -294,6 +295,24 @@ fn a_restored_damaged_or_lost_replica_changes_no_answer() {
     }
 }
 
+/// Publishes the deployment's parameters with another `seal_interval_ms`.
+fn set_seal_interval(cluster: &Cluster, seal_interval_ms: u64) {
+    let deployment = cluster.open_deployment();
+    let registry = deployment.load_registry().unwrap();
+    let body = RecordBody::Parameters(Parameters {
+        seal_interval_ms,
+        ..*registry.parameters()
+    });
+    let (key, now_ms) = (deployment.load_root_key().unwrap(), get_wall_time_ms());
+    let record = (key.sign_record(&registry.fingerprint(), now_ms, body)).unwrap();
+    let client = Client::open(&deployment).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    wait_for("a quorum to store the parameters", || {
+        let write = client.write_records(vec![record.clone()]);
+        runtime.block_on(write).map_err(|error| error.to_string())
+    });
+}
+
 #[test]
 fn testimony_that_the_cell_has_replaced_by_a_void_seal_verifies_nothing() {
     let timing = [
@@ -302,30 +321,45 @@ fn testimony_that_the_cell_has_replaced_by_a_void_seal_verifies_nothing() {
         "--testimony-interval",
         "500ms",
         "--seal-interval",
-        "20s",
+        "1d",
     ];
     let cluster = Cluster::initialize(7, 1, &timing);
     cluster.run_ok(&["up", "--timeout", "120s"]);
-    let count_sealed = || cluster.fetch_report("station-0").status.slots[0].sealed_readings;
+    // No interval of a century ends during the test, so no seal is due.
+    set_seal_interval(&cluster, 36_500 * 86_400_000);
+    let fetch_slot = |number| {
+        let mut report = cluster.fetch_report(&format!("station-{number}"));
+        report.status.slots.remove(0)
+    };
     // All seven stations testify, and five sign the seal.
-    wait_until("some verified readings are not sealed", || {
-        cluster.start_stations();
-        let sealed_count = count_sealed();
-        cluster.run_fleet("2s");
-        wait_until("every reading is verified", || {
-            cluster.query_rows(&["--all", "--verdict", "pending"]) == (Vec::new(), true)
-        });
-        std::thread::sleep(PROOF_EXPIRY / 2);
-        cluster.kill_station("station-5");
-        cluster.kill_station("station-6");
-        count_sealed() == sealed_count
+    wait_until("the sensor has taken 5 readings", || {
+        cluster.run_fleet("2s").taken.len() >= 5
     });
-    let row_count = wait_for("a quorum", || query_all_rows(&cluster, &[])).len() as u64;
-    wait_until("every reading is sealed", || count_sealed() >= row_count);
+    let history = cluster.read_history();
+    cluster.assert_all_verified(&history);
+    wait_until("every station has vouched for every reading", || {
+        (0..7).all(|number| fetch_slot(number).vouched_readings >= history.taken.len() as u64)
+    });
+    let mut copy = FeedCopy::default();
+    let mut compare_with_query = |expected: &[Value]| {
+        let rows = fetch_rows(&cluster, "/api/v1/readings?cell=0&format=jsonl")?;
+        compare_rows("readings", &rows, expected)?;
+        compare_rows("changes", &copy.update(&cluster)?, expected)
+    };
+    wait_for("the gateway to have the testimony", || {
+        compare_with_query(&query_all_rows(&cluster, &[])?)
+    });
+    assert!((0..7).all(|number| fetch_slot(number).last_seal_ms.is_none()));
+    cluster.kill_station("station-5");
+    cluster.kill_station("station-6");
+    set_seal_interval(&cluster, 2000);
+    // A member without the seal would hand its certificates back to the others.
+    wait_until("every running station has pruned the testimony", || {
+        (0..5).all(|number| fetch_slot(number).last_seal_ms.is_some())
+    });
     for station in ["station-0", "station-1", "station-2"] {
         declare_subject(&cluster, ["--station", station], 3_600_000);
     }
-    let mut copy = FeedCopy::default();
     wait_for("the gateway to agree with query", || {
         let expected = query_all_rows(&cluster, &[])?;
         if !expected
@@ -334,11 +368,6 @@ fn testimony_that_the_cell_has_replaced_by_a_void_seal_verifies_nothing() {
         {
             return Err("query has no row of a void seal".to_owned());
         }
-        compare_rows(
-            "readings",
-            &fetch_rows(&cluster, "/api/v1/readings?cell=0&format=jsonl")?,
-            &expected,
-        )?;
-        compare_rows("changes", &copy.update(&cluster)?, &expected)
+        compare_with_query(&expected)
     });
 }
