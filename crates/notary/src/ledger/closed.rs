@@ -3,13 +3,13 @@
 //! A range stands in for the rows that were pruned after sealing or expiry. Its end timestamps
 //! are all that the ordering rule needs of them.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use pastnet_protocol::{ReadingRef, SensorId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::Ledger;
+use super::{Ledger, Series};
 
 /// Consecutive closed indices, with the timestamps of the first and the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +105,15 @@ impl Ledger {
     pub fn get_closed_span_ms(&self) -> Range<u64> {
         get_span_ms(self.series.iter().flat_map(|series| series.closed_ranges()))
             .unwrap_or_default()
+    }
+
+    /// Returns, ascending, the sensors whose closed readings do not span all of `range_ms`.
+    pub fn list_uncovered_sensors(&self, range_ms: &RangeInclusive<u64>) -> Vec<SensorId> {
+        let is_uncovered = |series: &&Series| {
+            get_span_ms(series.closed_ranges())
+                .is_none_or(|it| !it.contains(range_ms.start()) || !it.contains(range_ms.end()))
+        };
+        Vec::from_iter(self.series.iter().filter(is_uncovered).map(Series::sensor))
     }
 
     /// Returns the parts of `closed_ms`, from [`Self::get_closed_span_ms`], before the first sealed reading of

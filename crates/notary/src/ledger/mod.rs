@@ -131,10 +131,15 @@ pub(crate) struct CellState {
     needs_proofs: bool,
 }
 
-/// The unsealed readings of one cell, as one slot knows them. An unknown sensor changes nothing.
+/// The unsealed readings of one cell, as one slot knows them.
+///
+/// A sensor has a series once the registry, a stored seal or the slot's log names it. So what the disk holds
+/// never depends on the order of records and seals. Any other input for a sensor without one changes nothing.
 pub(crate) struct Ledger {
     /// Indexed by sensor number.
     series: Vec<Series>,
+    /// The layout of a series without a definition.
+    default_layout: WindowLayout,
     state: CellState,
     /// Indexed by key epoch.
     value_secrets: Vec<ValueSecret>,
@@ -167,9 +172,13 @@ impl Ledger {
             logged_expiry_ms: 0,
             needs_proofs: false,
         };
-        let series = Vec::new();
         let mut ledger = Self {
-            series,
+            series: Vec::new(),
+            default_layout: WindowLayout {
+                slot_count: rules.quorum.slot_count() as u8,
+                window_length: 1,
+                witness_length: registry.parameters().witness_length,
+            },
             state,
             value_secrets: Vec::new(),
             version_3_sensors: HashSet::new(),
@@ -179,20 +188,37 @@ impl Ledger {
     }
 
     /// Creates a series for each sensor that `registry` has gained, and applies changed definitions
-    /// and new value secrets.
-    pub fn update_sensors(&mut self, registry: &Registry) {
+    /// and new value secrets. Returns false if rows were stored under another window length, so that
+    /// the ledger must be rebuilt.
+    pub fn update_sensors(&mut self, registry: &Registry) -> bool {
         let CellState { rules, secret, .. } = &self.state;
         self.value_secrets = registry.unwrap_value_secrets(rules.cell, secret);
-        let layout = WindowLayout {
-            slot_count: rules.quorum.slot_count() as u8,
-            window_length: 1,
-            witness_length: registry.parameters().witness_length,
-        };
-        let new_series = (self.series.len() as u32..registry.get_next_sensor_number(rules.cell))
+        self.extend_series(registry.get_next_sensor_number(rules.cell));
+        let mut is_valid = true;
+        for series in &mut self.series {
+            let window_length = series.layout().window_length;
+            series.update_definition(registry);
+            is_valid &= series.layout().window_length == window_length || series.count_rows() == 0;
+        }
+        is_valid
+    }
+
+    /// Gives `sensor` a series, which has no definition until the registry has one. The caller has it from a
+    /// stored seal or from the slot's log, so an honest member's registry has had its number.
+    pub fn add_stored_sensor(&mut self, sensor: SensorId) {
+        if sensor.cell() == self.rules().cell {
+            self.extend_series(sensor.number() + 1);
+        }
+    }
+
+    fn extend_series(&mut self, sensor_count: u32) {
+        let CellState { rules, secret, .. } = &self.state;
+        let new_series = (self.series.len() as u32..sensor_count)
             .map(|number| SensorId::new(rules.cell, number))
-            .map(|sensor| Series::new(sensor, layout, secret.derive_link_key(sensor)));
+            .map(|sensor| {
+                Series::new_undefined(sensor, self.default_layout, secret.derive_link_key(sensor))
+            });
         self.series.extend(new_series);
-        (self.series.iter_mut()).for_each(|series| series.update_definition(registry));
     }
 
     pub fn rules(&self) -> &Rules {

@@ -189,7 +189,9 @@ impl Notary {
         let (Membership { cell, slot, .. }, registry) =
             (self.membership, registry_store.registry());
         self.registry_digest = registry_store.get_cell_digest(cell);
-        self.store.ledger_mut().update_sensors(registry);
+        if !self.store.ledger_mut().update_sensors(registry) {
+            self.request_reopen();
+        }
         (self.store.fence).update_stations(registry, &self.membership);
         self.saver.rekeys.load(registry, cell, slot);
         for sensor in self.saver.rekeys.list_rekeyed_sensors() {

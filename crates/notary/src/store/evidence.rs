@@ -28,7 +28,7 @@ impl Evidence<'_> {
         }
     }
 
-    fn list_leaves(&self) -> impl Iterator<Item = &[u8]> {
+    pub(super) fn list_leaves(&self) -> impl Iterator<Item = &[u8]> {
         let (packed, single) = match self {
             Self::Whole(.., leaves) => (*leaves, None),
             Self::Excerpt(excerpt) => (&[][..], Some(&excerpt.leaf[..])),

@@ -1,6 +1,7 @@
 //! The records of a slot's log.
 
 use pastnet_evidence::encoding::{decode_versioned, encode_value, encode_versioned};
+use pastnet_evidence::get_leaf_sensor;
 use pastnet_evidence::read::ChangeCursor;
 use pastnet_protocol::{SensorId, StationId};
 use serde::{Deserialize, Serialize};
@@ -111,6 +112,27 @@ pub fn push_stored_block(list: &mut Vec<u8>, sensor: SensorId, row: &Row) {
 impl<'a> LogRecord<'a> {
     pub fn encode(&self) -> Vec<u8> {
         encode_versioned(self.get_version(), self)
+    }
+
+    /// Returns the highest sensor that the record names, apart from those of its frames, blocks and seals.
+    pub(super) fn find_last_sensor(&self) -> Option<SensorId> {
+        match self {
+            Self::Evidence(evidence) => get_leaf_sensor(evidence.list_leaves().last()?),
+            Self::Certified(leaf) | Self::InUncertifiedSeal(leaf) => get_leaf_sensor(leaf),
+            Self::Closed { sensor, .. }
+            | Self::Forked(sensor)
+            | Self::SealedRuns(sensor, _)
+            | Self::Observation(((sensor, _), _)) => Some(*sensor),
+            Self::Frames { .. }
+            | Self::Blocks(_)
+            | Self::Seal(_)
+            | Self::LegacyFence(_)
+            | Self::LegacyQuotaUsage(..)
+            | Self::LegacyEvidenceStart(..)
+            | Self::ChangeMark(_)
+            | Self::ChangeLog(_)
+            | Self::Horizon(_) => None,
+        }
     }
 
     fn get_version(&self) -> u8 {

@@ -69,6 +69,7 @@ pub fn restore_state(
     (tenures.iter()).try_for_each(|tenure| mark_retirement_checked(data, cell, tenure))?;
     adopt_segments(io.store)?;
     if !io.store.ledger.change_log().has_marks() && !io.store.is_stale {
+        seals::apply_skipped_leaves(io)?;
         seals::log_uncertified_seals(io)?;
     }
     io.store.fence.open_markers(markers, io.store.is_stale)
@@ -113,6 +114,7 @@ fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location)
     let Store {
         ledger, segments, ..
     } = &mut *io.store;
+    (record.find_last_sensor().iter()).for_each(|sensor| ledger.add_stored_sensor(*sensor));
     match record {
         LogRecord::Frames {
             stored_s,
@@ -122,6 +124,13 @@ fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location)
             let mut saver = Saver::default();
             for (bytes, &length) in iterate_items(frames).zip(window_lengths) {
                 is_complete &= Frame::parse(bytes).is_ok_and(|frame| {
+                    // A frame is saved only under a definition, which is now void or else lost.
+                    let (ledger, sensor) = (&mut io.store.ledger, frame.sensor());
+                    if ledger.get_series(sensor).is_none()
+                        && io.context.registry.was_sensor_defined(sensor)
+                    {
+                        ledger.add_stored_sensor(sensor);
+                    }
                     saver.restore_frame(io.store, &frame, length, get_arrival(stored_s))
                 });
             }
@@ -130,6 +139,7 @@ fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location)
             for stored in iterate_items(blocks).filter_map(decode_value::<StoredBlock>) {
                 let sensor = stored.block.sensor;
                 let row = stored.block.to_row(stored.source, stored.stored_s);
+                ledger.add_stored_sensor(sensor);
                 is_complete &= ledger.get_series(sensor).is_some();
                 let layout = ledger.get_series(sensor).map(|series| series.layout());
                 let row = row.with_partial_flag(&layout.unwrap_or_default());

@@ -174,6 +174,42 @@ pub fn apply_all_seals(io: &mut SlotIo<'_>) -> Result<()> {
     io.store.commit()
 }
 
+/// Applies the leaves that a release before 0.6 has skipped for lack of their sensors' definitions, if
+/// they lie outside the closed ranges' span. A read would skip their seals.
+pub(super) fn apply_skipped_leaves(io: &mut SlotIo<'_>) -> Result<()> {
+    let ids = io.store.segments.list(0, u64::MAX, None, usize::MAX)?;
+    let mut has_applied = false;
+    for id in ids.iter().filter(|id| id.is_signed) {
+        let Store {
+            ledger, segments, ..
+        } = &mut *io.store;
+        let read_uncovered = |reader: SegmentReader<'_>| {
+            (reader.find_last_sensor()?.iter()).for_each(|it| ledger.add_stored_sensor(*it));
+            reader.read_leaves(&ledger.list_uncovered_sensors(&(id.first_ms..=id.last_ms)))
+        };
+        let mut leaves = match segments.read_segment(id, read_uncovered) {
+            // It is applied when a peer supplies it.
+            Err(error) if error.kind() == ErrorKind::NotFound || segments.is_damaged(id) => {
+                continue;
+            }
+            result => result?,
+        };
+        leaves.retain(|leaf| {
+            (ledger.get_series(leaf.sensor)).is_some_and(|series| {
+                (leaf.list_entries()).any(|(reading, _)| !series.is_closed(reading.index))
+            })
+        });
+        if !leaves.is_empty() {
+            apply_leaves(io, true, leaves.into_iter().map(|leaf| leaf.bytes));
+            has_applied = true;
+        }
+    }
+    if has_applied {
+        checkpoint::write_checkpoint(io)?;
+    }
+    Ok(())
+}
+
 /// Starts the change log of a disk from before release 0.6 with the uncertified seals, whose readings a
 /// follower may lack.
 pub(super) fn log_uncertified_seals(io: &mut SlotIo<'_>) -> Result<()> {

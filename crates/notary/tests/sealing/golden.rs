@@ -14,7 +14,7 @@ use crate::{INTERVAL_MS, start_cell};
 
 const FINGERPRINT_FILE: &str = "fingerprint";
 
-fn open_station(keys: MemoryFileSystem, data: MemoryFileSystem) -> SlotStatus {
+pub fn open_station(keys: MemoryFileSystem, data: MemoryFileSystem) -> SlotStatus {
     let root = String::from_utf8(keys.read_file(FINGERPRINT_FILE).unwrap().unwrap())
         .unwrap()
         .parse()

@@ -25,9 +25,11 @@ mod rekey;
 mod replacement;
 mod sealed_summaries;
 mod sessions;
+mod silences;
 mod split_blocks;
 mod stale_disks;
 mod stretches;
+mod undefined_sensors;
 mod verdicts;
 
 use std::cell::RefCell;

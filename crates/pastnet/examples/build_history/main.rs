@@ -82,11 +82,8 @@ fn main() -> Result<()> {
     history.write_files(plan.has_archive.then_some(&relevant_records))?;
     keyring.save_current_keys(&deployment)?;
     report_step("wrote the seals");
-    // A ledger skips the readings of a sensor that its station does not know, and a season's successors await `publish`.
-    if !plan.is_season {
-        ledgers::write_ledgers(&deployment)?;
-        report_step("wrote the ledgers");
-    }
+    ledgers::write_ledgers(&deployment)?;
+    report_step("wrote the ledgers");
     if plan.shape.is_some() {
         answers::write_answers(&history)?;
         report_step("wrote the answers");

@@ -122,6 +122,15 @@ impl<'a> SegmentReader<'a> {
         }
     }
 
+    /// Returns the highest sensor that has a leaf.
+    pub fn find_last_sensor(&self) -> io::Result<Option<SensorId>> {
+        let Some(index) = self.header.groups.len().checked_sub(1) else {
+            return Ok(None);
+        };
+        let leaves = self.read_group(index)?.decode_leaves(None)?;
+        Ok(leaves.last().map(|leaf| leaf.sensor))
+    }
+
     /// Returns the leaves that the segment has of `sensors`, which ascend. Each group is decoded once.
     pub fn read_leaves(&self, sensors: &[SensorId]) -> io::Result<Vec<Leaf>> {
         let mut indices = Vec::from_iter(sensors.iter().filter_map(|it| self.find_group(*it)));

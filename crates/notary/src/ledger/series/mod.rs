@@ -90,6 +90,8 @@ pub struct Series {
     /// Empty, or one entry for each of the slot's inherited secrets.
     inherited_keys: Vec<inheritance::InheritedKeys>,
     deadlines: Deadlines,
+    /// True if the registry has had no definition since the start, so that `layout` is the default.
+    is_layout_unknown: bool,
     /// True once this slot's witness was valid for a reading that contradicts a binding one.
     has_forked: bool,
     /// The highest index of a closing block that ends a run of a seal.
@@ -136,6 +138,18 @@ impl Series {
         }
     }
 
+    /// Returns a series that has `default_layout` until [`Self::update_definition`] finds a definition.
+    pub fn new_undefined(
+        sensor: SensorId,
+        default_layout: WindowLayout,
+        link_key: LinkKey,
+    ) -> Self {
+        Self {
+            is_layout_unknown: true,
+            ..Self::new(sensor, default_layout, link_key)
+        }
+    }
+
     /// Applies the sensor's present definition and records.
     pub fn update_definition(&mut self, registry: &Registry) {
         let definition = registry.get_sensor(self.sensor);
@@ -143,7 +157,7 @@ impl Series {
         self.deadlines = Deadlines::new(registry, self.sensor);
         (self.guesses).restart_at(registry.get_cleared_time_ms(self.sensor));
         if let Some(definition) = definition {
-            self.layout.window_length = definition.window_length;
+            (self.layout.window_length, self.is_layout_unknown) = (definition.window_length, false);
             self.sample_period_ms = definition.sample_period_ms;
         }
     }

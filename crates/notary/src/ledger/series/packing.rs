@@ -119,7 +119,7 @@ impl Series {
     }
 
     /// Returns the number of rows, packed or not.
-    pub(super) fn count_rows(&self) -> usize {
+    pub fn count_rows(&self) -> usize {
         self.rows.len() + self.chunks.iter().map(Chunk::count_rows).sum::<usize>()
     }
 

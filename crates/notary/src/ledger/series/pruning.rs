@@ -3,7 +3,7 @@
 use pastnet_evidence::CompromiseCause::Tamper;
 use pastnet_evidence::LeafRef;
 use pastnet_evidence::read::ChangeKind;
-use pastnet_protocol::{Quorum, is_tamper_payload};
+use pastnet_protocol::{MAX_WINDOW_LENGTH, Quorum, is_tamper_payload};
 
 use super::anomalies::is_closing_payload;
 use super::{BUSY_SENSOR_ROWS, Series};
@@ -33,6 +33,7 @@ impl Ledger {
     /// Records a leaf of a seal that is on this station's disk.
     pub fn mark_sealed(&mut self, leaf: &LeafRef<'_>) {
         self.state.arrival = Arrival::default();
+        self.add_stored_sensor(leaf.sensor());
         self.update_series(leaf.sensor(), |series, state| {
             series.mark_sealed(state, leaf)
         });
@@ -277,9 +278,14 @@ impl Series {
     }
 
     /// Returns true if a window can need `index` together with an index outside `range`, or if `index`
-    /// can be the last reading before closing blocks, which the status reports.
+    /// can be the last reading before closing blocks, which the status reports. A later definition
+    /// can have any window length.
     fn is_retained(&self, range: &ClosedRange, index: u32) -> bool {
-        range.is_near_edge(index, self.layout.get_max_window_length())
+        let window_length = match self.is_layout_unknown {
+            true => MAX_WINDOW_LENGTH as u8,
+            false => self.layout.get_max_window_length(),
+        };
+        range.is_near_edge(index, window_length)
             || index == range.last_index
             || self.sealed_closing_index == Some(range.last_index)
                 && range.last_index - index <= self.layout.window_length.into()

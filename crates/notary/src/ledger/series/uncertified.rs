@@ -96,6 +96,7 @@ impl Ledger {
 
     /// Records a leaf of an uncertified seal that is on this station's disk.
     pub fn mark_in_uncertified_seal(&mut self, leaf: &LeafRef<'_>) {
+        self.add_stored_sensor(leaf.sensor());
         self.update_series(leaf.sensor(), |series, state| {
             series.touch(state);
             for (reading, marker) in leaf.iter() {
