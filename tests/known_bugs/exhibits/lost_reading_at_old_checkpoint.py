@@ -63,11 +63,10 @@ def main() -> None:
     result, verify, _ = cluster.make_exhibit(
         "exhibit", "--sensor=sensor-0", "--archive", archive, *period
     )
-    if verify is None:
-        raise RuntimeError(f"there is no exhibit: {result.stderr}")
-    check_condition(
-        verify.returncode == 0, f"verify exits with {verify.returncode}: {verify.stdout[-600:]}"
-    )
+    is_refused = "lacks the reading before index 2" in result.stderr
+    if not is_refused and (verify is None or verify.returncode != 0):
+        raise RuntimeError(f"the exhibit fails for another reason: {result.stderr}")
+    check_condition(not is_refused, f"the exhibit is not accepted: {result.stderr}")
 
 
 run_main(main)
