@@ -5,15 +5,14 @@ The archive is that of a release up to 0.4.0, which did not repeat the read arou
 """
 
 import os
-import sys
 import time
 from itertools import count
 
-from exhibit_helpers import get_archive_path, list_checkpoints, wait_until_archived
-from harness import Cluster, check_condition, format_time, run_main, wait_until
+from archives import get_archive_path, list_checkpoints, wait_until_archived
+from harness import IS_CONTROL, Cluster, check_condition, format_time, run_main, wait_until
 from scripted_sensor import ScriptedSensor
 
-LATER_SEAL_COUNT = 0 if "control" in sys.argv else 50
+LATER_SEAL_COUNT = 0 if IS_CONTROL else 50
 # The gateway repeats the read 65 s after the next reading's receipt.
 REPETITION_DELAY_S = 70
 
