@@ -74,3 +74,13 @@ The specification was never needed. `--help` was, for the columns of the tables 
 | `verify --records` advised the `records` command whose output it had been given | Message |
 
 Not tried: real hosts, S3, a timestamp authority, a browser, the recovery of a cell, and a range that spans more than a few minutes.
+
+## Rewriting the reference pages
+
+The same model then rewrote `docs/spec/` and `docs/internals/`. A sentence with stacked conditions became a table or a list, most rules got an example, and the rules for earlier
+exhibits, firmware, archives and data moved to pages of their own. The pages grew, because a named case with an example takes more words than a clause.
+
+The examples of exit code 3, of the policy and of the verdicts were checked by reading the Python verifier. Those of `replay`, of superseded ratings, of local times, of the plan and of the API's
+selection were run. The others follow from the earlier text or from the code, and no test runs them.
+
+Version 1 of the registry's records stays in `evidence-format.md`, because a new exhibit of an old deployment has such records and encloses only that page.
