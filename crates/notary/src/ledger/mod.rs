@@ -275,3 +275,46 @@ impl Ledger {
         (sensor.cell() == self.state.rules.cell).then(|| update(series, &mut self.state))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::test_support::{CELL, SENSOR, START_MS, TestCell};
+    use pastnet_evidence::{LeafRef, encode_leaf_entries};
+    use pastnet_protocol::{MAX_WINDOW_LENGTH, ReadingRef};
+
+    use super::*;
+
+    #[test]
+    fn series_without_a_definition_keeps_the_longest_window_and_is_rebuilt_for_its_own() {
+        let registry = TestCell::new(1).registry;
+        let rules = Rules {
+            cell: CELL,
+            slot: SlotId(0),
+            quorum: registry.parameters().quorum,
+            clock_tolerance_ms: 0,
+            witness_retention_ms: 0,
+            tenure_start_ms: 0,
+            packing_age_ms: 0,
+        };
+        let empty_registry = Registry::new(registry.fingerprint());
+        let mut ledger = Ledger::new(rules, SlotSecret([7; 32]), &empty_registry);
+        let create_entry = |index| {
+            let reading = ReadingRef {
+                index,
+                timestamp_ms: START_MS + u64::from(index),
+                payload: &[0x5c],
+            };
+            (reading, (START_MS / 1000) as u32)
+        };
+        let leaf = encode_leaf_entries(SENSOR, (0..20).map(create_entry));
+        ledger.mark_sealed(&LeafRef::parse(&leaf).unwrap());
+        ledger.prune_sealed();
+        assert_eq!(ledger.row_count(), MAX_WINDOW_LENGTH - 1);
+        assert!(ledger.update_sensors(&empty_registry));
+        assert!(!ledger.update_sensors(&registry));
+        ledger.prune_sealed();
+        let layout = ledger.get_series(SENSOR).unwrap().layout();
+        assert_eq!(ledger.row_count(), usize::from(layout.window_length) - 1);
+        assert!(ledger.update_sensors(&registry));
+    }
+}
