@@ -3,7 +3,7 @@
 - **Found by** the check of a season, whose generator wrote the ledgers before the successors were published.
 - **Cause.** The ledger had a series only for the sensors in the registry, and ignored every other leaf of a seal. It never read the seal again. Up to 0.5.0 that left the
   indices open. Since 0.6.0 a read also skips the seals outside a sensor's closed ranges, so the member omitted the readings.
-- **A running member can get there.** A seal needs only its signatures, and records travel apart from seals. Each of these showed the omission on production nodes:
+- **A running member can get there.** A seal needs only its signatures, and records travel apart from seals. On production nodes the first three paths showed the omission, and the last a stale disk:
 
   | Path | When the definition is absent |
   |---|---|
