@@ -1,4 +1,4 @@
-"""The gateway's Parquet file of one sensor's decade must take at most MAX_RATIO times as long as DuckDB's.
+"""The gateway's totals of a cell up to its last closed day must take at most MAX_RATIO times as long as DuckDB's or ClickHouse's sums.
 
 It runs benchmarks/history_table.py on an aged deployment. $HISTORY_BUILDER is the example `build_history`.
 """
@@ -11,8 +11,8 @@ import tempfile
 
 from harness import BINARY, check_condition, log_message, run_main
 
-MAX_RATIO = 3
-BUILDER_OPTIONS = ["--shape=long", "--cells=1", "--sensors=3", "--full-sensors=1"]
+MAX_RATIO = 0.5
+BUILDER_OPTIONS = ["--shape=wide", "--days=12", "--sensors=120", "--full-sensors=120"]
 
 
 def main():
@@ -22,11 +22,9 @@ def main():
         subprocess.run([os.environ["HISTORY_BUILDER"], deployment, *BUILDER_OPTIONS], check=True)
         table = subprocess.check_output([sys.executable, benchmark, BINARY, deployment], text=True)
     log_message(table)
-    row = re.search(r"One sensor's .* rows as Parquet .*", table)[0]
-    gateway_s, duckdb_s, _ = map(float, re.findall(r"\| ([\d.]+) s", row))
+    ratio = float(re.search(r"Monthly totals .* \| ([\d.]+) \|", table)[1])
     check_condition(
-        gateway_s <= MAX_RATIO * duckdb_s,
-        f"the gateway takes {gateway_s} s, and DuckDB {duckdb_s} s",
+        ratio <= MAX_RATIO, f"the gateway takes {ratio} times as long as the faster peer"
     )
 
 
