@@ -13,7 +13,7 @@ from exhibit_totals import SiteTotals
 from exhibit_verdicts import Page, Verdict
 from exhibit_voided import VoidedDevices, parse_only_row
 
-TEMPLATE_HASH = "e6b42bacfe3bbdecb4853e33083419d8e4e4d8bd8ab1f222dd7d7a678a640dd0"
+TEMPLATE_HASH = "1f21923e212d7dd4cfdcae7f5c1c7b572e43de40386d65eea538123250f5d702"
 LABELS = "case_reference", "preparer", "fingerprint_source", "verifier_source"
 ENTITIES = str.maketrans({"&": "&amp;", "<": "&lt;", ">": "&gt;", '"': "&quot;"})
 Row = Mapping[str, object]
