@@ -14,6 +14,9 @@ pub struct ServiceArguments {
     /// Leave the gateway as it is
     #[arg(long)]
     no_gateway: bool,
+    /// Only the gateway
+    #[arg(long, conflicts_with_all = ["stations", "no_gateway"])]
+    only_gateway: bool,
 }
 
 impl ServiceArguments {
@@ -40,7 +43,7 @@ impl ServiceArguments {
                 registry,
             ));
         }
-        if services.is_empty() {
+        if services.is_empty() && !self.only_gateway {
             services = Service::list_stations(deployment, registry)?;
         }
         services.extend(

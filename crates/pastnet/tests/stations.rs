@@ -96,6 +96,11 @@ fn up_and_down_manage_only_their_own_processes() {
         "{output}"
     );
 
+    let output = cluster.run_ok(&["up", "--only-gateway"]);
+    assert!(output.contains("Started 1 processes; 0 were"), "{output}");
+    let output = cluster.run_ok(&["down", "--only-gateway"]);
+    assert!(output.contains("Stopped 1 processes"), "{output}");
+
     cluster.signal_station("station-5", Signal::STOP);
     assert!(cluster.run_ok(&["down"]).contains("Stopped 7 processes"));
     let log = std::fs::read_to_string(cluster.get_service("station-5").log_path).unwrap();

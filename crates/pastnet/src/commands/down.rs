@@ -15,7 +15,8 @@ use crate::services::ServiceArguments;
 #[command(after_help = "\
 Examples:
   pastnet down
-  pastnet down --station station-3")]
+  pastnet down --station station-3
+  pastnet down --only-gateway")]
 pub struct Arguments {
     #[command(flatten)]
     deployment: DeploymentArgument,
