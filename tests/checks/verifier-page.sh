@@ -32,11 +32,11 @@ cp -a "$RUST_SOURCE_DIRECTORY" "$work_directory/library"
 (
     cd "$work_directory/copy"
     CARGO_HOME=$work_directory/cargo RUST_SOURCE_DIRECTORY=$work_directory/library \
-        nice deploy/build-verifier-page.sh > "$work_directory/copy.sha256"
+        deploy/build-verifier-page.sh > "$work_directory/copy.sha256"
 ) &
 copy_pid=$!
 
-hash_line=$(nice deploy/build-verifier-page.sh)
+hash_line=$(deploy/build-verifier-page.sh)
 echo "$hash_line"
 export VERIFIER_PAGE=${hash_line#*  } CASES_DIRECTORY=$work_directory/cases
 "$(build_example generate_cases)" "$CASES_DIRECTORY"
