@@ -173,8 +173,8 @@ impl Findings {
         objections.extend(self.list_missing_proofs());
         if !objections.is_empty() && !self.voided_ranges.is_empty() {
             objections.push(
-                "the newer records void some of the signatures; given the exhibit's path or id, `pastnet records` \
-                 adds the stations' current proofs of those times"
+                "the newer records void some of the signatures; unless `pastnet records` has already had the \
+                 exhibit's path or id, repeat it with that, which adds the stations' current proofs of those times"
                     .to_owned(),
             );
         }
