@@ -13,6 +13,7 @@ pub mod seals;
 
 use std::cell::Cell;
 
+use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{Excerpt, Registry, SignatureVerifier, SlotId, Tenure};
 use pastnet_protocol::{CellId, SlotSecret, StationId};
 use pastnet_storage::{Location, Log, SegmentStore, get_segment_directory};
@@ -41,6 +42,8 @@ pub struct Store {
     last_seal: Option<StoredSeal>,
     /// Seal records in the log, each of which costs a segment's decoding at start-up.
     logged_seal_count: usize,
+    /// Those of them whose segments the replay could not read.
+    unapplied_seal_ids: Vec<SegmentId>,
     evidence: EvidenceTable,
     statements: RecentStatements,
     verifier: SignatureVerifier,
@@ -104,6 +107,7 @@ impl Store {
             incomplete_seals: IncompleteSeals::default(),
             last_seal: None,
             logged_seal_count: 0,
+            unapplied_seal_ids: Vec::new(),
             checkpoint_bytes: 0,
             checkpoint_ms: 0,
             evidence: EvidenceTable::default(),
@@ -195,6 +199,13 @@ impl Store {
             self.segments.audit_next_partition()?;
         }
         Ok(())
+    }
+
+    /// Returns true if the seal `id` was stored on this disk, and the ledger still has its effects.
+    pub fn has_applied_seal(&self, id: &SegmentId) -> bool {
+        !self.is_refilling()
+            && !self.unapplied_seal_ids.contains(id)
+            && self.segments.is_in_catalog(id).unwrap_or(false)
     }
 
     pub fn get_false_testimony(&self, slot: SlotId) -> Option<&Excerpt> {

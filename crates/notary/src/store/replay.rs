@@ -166,7 +166,9 @@ fn replay_record(io: &mut SlotIo<'_>, record: LogRecord<'_>, location: Location)
         LogRecord::Seal(bytes) => match decode_value(bytes) {
             Some(SealRecord::Storing(id)) => {
                 io.store.logged_seal_count += 1;
-                seals::apply_stored_seal(io, &id)?;
+                if seals::apply_stored_seal(io, &id)? == 0 {
+                    io.store.unapplied_seal_ids.push(id);
+                }
             }
             Some(SealRecord::Stored(seal)) => {
                 // If the catalog lists `seal.id`, a missing file is repaired like a corrupt one.

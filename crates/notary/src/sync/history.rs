@@ -5,7 +5,7 @@ use pastnet_evidence::{Scope, SlotId, SlotSet};
 use super::catch_up::CatchUp;
 use super::message::{SyncBody, SyncMessage};
 use super::reconciler::{Peer, Reconciler, get_slot};
-use super::segments::SegmentSet;
+use super::segments::{SegmentSet, get_recent_start_ms};
 use crate::Result;
 use crate::context::{Context, SlotIo};
 use crate::ledger::Horizon;
@@ -22,7 +22,7 @@ const MAX_PAUSE_MS: u64 = 5000;
 
 /// Returns the horizon from which a stale disk copies the seals before it votes.
 pub fn choose_first_horizon_ms(context: &Context<'_>) -> u64 {
-    let horizon_ms = (context.now.wall_ms).saturating_sub(context.tuning.recent_history_ms);
+    let horizon_ms = get_recent_start_ms(context);
     let interval_ms = context.parameters().seal_interval_ms.max(1);
     limit_horizon_ms(context, horizon_ms - horizon_ms % interval_ms)
 }

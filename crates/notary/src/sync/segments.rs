@@ -13,7 +13,7 @@ use serde_bytes::Bytes;
 
 use super::reconciler::*;
 use crate::Result;
-use crate::context::SlotIo;
+use crate::context::{Context, SlotIo};
 use crate::message::{decode_value, encode_value};
 use crate::store::seals;
 
@@ -25,8 +25,14 @@ const MAX_SCRUB_INTERVAL_MS: u64 = 10_000;
 /// The pause after an invalid segment, which is costly to detect.
 const INVALID_SEGMENT_PAUSE_MS: u64 = 5000;
 const REPAIR_INTERVAL_MS: u64 = 5000;
+/// No repair is queued for a peer that has this many fetches, so a slow link delays no announced seal for long.
 const MAX_REPAIRS_PER_INTERVAL: usize = 64;
 const DAY_MS: u64 = 86_400_000;
+
+/// Returns the timestamp from which a member must hold the seals before it votes.
+pub fn get_recent_start_ms(context: &Context<'_>) -> u64 {
+    (context.now.wall_ms).saturating_sub(context.tuning.recent_history_ms)
+}
 
 #[derive(Default)]
 pub struct SegmentPeer {
@@ -100,7 +106,12 @@ impl Reconciler<SegmentSet> {
             true => io.store.segments().list_damaged(),
             false => Vec::new(),
         };
-        repair_ids.retain(|id| id.last_ms >= io.store.get_horizon_ms());
+        // The catch-up fetches what it needs, and the other repairs would delay it.
+        let from_ms = match context.is_caught_up {
+            true => 0,
+            false => get_recent_start_ms(context),
+        };
+        repair_ids.retain(|id| id.last_ms >= from_ms.max(io.store.get_horizon_ms()));
         if !repair_ids.is_empty() {
             self.set.repair_ms = now_ms + REPAIR_INTERVAL_MS;
             // `offset` rotates, so that segments which no peer has cannot starve the other `repair_ids`.
@@ -120,7 +131,13 @@ impl Reconciler<SegmentSet> {
                 && (context.is_caught_up || !state.lost_ids.is_empty());
             let awaited_ids = (io.store.incomplete_seals().list_awaited_ids(slot))
                 .take(MAX_REPAIRS_PER_INTERVAL * usize::from(is_repair_due));
-            for id in repair_ids.iter().copied().chain(awaited_ids) {
+            // A repair precedes the fetches of a pass, which a long series of them would starve.
+            let free_count = match self.list_fetches(peer).any(|fetch| fetch.is_required) {
+                true => 0,
+                false => MAX_REPAIRS_PER_INTERVAL.saturating_sub(self.list_fetches(peer).count()),
+            };
+            let ids = (repair_ids.iter().copied().take(free_count)).chain(awaited_ids);
+            for id in ids {
                 self.set.repair_ms = now_ms + REPAIR_INTERVAL_MS;
                 self.queue_item(peer, id, 0, false);
             }
@@ -187,6 +204,18 @@ impl<const IS_HISTORY: bool> ItemSet for SegmentSet<IS_HISTORY> {
             None => segments.list(start, end, after, PAGE_IDS + 1)?,
         };
         Ok(ids.into_iter().map(|id| (id.first_ms, id)).collect())
+    }
+
+    /// No catch-up or pass waits for an old seal that has only lost its file, whatever the history's age.
+    /// The ledger has applied it, and the reads that need it fail until [`Reconciler::run_maintenance`] has repaired it.
+    fn accept_listed_id(&mut self, io: &SlotIo<'_>, id: SegmentId) -> bool {
+        let segments = io.store.segments();
+        let is_left_to_repair = id.last_ms < get_recent_start_ms(io.context)
+            && seals::is_needed(io.store, &id)
+            && io.store.has_applied_seal(&id)
+            // The failure marks a missing file as damaged.
+            && (segments.is_damaged(&id) || segments.read_segment(&id, |_| Ok(())).is_err());
+        !is_left_to_repair
     }
 
     fn is_needed(&self, io: &SlotIo<'_>, id: SegmentId) -> Result<bool> {

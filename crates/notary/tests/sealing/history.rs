@@ -5,14 +5,16 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use pastnet_evidence::read::{Request, Response, Selection, SensorRange};
+use pastnet_notary::Input;
 use pastnet_notary::message::{CellMessage, SetKind, SyncBody, SyncMessage, encode_value};
 use pastnet_notary::packed::push_item;
-use pastnet_storage::{FileSystem, PowerLoss};
+use pastnet_protocol::StationId;
+use pastnet_storage::{FileSystem, PowerLoss, get_segment_directory};
 
 use crate::captured::SENSOR;
 use crate::cell::{CELL, STATION_COUNT, TestCell};
 use crate::replacement::{list_final_roots, revoke_retiring_station};
-use crate::{INTERVAL_MS, assert_all_sealed, has_items, start_cell};
+use crate::{INTERVAL_MS, assert_all_sealed, find_chunk_request, has_items, start_cell};
 
 /// Returns a cell with `interval_count` seals, of which a stale disk copies the last before it votes.
 fn start_aged_cell(interval_count: u64) -> TestCell {
@@ -305,4 +307,37 @@ fn members_that_all_lack_old_seals_copy_them_from_all_peers() {
         assert!((0..refill_count).all(|index| answers_from(&mut cell, index, 0)));
         assert_all_sealed(&mut cell, 0..STATION_COUNT);
     }
+}
+
+#[test]
+fn intact_disk_votes_before_it_has_repaired_its_old_seals() {
+    let mut cell = start_aged_cell(40);
+    let (ids, data) = (cell.list_segments(0), cell.stations[0].data.clone());
+    for (name, _) in data.list_all_files() {
+        if name.starts_with(&get_segment_directory(CELL)) {
+            data.remove(&name).unwrap();
+        }
+    }
+    // The log names at most the last 16 seals.
+    let old_ms = ids[ids.len() - 17].last_ms;
+    // The requests for earlier ones stay open, as on a slow link.
+    cell.interceptor = Box::new(move |_, message| {
+        find_chunk_request(message).is_some_and(|(id, _)| id.last_ms <= old_ms)
+    });
+    cell.restart(0);
+    cell.run_for(3000);
+    let status = cell.get_status(0);
+    assert!(status.is_caught_up && status.is_disk_intact, "{status:?}");
+    let recent_ms = cell.now_ms - INTERVAL_MS;
+    assert!(answers_from(&mut cell, 0, recent_ms));
+    assert!(!answers_from(&mut cell, 0, 0));
+    assert_eq!(count_vouches(&mut cell, 0..3), 9);
+    cell.interceptor = Box::new(|_, _| false);
+    for station in (1..STATION_COUNT as u16).map(StationId) {
+        cell.handle_input(0, Input::Unreachable { station });
+    }
+    cell.run_for(INTERVAL_MS);
+    assert_eq!(cell.get_status(0).damaged_segments, 0);
+    assert!(answers_from(&mut cell, 0, 0));
+    assert_all_sealed(&mut cell, 0..STATION_COUNT);
 }
