@@ -127,7 +127,7 @@ pub(crate) struct CellState {
     touched_series: Vec<u32>,
     /// The expiry of the earlier timestamps is in `change_log`.
     logged_expiry_ms: u64,
-    /// True once a seal was stored with over `k` declared stations, so that its signers can decide a verdict.
+    /// True once over `k` stations are declared, so that the signers of a seal can decide a verdict.
     needs_proofs: bool,
 }
 

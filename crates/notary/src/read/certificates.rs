@@ -53,6 +53,29 @@ pub fn collect_certificates(
     Ok((excerpts, end))
 }
 
+/// Like [`visit_certificates`]. While signers can decide a verdict, it adds the testimony that is kept for a
+/// neighbor of `ranges` and overlaps them. That can verify a reading of a void seal, which must not depend on the range.
+pub fn visit_proofs(io: &SlotIo<'_>, ranges: &[SensorRange], mut visit: impl FnMut(Vec<Excerpt>)) {
+    let ledger = io.store.ledger();
+    if !ledger.needs_proofs() {
+        return visit_certificates(io, ranges, visit);
+    }
+    let widen_range = |range: &SensorRange| {
+        (ledger.get_series(range.sensor))
+            .map_or(*range, |it| range.widen_to_testimony(it.sample_period_ms))
+    };
+    let is_overlapping = |leaf: SensorRange| {
+        let own = &ranges[ranges.partition_point(|it| it.sensor < leaf.sensor)..];
+        (own.iter().take_while(|it| it.sensor == leaf.sensor))
+            .any(|it| it.from_ms < leaf.to_ms && leaf.from_ms < it.to_ms)
+    };
+    let widened = Vec::from_iter(ranges.iter().map(widen_range));
+    visit_certificates(io, &widened, |mut excerpts| {
+        excerpts.retain(|it| SensorRange::from_leaf(&it.leaf).is_some_and(is_overlapping));
+        visit(excerpts)
+    });
+}
+
 /// Calls `visit` with the needed excerpts of each testimony that certifies an unsealed reading in
 /// `ranges`, which are ordered by sensor.
 pub fn visit_certificates(

@@ -251,7 +251,7 @@ impl SlotIo<'_> {
         })?;
         seals.extend(read_kept_testimony(self, &seals)?);
         visit(seals);
-        visit_certificates(self, &ranges, visit);
+        certificates::visit_proofs(self, &ranges, visit);
         Ok(complete)
     }
 

@@ -72,6 +72,9 @@ pub fn restore_state(
         seals::apply_skipped_leaves(io)?;
         seals::log_uncertified_seals(io)?;
     }
+    if seals::has_untrusted_time(io.context) {
+        io.store.ledger.require_proofs();
+    }
     io.store.fence.open_markers(markers, io.store.is_stale)
 }
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{LogRecord, Store, checkpoint, incomplete_seals};
 use crate::Result;
-use crate::context::SlotIo;
+use crate::context::{Context, SlotIo};
 use crate::ledger::Row;
 use crate::message::encode_value;
 use crate::read::attach_testimony;
@@ -230,13 +230,16 @@ pub(super) fn log_uncertified_seals(io: &mut SlotIo<'_>) -> Result<()> {
     Ok(())
 }
 
+/// Returns true if over `k` slots had a declared holder within `witness_retention`.
+pub(super) fn has_untrusted_time(context: &Context<'_>) -> bool {
+    (context.registry).get_trusted_from_ms(context.membership.cell) > context.get_expiry_ms()
+}
+
 /// Prunes from memory what the `leaves` of a stored seal replace. Returns the number of certificates.
 pub(super) fn apply_leaves(io: &mut SlotIo<'_>, is_certified: bool, leaves: impl Leaves) -> usize {
-    let (registry, ledger) = (io.context.registry, &mut io.store.ledger);
+    let ledger = &mut io.store.ledger;
     // Otherwise no certificate is raised, so the scan would find none, and no seal changes a reading's trust.
-    if is_certified
-        && registry.get_trusted_from_ms(io.context.membership.cell) > io.context.get_expiry_ms()
-    {
+    if is_certified && has_untrusted_time(io.context) {
         ledger.renew_raised_quota();
     }
     let previous_count = ledger.certified_count();

@@ -31,6 +31,7 @@ mod stale_disks;
 mod stretches;
 mod undefined_sensors;
 mod verdicts;
+mod void_seals;
 
 use std::cell::RefCell;
 use std::rc::Rc;

@@ -129,7 +129,7 @@ fn only_a_ninth_session_or_a_restart_ends_a_session() {
 }
 
 /// Returns the first report of a new session, without ranges, with the station at `station_index`.
-fn poll_changes(
+pub fn poll_changes(
     cell: &mut TestCell,
     station_index: usize,
     cursor: Option<ChangeCursor>,

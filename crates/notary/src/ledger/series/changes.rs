@@ -78,6 +78,25 @@ impl Ledger {
         }
     }
 
+    /// Returns true if the signers of a reading's proofs can decide its verdict.
+    pub fn needs_proofs(&self) -> bool {
+        self.state.needs_proofs
+    }
+
+    /// Makes [`Self::needs_proofs`] true, and logs the certificates at sealed indices, whose testimony can verify
+    /// their neighbors. It must follow the replay, whose changes are in batches that followers have read.
+    pub fn require_proofs(&mut self) {
+        let (quorum, state) = (self.rules().quorum, &mut self.state);
+        state.needs_proofs = true;
+        for series in (self.series.iter()).filter(|it| it.may_have_closed_certificates(quorum)) {
+            let view = series.view_all_rows();
+            let is_kept = |row: &&Row| row.is_certified(quorum) && view.is_closed(row.index);
+            for row in view.rows().iter().filter(is_kept) {
+                view.log_reading(state, ChangeKind::Revised, row.timestamp_ms);
+            }
+        }
+    }
+
     /// Replays the end of a batch. The sensors stay touched, so the next batch has all their statuses.
     pub fn restore_change_mark(&mut self, mark: ChangeCursor) {
         self.forget_certified_indices();
