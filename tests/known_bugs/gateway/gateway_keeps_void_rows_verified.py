@@ -1,12 +1,10 @@
 """After three stations are declared, the gateway must give the verdicts of `query`.
 
 Two members are paused for 15 s, so a few seals have only five signers, three of which are then declared. control: no member is paused.
-Only the argument `neighbors` reports a row that `query` verifies and the running gateway calls `notaries_compromised`.
 """
 
 import os
 import signal
-import sys
 import time
 
 from gateways import get_upsert_key, send_request, start_additional_gateway
@@ -51,19 +49,8 @@ def main():
     def compare_answers(label, fetch_rows):
         def list_differences():
             expected = cluster.query_rows("--all", "--to", to_time)[1]
-            actual = {get_upsert_key(row): row for row in fetch_rows()}
-
-            def is_different(row):
-                shown = actual.get(get_upsert_key(row), {})
-                if (
-                    label == "running"
-                    and row["verdict"] == "verified"
-                    and shown.get("reason") == "notaries_compromised"
-                ):
-                    return "neighbors" in sys.argv
-                return shown.get("verdict") != row["verdict"]
-
-            return list(filter(is_different, expected))
+            actual = {get_upsert_key(row): row["verdict"] for row in fetch_rows()}
+            return [row for row in expected if actual.get(get_upsert_key(row)) != row["verdict"]]
 
         wait_until(lambda: not list_differences(), 20, 4)
         rows = list_differences()
