@@ -19,7 +19,7 @@ pub use crate::save::frame_columns::encode_frame_columns;
 pub use crate::save::split::decode_saved_blocks;
 pub use crate::seal::SealMessage;
 pub use crate::stretch::StretchList;
-pub use crate::sync::{FetchedEvidence, SetKind, SyncBody, SyncMessage, encode_blocks};
+pub use crate::sync::{FetchedEvidence, Query, SetKind, SyncBody, SyncMessage, encode_blocks};
 pub use crate::testimony::CompactTestimony;
 
 /// The version of the messages between the slots of a cell, which are upgraded together.
@@ -393,6 +393,9 @@ impl EvidenceId {
         }
     }
 }
+
+#[cfg(test)]
+mod relay_protocol_tests;
 
 #[cfg(test)]
 mod tests {

@@ -24,7 +24,7 @@ use self::blocks::{BlockSet, ReadingSet, WindowSet};
 use self::catch_up::{CatchUp, Stage};
 use self::floors::FloorSet;
 use self::history::HistoryCopy;
-pub use self::message::{SetKind, SyncBody, SyncMessage};
+pub use self::message::{Query, SetKind, SyncBody, SyncMessage};
 pub(crate) use self::reconciler::SyncIo;
 use self::reconciler::{Peer, Reconciler, get_slot};
 pub(crate) use self::records::{RecordIo, RecordSync};
