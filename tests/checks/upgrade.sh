@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Upgrades each deployment in tests/upgrade, which an earlier release made, by the changelog's steps.
+# Upgrades each deployment in tests/upgrade, which an earlier release made, by the changelog's steps
+# for all cells at once. rolling-upgrade.sh takes the steps for one cell at a time.
 # Every row and verdict must survive, its exhibits must verify, and its sensors must go on.
 # An argument, such as 0.5.0, selects one release.
 set -euo pipefail
@@ -78,6 +79,7 @@ if [[ $fixture == *-0.1.0.tar.xz ]]; then
     run_pastnet configure --max-delivery-delay 7d
     run_pastnet retire --sensor sensor-4 --reason replaced --yes
 fi
+run_pastnet publish
 require_rows rows.csv 'by the upgrade steps'
 require_totals 'by the upgrade steps'
 run_pastnet log | grep value_secrets > /dev/null
@@ -99,5 +101,11 @@ require_rows completed.csv 'by a restart with one empty disk'
 run_pastnet exhibit --sensor sensor-0 --sensor sensor-2 --sensor sensor-4 --output new-exhibit > /dev/null
 run_pastnet verify new-exhibit --root "$root" > /dev/null
 wait_until is_archived "$(run_pastnet query --sensor sensor-2 | grep -c ,verified,)"
+archive=deployment/gateway/archive/v1/$root
+has_history_table() { compgen -G "$archive/history/snapshots/*" > /dev/null; }
+wait_until has_history_table
+wait_until test -f "$archive/log/checkpoint"
+run_pastnet audit --archive deployment/gateway/archive
+run_pastnet audit --log "$archive/log" --root "$root"
 run_pastnet down
 echo "$(basename "$fixture"): $(($(wc -l < rows.csv) - 1)) rows survived the upgrade"

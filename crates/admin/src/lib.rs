@@ -21,6 +21,7 @@ mod session;
 mod settings;
 mod time_confirmation;
 mod update;
+mod upgrade;
 
 pub use addition::Addition;
 pub use keys::{KeyEntry, KeyRole, list_keys};

@@ -30,6 +30,7 @@ mod station_keys;
 mod succession;
 pub mod time;
 mod transaction;
+mod upgrade;
 
 pub use addresses::allocate_gateway_address;
 pub use change::{Change, ChangeBuilder};
@@ -62,3 +63,4 @@ pub use spec::{
 };
 pub use station_keys::{StationKeys, derive_public_key};
 pub use succession::{Succession, find_revocation, find_successor, get_settled_time_ms};
+pub use upgrade::{is_upgrade_unfinished, list_cells_needing_upgrade};

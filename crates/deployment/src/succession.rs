@@ -13,6 +13,7 @@ use rand::CryptoRng;
 use crate::change::ChangeBuilder;
 use crate::issuer::{SensorIssuer, get_key_epoch};
 use crate::spec::StationSpec;
+use crate::upgrade::is_upgrade_unfinished;
 
 /// About 270 KB, so that the changes of all slots fit into one recovery record.
 const MAX_RECORD_ROOTS: usize = 4096;
@@ -76,20 +77,20 @@ pub fn get_settled_time_ms(registry: &Registry, cell: CellId) -> u64 {
 }
 
 /// Returns the terms on which the successor of `retired` gets its secret, unless that is declared captured.
+/// There are none during an upgrade, because relays of release 0.5.0 must be able to read the change.
 fn create_inheritance(
     registry: &Registry,
     retired: StationId,
     since_ms: u64,
 ) -> Option<Inheritance> {
     let max_delay_ms = registry.get_max_delay_ms();
-    registry
-        .get_capture_period(retired)
-        .is_none()
-        .then(|| Inheritance {
+    (registry.get_capture_period(retired).is_none() && !is_upgrade_unfinished(registry)).then(
+        || Inheritance {
             from_ms: since_ms.saturating_sub(max_delay_ms),
             until_ms: since_ms.saturating_add(max_delay_ms),
             delay_ms: INHERITANCE_DELAY_INTERVALS * registry.parameters().testimony_interval_ms,
-        })
+        },
+    )
 }
 
 /// Returns a record that revokes the transport key of `station`.

@@ -23,6 +23,7 @@ use super::readiness::{
 };
 use crate::addition::require_distinct_addresses;
 use crate::session::find_station;
+use crate::upgrade::require_upgraded_cells;
 
 /// Bounds the time by which a slow cell postpones the start of the successor's tenure.
 const MAX_PUBLICATION_ESTIMATE_MS: u64 = 60_000;
@@ -89,6 +90,7 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         let mut succession = create_succession(&registry, &retired, new_station, 0);
         // A trial run reports bad input before the irreversible revocation.
         self.sign_replacement(&succession)?;
+        require_upgraded_cells(environment, &cells).await?;
         if cells.is_empty() && !options.skips_wait {
             let wait = wait_until_spool_is_empty(environment, retired.id, options.timeout);
             environment.run_unlocked(wait).await??;
@@ -251,6 +253,7 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
             .collect();
         // A trial run reports bad input before the irreversible revocations.
         self.sign_recovery(cell, &successions)?;
+        require_upgraded_cells(environment, &[cell]).await?;
         let records = self.commit_revocations(&lost_ids)?;
         let request = &Request::PutRecords { records };
         let fetch_lists = async |survivor| {

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use pastnet_deployment::{DeploymentSpec, Provisioned, list_station_cells, provision};
-use pastnet_evidence::RecordBody;
-use pastnet_evidence::read::{SlotStatus, Status};
+use pastnet_evidence::read::{Refusal, SlotStatus, Status};
 use pastnet_evidence::test_support::START_MS;
+use pastnet_evidence::{RecordBody, Scope};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
@@ -26,6 +26,8 @@ struct Network {
     dead_stations: RefCell<Vec<StationId>>,
     /// The members that lack their old seals.
     refilling_stations: RefCell<Vec<StationId>>,
+    /// The stations that answer as release 0.5.0 does.
+    previous_release_stations: Vec<StationId>,
     skips_wait: bool,
     start: Instant,
 }
@@ -50,9 +52,23 @@ impl Network {
             provisioned,
             dead_stations: RefCell::new(Vec::from_iter(dead_station)),
             refilling_stations: RefCell::default(),
+            previous_release_stations: Vec::new(),
             skips_wait: false,
             start: Instant::now(),
         }
+    }
+
+    /// Returns two cells that release 0.5.0 has provisioned. It still runs on `member_count` members of cell 0.
+    fn new_during_upgrade(member_count: usize) -> Self {
+        let mut network = Self::new(14, None);
+        let registry = &mut network.provisioned.registry;
+        let records = registry.list_records().filter(|it| it.get_version() < 7);
+        let records = Vec::from_iter(records.cloned());
+        *registry = Registry::from_records(registry.fingerprint(), records).unwrap();
+        let members = &registry.get_members(CellId(0)).unwrap()[..member_count];
+        network.previous_release_stations = members.iter().map(|it| it.station).collect();
+        network.published.replace(registry.clone());
+        network
     }
 
     fn is_serving(&self, station: StationId) -> bool {
@@ -164,6 +180,12 @@ impl OperatorEnvironment for Machine<'_> {
                 is_final: true,
             },
             Request::ListRecords { .. } => Response::RecordIds(Vec::new()),
+            Request::DigestSegments { .. } => {
+                match self.network.previous_release_stations.contains(&station) {
+                    true => Response::Refused(Refusal::Invalid("malformed request".to_owned())),
+                    false => Response::SegmentDigests(Vec::new()),
+                }
+            }
             _ => bail!("unexpected request"),
         })
     }
@@ -309,4 +331,39 @@ async fn replacement_without_a_wait_keeps_a_quorum_of_members_with_the_old_seals
         "{error}"
     );
     assert!(!network.published.borrow().is_station_revoked(StationId(0)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_in_a_cell_of_release_0_5_is_refused_before_the_revocation() {
+    let network = Network::new_during_upgrade(3);
+    let name = network.get_member_name(0, 6);
+    let error = network.replace_station(0, &name, 0).await.unwrap_err();
+    assert!(
+        error.to_string().contains("still runs in cell 0"),
+        "{error}"
+    );
+    let published = network.published.borrow();
+    assert_eq!(published.len(), network.provisioned.registry.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn captured_members_cannot_prevent_a_replacement_by_posing_as_release_0_5() {
+    let network = Network::new_during_upgrade(2);
+    let name = network.get_member_name(0, 0);
+    let successor = network.replace_station(0, &name, 0).await.unwrap();
+    network.assert_successors(&[successor], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_of_release_0_5_can_read_a_replacement_in_an_upgraded_cell() {
+    for (network, expected_version) in [
+        (Network::new_during_upgrade(7), 6),
+        (Network::new(14, None), 7),
+    ] {
+        let name = network.get_member_name(1, 0);
+        network.replace_station(0, &name, 0).await.unwrap();
+        let published = network.published.borrow();
+        let versions = (published.list_scope_records(Scope::Global)).map(Record::get_version);
+        assert_eq!(versions.max(), Some(expected_version));
+    }
 }

@@ -194,6 +194,11 @@ impl Record {
         self.0.proof.as_deref()
     }
 
+    /// Returns the version of the content's format.
+    pub fn get_version(&self) -> u8 {
+        self.0.content.version
+    }
+
     /// Returns the id of the version 1 record that this one reissues.
     pub fn get_superseded_id(&self) -> Option<Hash> {
         self.0.content.supersedes

@@ -1,0 +1,27 @@
+//! What a deployment may sign while its cells are upgraded from release 0.5.0 one by one.
+
+use std::collections::BTreeSet;
+
+use pastnet_evidence::{Record, Registry, Scope};
+use pastnet_protocol::CellId;
+
+/// The newest version of a record that release 0.5.0 can read.
+const PREVIOUS_RECORD_VERSION: u8 = 6;
+
+/// Returns whether some cells may still run release 0.5.0. That ends with `migrate`, or once each cell
+/// has a value secret, which that release cannot store.
+pub fn is_upgrade_unfinished(registry: &Registry) -> bool {
+    let lacks_secret = |cell: &CellId| registry.list_value_secrets(*cell).next().is_none();
+    registry.list_complete_confirmations().is_empty()
+        && registry.list_cells().iter().any(lacks_secret)
+}
+
+/// Returns the cells that must store one of `records` which release 0.5.0 cannot read.
+pub fn list_cells_needing_upgrade(registry: &Registry, records: &[Record]) -> Vec<CellId> {
+    let new_records = (records.iter()).filter(|it| it.get_version() > PREVIOUS_RECORD_VERSION);
+    let cells = new_records.flat_map(|record| match record.scope() {
+        Scope::Global => registry.list_cells(),
+        Scope::Cell(cell) => vec![cell],
+    });
+    Vec::from_iter(BTreeSet::from_iter(cells))
+}
