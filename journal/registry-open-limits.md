@@ -22,15 +22,37 @@ Three other designs were worked through on paper:
 | A slot that receives an old attestation goes on endorsing later times | The later one needs `q` too, and a reader can get the old one first |
 | A second round: `k + 1` slots endorse a time ahead while they hold and pass on the attestation, and that time applies | It should close the hole, as it does for declarations: one endorser is honest and has published the attestation. It needs a new record and attestation version, in both verifiers, in replacements' lists and in readers' write-back, and doubles each command's wait. It was not built |
 
-## A delivery limit that a release before 0.4.0 raised
+## A delivery limit that was raised without `keeps_overdue`
 
-Under such a record, a reading with a proof from just before the raise is `late`, and one with a proof from just after it is `verified`. Exhibits hold both verdicts, so neither may change.
-A reading that has the second proof and gains the first can then stay `verified` only if the later proof is kept and preferred. Seals and listings keep the earliest, so stored data cannot support that.
-That is impossible for what is already stored. After the earlier proof has replaced the later one, the stored state equals that of a reading which only ever had the earlier proof. Released exhibits call that reading `late`, and
-those with only the later proof call it `verified`. Any verdict function that keeps both kinds of exhibit valid thus changes the verdict.
-It is no proof for a reading whose later proof is still stored. A new exhibit version could prefer a timely proof, since earlier versions keep their rules. Evaluation, the listings, the seals, the replica and the
-history table would all have to keep two receive times, for a record that no release since 0.4.0 signs. That was not built.
-It affects only readings that were overdue and in flight at that raise, and it upgrades none.
+Releases before 0.4.0 sign no `keeps_overdue`. Releases 0.4.0 and 0.5.0 omit it unless their registry has a lower limit, so two machines that lower the limit at once can produce such a raise too. Every limit now has it.
+
+Take a limit of 60 s that is raised to 300 s at the time 100, and a reading of the time 0. A proof with the time 90 is overdue, and one with 110 is timely. Further testimony lowers a proof's time, so it can turn `verified` into `late`.
+
+**Fixed: the timely proof is a seal.** Seals are never deleted, so the verdict function now prefers it. That verifies nothing without an honest timely receipt: a slot signs a timely time only if its own certificate is timely,
+and such a certificate has `f > k` timely slots. The seal must be in `k + 1` summaries. Otherwise a captured proposer could keep one, and show it to single readers. Once the honest members hold it, every quorum has `f` of them.
+
+An earlier version of this page claimed that nothing could be done for sealed readings. It had assumed that the earlier proof replaces the later one, which holds for certificates and not for seals.
+
+**Impossible: stations of release 0.5.0 or earlier have sealed the overdue time alone.** No verdict function can both keep every `verified`, and verify no reading that every notary received overdue. Take two runs:
+
+| | Run A | Run B |
+|---|---|---|
+| Receipts | Slots 0, 1 and 5 at 90, and the others at 110. The testimony of slots 5 and 6 is delayed | All slots at 90 |
+| A read | Slots 0 to 4 list a certificate with the third least time, 110. The answer is `verified` | None |
+| Then | The delayed testimony arrives, and the third least time is 90 | The third least time is 90 |
+| The seal | Has the time 90, and replaces the testimony | The same |
+
+A seal has only the reading and its time, and reads leave no trace. Choose equal signers and key periods. Every later summary, excerpt and checkpoint is then equal in both runs, so a function of them gives one verdict.
+`verified` breaks the limit in run B, and anything else withdraws the answer of run A. An exhibit of run A still has its own evidence, and still verifies.
+
+**Neither fixed nor impossible: the reading is unsealed while this release runs.** It needs an overdue receipt before such a raise, and no timely seal at the honest members by their upgrade, which normally takes an hour.
+Stations would have to keep the timely certificate beside the earlier one, and to adopt each other's, or a proposal would find no `q` signers. That changes the ledger's rows, the listings and the write-back.
+
+| Rejected | Why |
+|---|---|
+| Apply such a raise to earlier receipts too | It verifies run B, and so each backdated reading that an operator has left undeclared because it was `late` |
+| Treat every raise as having `keeps_overdue` | It makes the whole backlog for which the limit was raised `late` |
+| Answer `pending` until the timely seal exists | It withdraws the earlier release's `verified` at the upgrade, and a captured proposer could still withhold the seal |
 
 ## What a captured station or a reader can delay (L30)
 

@@ -787,19 +787,23 @@ class Registry:
         return any(stored_ms <= received_s * 1000 and at_ms <= time_ms for stored_ms, at_ms in ends)
 
     def classify(self, sensor: int, timestamp_ms: int, received_s: int) -> Timeliness:
-        received_ms, (_, limits) = received_s * 1000, self.list_deadlines(sensor)
-        if max(timestamp_ms, received_ms + 999) >= self.compromise_times[sensor]:
+        if max(timestamp_ms, received_s * 1000 + 999) >= self.compromise_times[sensor]:
             return Timeliness.COMPROMISED
         if self.is_retired(sensor, timestamp_ms, received_s):
             return Timeliness.RETIRED
+        is_overdue = self.is_overdue(sensor, timestamp_ms, received_s)
+        return Timeliness.LATE if is_overdue else Timeliness.TIMELY
+
+    def is_overdue(self, sensor: int, timestamp_ms: int, received_s: int) -> bool:
+        received_ms, (_, limits) = received_s * 1000, self.list_deadlines(sensor)
         while in_force := [item for item in limits if item[0] <= received_ms]:
             stored_ms, limit = in_force[0]
             if received_ms - timestamp_ms > limit["max_delay_ms"]:
-                return Timeliness.LATE
+                return True
             if not limit.get("keeps_overdue"):
                 break
             received_ms = stored_ms - 1
-        return Timeliness.TIMELY
+        return False
 
     def compute_tenures(self, cell: int) -> dict[int, Tenure]:
         """Returns the tenure of each station that holds or held a slot of cell."""

@@ -341,9 +341,22 @@ class Evaluation:
     def is_expired(self, reading: Reading) -> bool:
         return reading.timestamp_ms + self.registry.retention_ms < self.page.as_of_ms
 
+    def select_deciding_proofs(self, reading: Reading) -> list[Proof]:
+        """Returns the proofs of reading, or its timely seals if they replace an overdue proof."""
+
+        def is_overdue(received_s: int) -> bool:
+            return self.registry.is_overdue(self.page.sensor, reading.timestamp_ms, received_s)
+
+        proofs = self.proofs.get(reading, [])
+        if self.version < 6 or not proofs or not is_overdue(min(p.received_s for p in proofs)):
+            return proofs
+        seals = [proof for proof in proofs if proof.leaf_hash and not is_overdue(proof.received_s)]
+        counts = (sum(seal.leaf_hash in item.sealed for item in self.listings) for seal in seals)
+        return seals if any(count > self.registry.k for count in counts) else proofs
+
     def decide_verdict(self, reading: Reading) -> Verdict:
         """Applies the table of verdicts without its condition of a conflict."""
-        registry, proofs = self.registry, self.proofs.get(reading, [])
+        registry, proofs = self.registry, self.select_deciding_proofs(reading)
         trusted_s = select_least(proof.trusted_s for proof in proofs)
         proven_s = trusted_s if trusted_s < NEVER else select_least(p.received_s for p in proofs)
         listed_times = self.list_times(reading)
@@ -375,7 +388,7 @@ class Evaluation:
         if self.version == 1:
             refuting = {item for item in readings if verdicts[item].verdict == "verified"}
         else:
-            proofs = self.proofs.items()
+            proofs = ((key, self.select_deciding_proofs(key)) for key in self.proofs)
             refuting = {key for key, items in proofs if any(p.trusted_s < NEVER for p in items)}
         index_counts = Counter(item.number for item in refuting)
         conflicting = {item for item in readings if index_counts[item.number] > (item in refuting)}

@@ -60,8 +60,8 @@ impl Session {
     /// Sets the maximum delivery delay of the readings that arrive from now on and are not overdue yet.
     /// Needs the root key.
     pub fn set_delivery_limit(&self, mut limit: DeliveryLimit) -> Result<()> {
-        limit.keeps_overdue = (self.get_registry().list_delivery_limits())
-            .any(|(_, earlier)| earlier.max_delay_ms < limit.max_delay_ms);
+        // Any limit can turn out to be a raise, if a cell first stores a lower one of another machine.
+        limit.keeps_overdue = true;
         self.publish_record(
             self.deployment.load_root_key()?,
             RecordBody::DeliveryLimit(limit),

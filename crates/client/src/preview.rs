@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pastnet_evidence::{Reading, Record, SlotListing, reevaluate_sensor};
+use pastnet_evidence::{Reading, Record, SlotListing, VerdictRules, reevaluate_sensor};
 use pastnet_protocol::Payload;
 
 use crate::Page;
@@ -43,7 +43,14 @@ impl VerdictChanges {
             let range = series.get_range();
             self.add_readings(
                 &series.readings,
-                &reevaluate_sensor(&registry, range, &listings, &excerpts, true).readings,
+                &reevaluate_sensor(
+                    &registry,
+                    range,
+                    &listings,
+                    &excerpts,
+                    VerdictRules::Current,
+                )
+                .readings,
             );
         }
     }

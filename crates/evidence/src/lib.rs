@@ -30,8 +30,8 @@ mod verified_excerpt;
 pub use compression::{compress, decompress};
 pub use error::{Error, Result};
 pub use evaluate::{
-    Evaluation, Reading, SlotListing, UnstableReading, evaluate_live_sensor, evaluate_sensor,
-    evaluate_sensor_of_format_4, evaluate_sensor_with_facts, reevaluate_sensor,
+    Evaluation, Reading, SlotListing, UnstableReading, VerdictRules, evaluate_live_sensor,
+    evaluate_sensor, evaluate_sensor_with_facts, evaluate_sensor_with_rules, reevaluate_sensor,
 };
 pub use excerpt::{
     Excerpt, MAX_TESTIMONY_LEAF_BYTES, Statement, StatementKind, has_impossible_time,

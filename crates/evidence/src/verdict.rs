@@ -197,6 +197,11 @@ impl VerdictContext {
     }
 
     #[inline]
+    pub(crate) fn is_overdue(&self, timestamp_ms: u64, received_s: u32) -> bool {
+        (self.deadlines).is_late(timestamp_ms, u64::from(received_s) * 1000)
+    }
+
+    #[inline]
     pub(crate) fn is_tainted(&self, timestamp_ms: u64) -> bool {
         (self.deadlines.get_compromise_time_ms()).is_some_and(|time_ms| timestamp_ms >= time_ms)
     }

@@ -913,9 +913,8 @@ proptest! {
     }
 }
 
-/// Raises the limit at 100 s for a reading that is overdue from 60 s on. Its first certificate states 110 s,
-/// and a sixth testimony lowers that to 90 s.
-fn assert_earlier_testimony_keeps_the_verdict(keeps_overdue: bool) {
+/// Returns a cell whose limit is raised at 100 s, for a reading that is overdue from 60 s on.
+fn create_cell_with_raised_limit(keeps_overdue: bool) -> TestCell {
     let mut cell = TEST_CELL.clone();
     let limit = cell.add_root_record(RecordBody::DeliveryLimit(DeliveryLimit::new(60_000)));
     cell.activate_record(&limit, START_MS);
@@ -924,6 +923,51 @@ fn assert_earlier_testimony_keeps_the_verdict(keeps_overdue: bool) {
         keeps_overdue,
     }));
     cell.activate_record(&limit, START_MS + 100_000);
+    cell
+}
+
+#[test]
+fn timely_seal_keeps_its_verdict_beside_an_overdue_proof() {
+    for declared_count in [0, 3] {
+        let mut cell = create_cell_with_raised_limit(false);
+        let seals = [110, 90].map(|delay_s| cell.sign_seal(0..7, &receive_after(delay_s)));
+        let mut excerpts = sign_delays(&cell, &[90, 90, 110, 110, 110, 90]);
+        excerpts.push(seals[0].clone());
+        cell.declare_stations(0..declared_count, START_MS, None);
+        let listing = create_listing(&receive_after(90), &seals[..1]);
+        let listings = [0, 1, 2, 3, 4].map(|slot| (slot, START_MS, listing.clone()));
+        let reading = &evaluate_slots(&cell, ALL_TIME, &listings, &excerpts).readings[0];
+        assert_eq!(
+            (reading.verdict, reading.received_at_s),
+            (Verified, Some(START_S + 110))
+        );
+        assert_eq!(compute_sealed_verdicts(&cell, &seals), [Verified]);
+    }
+}
+
+#[test]
+fn timely_seal_needs_k_plus_one_listings_to_replace_an_overdue_proof() {
+    for (keeps_overdue, listing_count, expected) in
+        [(false, 2, Late), (false, 3, Verified), (true, 5, Late)]
+    {
+        let cell = create_cell_with_raised_limit(keeps_overdue);
+        let seals = [90, 110].map(|delay_s| cell.sign_seal(0..5, &receive_after(delay_s)));
+        let listings = [0, 1, 2, 3, 4].map(|slot| {
+            let listed = &seals[..1 + usize::from(slot < listing_count)];
+            (slot, START_MS, create_listing(&[], listed))
+        });
+        let evaluation = evaluate_slots(&cell, ALL_TIME, &listings, &seals);
+        assert_eq!(
+            list_verdicts(&evaluation),
+            [expected],
+            "{listing_count} listings"
+        );
+    }
+}
+
+/// The reading is unsealed. Its first certificate states 110 s, and a sixth testimony lowers that to 90 s.
+fn assert_earlier_testimony_keeps_the_verdict(keeps_overdue: bool) {
+    let cell = create_cell_with_raised_limit(keeps_overdue);
     let testimony = sign_delays(&cell, &[90, 90, 110, 110, 110, 90]);
     let first = compute_verdicts(&cell, &receive_after(110), &testimony[..5]);
     let second = compute_verdicts(&cell, &receive_after(90), &testimony);
@@ -938,7 +982,7 @@ fn earlier_testimony_keeps_the_verdict_under_a_limit_with_keeps_overdue() {
     assert_earlier_testimony_keeps_the_verdict(true);
 }
 
-/// An expected failure for J31: releases before 0.4.0 sign no `keeps_overdue`.
+/// An expected failure: only a seal preserves the timely proof.
 #[test]
 #[should_panic(expected = "a verified reading became late")]
 fn earlier_testimony_keeps_the_verdict_under_a_limit_without_keeps_overdue() {

@@ -153,13 +153,13 @@ fn status_prints_the_commands_that_complete_an_upgrade() {
 }
 
 #[test]
-fn raised_delivery_limit_keeps_overdue_readings_late() {
+fn every_delivery_limit_keeps_overdue_readings_late() {
     let cluster = Cluster::start(7, 1, &[]);
-    for (delay, expected) in [("1d", false), ("2d", true)] {
+    for delay in ["1d", "2d"] {
         cluster.run_ok(&["configure", "--max-delivery-delay", delay]);
         let registry = cluster.open_deployment().load_registry().unwrap();
         let (_, limit) = registry.list_delivery_limits().next_back().unwrap();
-        assert_eq!(limit.keeps_overdue, expected, "{delay}");
+        assert!(limit.keeps_overdue, "{delay}");
     }
 }
 

@@ -8,7 +8,7 @@ use pastnet_anchor::TrustedRoots;
 use pastnet_evidence::read::{SensorRange, SummaryExcerpt};
 use pastnet_evidence::{
     Evaluation, Excerpt, Hash, Reading, Recovery, Registry, SignatureVerifier, SlotListing, Tenure,
-    VerifiedExcerpt, evaluate_sensor, evaluate_sensor_of_format_4, reevaluate_sensor,
+    VerdictRules, VerifiedExcerpt, evaluate_sensor, evaluate_sensor_with_rules, reevaluate_sensor,
     verify_excerpts,
 };
 use pastnet_protocol::CellId;
@@ -142,10 +142,14 @@ impl PageChecker<'_> {
         let excerpts = verify_page_excerpts(registry, verifier, excerpts)?;
         let excerpts: Vec<&VerifiedExcerpt> = excerpts.iter().collect();
 
+        let rules = match self.version {
+            ..=4 => VerdictRules::Format4,
+            5 => VerdictRules::Format5,
+            _ => VerdictRules::Current,
+        };
         let mut evaluation = match self.frozen_rules {
             Some(rules) => verdicts::evaluate_sensor(rules, registry, range, &listings, &excerpts),
-            None if self.version > 4 => evaluate_sensor(registry, range, &listings, &excerpts),
-            None => evaluate_sensor_of_format_4(registry, range, &listings, &excerpts),
+            None => evaluate_sensor_with_rules(registry, range, &listings, &excerpts, rules),
         };
         unknown_clock::restore_verdicts(self.version, &mut evaluation.readings);
         require_quorum(registry, &evaluation, &listings)?;
@@ -166,7 +170,7 @@ impl PageChecker<'_> {
                     &listings,
                     &excerpts,
                 ),
-                None => reevaluate_sensor(registry?, range, &listings, &excerpts, self.version > 4),
+                None => reevaluate_sensor(registry?, range, &listings, &excerpts, rules),
             };
             unknown_clock::restore_verdicts(self.version, &mut evaluation.readings);
             Some((cause, evaluation.readings))

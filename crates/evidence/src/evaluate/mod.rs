@@ -141,6 +141,16 @@ pub struct Evaluation {
     pub unchecked_indices: Option<(u32, u32)>,
 }
 
+/// The rules of an evaluation. An exhibit keeps those of its format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum VerdictRules {
+    /// Also of format 3. They lack [`crate::compute_quorum_time_s`].
+    Format4,
+    /// An overdue proof prevails over a later seal that is not overdue.
+    Format5,
+    Current,
+}
+
 /// Evaluates the readings in `range`. Excerpts of other sensors, repeated excerpts and a slot's
 /// second listing are ignored. Takes time linear in the number of sealed readings.
 pub fn evaluate_sensor(
@@ -149,19 +159,19 @@ pub fn evaluate_sensor(
     listings: &[SlotListing<'_>],
     excerpts: &[&VerifiedExcerpt],
 ) -> Evaluation {
-    let excerpts = Vec::from_iter(excerpts.iter().copied().map(ExcerptRef::from));
-    Evaluator::new(registry, range, listings, &excerpts, true, true).evaluate()
+    evaluate_sensor_with_rules(registry, range, listings, excerpts, VerdictRules::Current)
 }
 
-/// Like [`evaluate_sensor`] for an exhibit of format 3 or 4, whose rule lacks [`crate::compute_quorum_time_s`].
-pub fn evaluate_sensor_of_format_4(
+/// Like [`evaluate_sensor`] under `rules`.
+pub fn evaluate_sensor_with_rules(
     registry: &Registry,
     range: SensorRange,
     listings: &[SlotListing<'_>],
     excerpts: &[&VerifiedExcerpt],
+    rules: VerdictRules,
 ) -> Evaluation {
     let excerpts = Vec::from_iter(excerpts.iter().copied().map(ExcerptRef::from));
-    Evaluator::new(registry, range, listings, &excerpts, true, false).evaluate()
+    Evaluator::new(registry, range, listings, &excerpts, true, rules).evaluate()
 }
 
 /// Like [`evaluate_sensor`], and sets [`Reading::facts`]. The facts of a sealed reading need no listing.
@@ -172,7 +182,14 @@ pub fn evaluate_sensor_with_facts(
     listings: &[SlotListing<'_>],
     excerpts: &[ExcerptRef<'_>],
 ) -> Evaluation {
-    let mut evaluator = Evaluator::new(registry, range, listings, excerpts, true, true);
+    let mut evaluator = Evaluator::new(
+        registry,
+        range,
+        listings,
+        excerpts,
+        true,
+        VerdictRules::Current,
+    );
     evaluator.keeps_facts = true;
     evaluator.evaluate()
 }
@@ -186,7 +203,14 @@ pub fn evaluate_live_sensor<'a>(
     excerpts: &[ExcerptRef<'a>],
     keeps_facts: bool,
 ) -> Evaluation {
-    let mut evaluator = Evaluator::new(registry, range, listings, excerpts, true, true);
+    let mut evaluator = Evaluator::new(
+        registry,
+        range,
+        listings,
+        excerpts,
+        true,
+        VerdictRules::Current,
+    );
     evaluator.keeps_facts = keeps_facts;
     evaluator.refill_conflicts = Some(conflicts).filter(|it| !it.is_empty());
     evaluator.evaluate()
@@ -194,24 +218,15 @@ pub fn evaluate_live_sensor<'a>(
 
 /// Evaluates under a newer `registry` the listings that all counted under an older one. Evidence
 /// that has lost its validity since then downgrades its readings, not the listings that name it.
-/// `uses_quorum_time` is false for an exhibit of format 3 or 4, whose rule lacks [`crate::compute_quorum_time_s`].
 pub fn reevaluate_sensor(
     registry: &Registry,
     range: SensorRange,
     listings: &[SlotListing<'_>],
     excerpts: &[&VerifiedExcerpt],
-    uses_quorum_time: bool,
+    rules: VerdictRules,
 ) -> Evaluation {
     let excerpts = Vec::from_iter(excerpts.iter().copied().map(ExcerptRef::from));
-    Evaluator::new(
-        registry,
-        range,
-        listings,
-        &excerpts,
-        false,
-        uses_quorum_time,
-    )
-    .evaluate()
+    Evaluator::new(registry, range, listings, &excerpts, false, rules).evaluate()
 }
 
 /// Returns the bounds of two ranges of indices, of which `later` does not start or end before `earlier`.
@@ -221,6 +236,7 @@ fn join_indices(earlier: Option<(u32, u32)>, later: Option<(u32, u32)>) -> Optio
 
 struct Evaluator<'a> {
     range: SensorRange,
+    rules: VerdictRules,
     claims: Claims<'a>,
     context: VerdictContext,
     /// The `q`-th latest `as_of_ms` of the listings that count, if there are that many.
@@ -240,8 +256,9 @@ impl<'a> Evaluator<'a> {
         listings: &[SlotListing<'a>],
         excerpts: &[ExcerptRef<'a>],
         checks_delivery: bool,
-        uses_quorum_time: bool,
+        rules: VerdictRules,
     ) -> Self {
+        let uses_quorum_time = rules >= VerdictRules::Format5;
         let claims = Claims::collect(registry, range, listings, excerpts, uses_quorum_time);
         let undelivered = match checks_delivery {
             true => find_undelivered_slots(&claims, range),
@@ -255,6 +272,7 @@ impl<'a> Evaluator<'a> {
         let ignored_slots = undelivered.keys().filter(|_| as_of_ms.is_some());
         Self {
             range,
+            rules,
             claims,
             context: VerdictContext::new(registry, range.sensor, as_of_ms.unwrap_or(0)),
             as_of_ms,
@@ -440,6 +458,31 @@ impl<'a> Evaluator<'a> {
         (self.list_counted(group)).filter(|(_, listed_s)| is_certified(*listed_s))
     }
 
+    /// Limits the proofs of `facts` to the seals that are not overdue, if `k + 1` slots list one of those.
+    ///
+    /// Such a seal can follow an overdue proof after a raise of the limit without `keeps_overdue`. Readers have
+    /// verified the reading by it, and its honest signers held a timely certificate. A seal that only
+    /// captured slots list could be withheld from the next reader.
+    #[cold]
+    fn prefer_timely_seals(&self, group: &[Claim<'_>], facts: &mut ReadingFacts) {
+        let claims = &self.claims;
+        let is_timely = |time_s| !self.context.is_overdue(facts.timestamp_ms, time_s);
+        let seals = Vec::from_iter(group.iter().filter_map(|claim| {
+            let ClaimSource::Seal { listing_slots, .. } = claims.get_source(claim) else {
+                return None;
+            };
+            let sealed_s = claims.get_sealed_s(std::slice::from_ref(claim))?;
+            Some((sealed_s, *listing_slots - self.ignored_slots))
+        }));
+        let timely_seals = seals.iter().filter(|(sealed_s, _)| is_timely(*sealed_s));
+        if (timely_seals.clone()).any(|(_, slots)| slots.len() > claims.quorum.k.into()) {
+            facts.proven_s = timely_seals.map(|(sealed_s, _)| *sealed_s).min();
+            // The proofs of the seals precede the certificate, in the same order.
+            let mut sealed_times = seals.iter().map(|(sealed_s, _)| *sealed_s);
+            (facts.proofs).retain(|_| sealed_times.next().is_some_and(is_timely));
+        }
+    }
+
     #[inline]
     fn collect_facts(&self, group: &[Claim<'_>]) -> ReadingFacts {
         let (claims, reading) = (&self.claims, group[0].reading);
@@ -450,10 +493,15 @@ impl<'a> Evaluator<'a> {
             proven_s: self.get_proven_s(group),
             ..ReadingFacts::default()
         };
-        if facts.proven_s.is_some() {
+        if let Some(proven_s) = facts.proven_s {
             facts.listed_s = self.get_listed_s(group);
             if self.keeps_facts || self.context.needs_proofs() {
                 facts.proofs = claims.collect_proofs(group);
+            }
+            if self.context.is_overdue(reading.timestamp_ms, proven_s)
+                && self.rules == VerdictRules::Current
+            {
+                self.prefer_timely_seals(group, &mut facts);
             }
             return facts;
         }

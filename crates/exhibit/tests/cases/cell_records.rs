@@ -154,6 +154,35 @@ fn add_raised_limit_cases(cases: &mut CaseWriter<'_>) {
         write_exhibit(directory, history);
         None
     });
+    // The second day's last reading is due at 23:01, and is sealed as received before and after the raise.
+    for (version, expected) in [(5, "71 verified"), (6, "72 verified")] {
+        let name = format!("timely-seal-version-{version}");
+        cases.add_case(&name, (0, expected), |directory, mut history| {
+            let root = history.cell.registry.fingerprint();
+            for (max_delay_ms, stored_ms) in [(60_000, START_MS), (7 * DAY_MS, AT_MS - 2000)] {
+                let limit = RecordBody::DeliveryLimit(DeliveryLimit::new(max_delay_ms));
+                let activation = create_activation(&history.cell.add_root_record(limit), stored_ms);
+                history.cell.add_root_record(activation);
+            }
+            history.seals[1] = Vec::from_iter([3, 1].map(|earlier_s| {
+                let mut readings = create_day_readings(1);
+                let last = readings.pop().unwrap();
+                readings.push(last.with_received_s((AT_MS / 1000) as u32 - earlier_s));
+                create_earlier_cell().sign_seal(0..5, &readings)
+            }));
+            history.write(directory);
+            if version == 5 {
+                replace_text(
+                    directory,
+                    "exhibit.json",
+                    r#""version": 6"#,
+                    r#""version": 5"#,
+                );
+                rederive_exhibit(directory, root).unwrap();
+            }
+            None
+        });
+    }
     // The rules of version 2 would verify the overdue readings, and those that a migration excludes.
     for (name, is_raised) in [("raised-version-2", true), ("migrated-version-2", false)] {
         cases.add_case(name, (1, "predates"), |directory, mut history| {
