@@ -36,9 +36,6 @@ a prompt one shows own keys at `k + 1` slots, of which one is honest, and so pro
 | [`clocks-ahead`](bugs/bug-history-3-receive-times-in-the-future.md) | `q` clocks with one false time. It loses no reading | A wrong clock disagrees with a quorum |
 | [`retired-keys-set-sensor-clock`](bugs/bug-sensors-16-retired-keys-set-the-clock.md) | The keys of `q` slots | `k` |
 
-**`thief-reuses-indices`** also takes `f` missed replacements. [Its argument](bugs/bug-thief-reuses-indices-after-replacements.md) predates inherited secrets, and they do not change it. A successor could demand a witness of the old keys at
-the first index of the new ones. But the thief can replay an overheard one, so it must be dated at the rekeying, which no released firmware sends and no successor of a declared station can check.
-
 ## The trade-off of the window length
 
 `destroyed-sensor` and [`unheard-large-blocks`](retained-runs.md#what-stays): the witnesses of a reading travel in up to `L - 1` later blocks. With `L = 1` no reading that reaches a station lacks them.

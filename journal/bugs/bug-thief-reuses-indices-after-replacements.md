@@ -2,14 +2,31 @@
 
 **Found by** the review of [the fix for unopened rekey messages](bug-sensors-13-unopened-rekey-messages.md). It has no case.
 
-**Symptom.** A reading that is dated after the theft verifies at an index that the sensor used while it lacked `f` slots' keys. The genuine reading at that index could never verify.
+**Symptom.** A reading that is dated after the theft verifies at an index that the sensor had used for an undelivered reading. The thief could have destroyed that reading, and made the new one at an unused index.
+What it gains is that the loss shows no gap in the indices, and that a copy of the genuine reading which arrives later is a `conflict`.
 
-**Cause.** A rekey message holds the seed of the slot's index chain, and the thief opens it with the sensor's rekey key.
+**Cause.** A rekey message holds the seed of the slot's index chain, and the thief opens it with the sensor's rekey key. It needs `q` slots that the sensor has missed or that are captured: `f` and `k`, or `q` and none.
 
-**Why no station can fix it.** That file shows that the successors cannot tell this thief from an honest sensor whose earlier blocks `k` captured slots have forged.
+**It is within the fault budget.** It was labelled otherwise, because `f` slots are unavailable to that sensor. But availability bounds only progress. The adversary may jam a sensor for any time, honest stations may be
+replaced, and `k` may be captured, so every assumption of the threat model holds. The model therefore lists it as a limit of the promise about stolen sensors.
 
-**Why a new message cannot.** The authority does not know the sensor's index, and a jammed sensor cannot tell it. A symmetric key that opens the message at index `i` must be one that the sensor
-held when the message was made, or derive from it. Whatever the sensor does to the seed after opening it, the thief can omit. So one message gives the keys of all indices or of none.
+**Why no station can fix it for released firmware.** Slots 0 to 2 were replaced during a jam. Take two runs, each with a reading at index 3 after the sensor's genuine readings 0 to 2:
 
-**What is left to try.** A sensor could be provisioned with a spare index chain for each future holder, advance those with every reading, and get only link and time keys by radio. That takes 64 bytes of
-a full state and one hash per reading for each spare, limits the number of replacements, and needs a new key schedule at the successors. It helps no deployed sensor, and was not built.
+| | Honest sensor | Thief |
+|---|---|---|
+| The sensor | Took three readings, had no power, and then opens the messages | Took five readings, and was stolen. The thief sends the first three, and opens the messages |
+| Slots 3 and 4 | Are honest, and find their witnesses valid | Are captured, and say so too |
+| Slots 5 and 6 | Are captured, and say that theirs are invalid | Are honest, and find theirs invalid |
+
+The thief has the successors' keys and those of slots 3 and 4, and can fill the other witnesses at random, which the successors cannot check. They thus see the same in both runs, also with inherited secrets.
+The first reading has `q` honest, working slots and must verify. So the second does.
+
+**Why a new message alone cannot.** The authority does not know the sensor's index, and a jammed sensor cannot tell it. A message that replaces the index chain must open with a key that the sensor holds,
+and whatever the sensor then does to the seed, the thief can omit. So it gives the keys of all indices or of none.
+
+**What would fix it for new firmware.** Neither was built.
+
+| Design | Cost |
+|---|---|
+| A spare index chain for each future holder, advanced with every reading | 64 bytes of state and one hash per reading for each spare, and a limit on the replacements |
+| A message that replaces only the link key and the time chain. The sensor keeps its index chain, so a thief lacks the used keys, and the retired station lacks the new time keys | Index chains need a secret of their own that passes to every successor, and the registry must say which sensors use it. That changes the key schedule, the bundles, the rekey message and the sensor state. A thief with `q` slots' disks of any age could still reuse indices |
