@@ -7,9 +7,11 @@ use std::fmt::Write;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use common::Cluster;
+use pastnet_evidence::{Declaration, RecordBody, Subject};
 
 /// Returns the contents of every file below `directory`, except those of an uncommitted transaction.
 fn read_tree(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -495,4 +497,49 @@ fn sample_period_in_words_or_with_a_thousands_separator_is_refused() {
     }
     let table = b"id,Sample period (s)\na,0.500\nb,\"1,5\"\n";
     assert_eq!(find_table_error(table, &[]), None);
+}
+
+/// An expected failure: `add` needs the records of one cell, and only a summary of the others.
+#[test]
+#[should_panic(expected = "add reads the records of every cell")]
+fn add_reads_the_records_of_one_cell() {
+    let cluster = Cluster::initialize(21, 3, &[]);
+    let deployment = cluster.open_deployment();
+    let registry = deployment.load_registry().unwrap();
+    let cells = Vec::from_iter(registry.list_sensors().map(|(id, _)| id.cell()));
+    assert_eq!(cells, registry.list_cells());
+    let key = deployment.load_operator_key().unwrap();
+    let mut records = Vec::new();
+    for (sensor, _) in registry.list_sensors() {
+        records.extend((1..=1000).map(|at_ms| {
+            let body = RecordBody::Declaration(Declaration {
+                subject: Subject::Sensors(vec![sensor]),
+                at_ms,
+                reason: "stolen".to_owned(),
+            });
+            key.sign_record(&registry.fingerprint(), 1, body).unwrap()
+        }));
+    }
+    deployment.save_records(&records).unwrap();
+    // This updates the index.
+    deployment.load_registry().unwrap();
+    fs::write(cluster.get_path("new.csv"), "id,site\nnew,new\n").unwrap();
+
+    // The counters of the shell include those of a child that has ended.
+    let script = r#""$0" add --sensors-file new.csv --offline >&2 && grep rchar /proc/$$/io && :"#;
+    let output = (Command::new("sh").args(["-c", script, env!("CARGO_BIN_EXE_pastnet")]))
+        .current_dir(cluster.get_path(""))
+        .env("PASTNET_DEPLOYMENT", cluster.get_path("deployment"))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let text = String::from_utf8(output.stdout).unwrap();
+    let read_bytes: u64 = text.strip_prefix("rchar:").unwrap().trim().parse().unwrap();
+    let registry_bytes = fs::metadata(cluster.get_path("deployment/registry"))
+        .unwrap()
+        .len();
+    assert!(
+        read_bytes < registry_bytes,
+        "add reads the records of every cell: {read_bytes} bytes, with a registry of {registry_bytes}"
+    );
 }
