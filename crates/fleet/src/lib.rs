@@ -3,6 +3,7 @@
 //! A [`Fleet`] spreads its sensors over a few worker threads with one socket each. A [`Workload`]
 //! decides when the sensors measure and what, and observes the results.
 
+mod acked_indices;
 mod clock;
 mod device;
 mod fleet;

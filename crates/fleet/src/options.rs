@@ -64,8 +64,10 @@ macro_rules! define_report {
 define_report! {
     sensor_count,
     taken_count,
-    /// Includes readings that earlier runs left buffered.
+    /// Of the taken readings.
     acked_count,
+    /// Acked readings that earlier runs left buffered.
+    earlier_acked_count,
     /// Samples that found the buffer full, or were thinned in a long outage.
     skipped_count,
     /// Blocks that no run retains, evicted without an ack.

@@ -3,6 +3,7 @@
 use pastnet_sensor::{RequestTimer, Sensor};
 
 use crate::Pace;
+use crate::acked_indices::AckedIndices;
 use crate::device::Device;
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
@@ -31,6 +32,7 @@ pub(crate) struct Schedule {
     pub timer_at: u64,
     /// The device's contribution to the worker's count of unacked blocks.
     pub block_count: u32,
+    pub acked_indices: AckedIndices,
     pub request_timer: RequestTimer,
     pub is_touched: bool,
     pub is_waiting_for_turn: bool,
@@ -47,6 +49,7 @@ impl Schedule {
             end_at: u64::MAX,
             timer_at: u64::MAX,
             block_count: 0,
+            acked_indices: AckedIndices::new(device.sensor.next_index()),
             request_timer: RequestTimer::default(),
             is_touched: true,
             is_waiting_for_turn: false,

@@ -10,6 +10,7 @@ use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_protocol::{Decimal, MAX_FRAME_BYTES, Reply, SensorId};
 use pastnet_sensor::{Error, ReplyOutcome, Sensor};
 
+use crate::acked_indices::AckKind;
 use crate::clock::{add_duration, get_now};
 use crate::device::Device;
 use crate::radio::Radio;
@@ -183,7 +184,11 @@ impl<'a, W: Workload> Worker<'a, W> {
         };
         let (device, at_ms) = (&mut self.devices[device_index], get_wall_time_ms());
         let outcome = device.sensor.handle_datagram(get_now(), datagram, |index| {
-            self.report.acked_count += 1;
+            match self.schedules[device_index].acked_indices.insert(index) {
+                AckKind::ThisRun => self.report.acked_count += 1,
+                AckKind::EarlierRun => self.report.earlier_acked_count += 1,
+                AckKind::Duplicate => return,
+            }
             let requested_at_ms = self.schedules[device_index]
                 .request_timer
                 .get_request_time(index);

@@ -99,6 +99,27 @@ fn state_survives_sigkill_and_moves_between_fleet_and_sensor() {
 }
 
 #[test]
+fn acks_of_an_earlier_runs_readings_are_counted_separately() {
+    let cluster = Cluster::start(7, 1, FAST_SAMPLING);
+    let fleet = cluster.spawn_fleet("1h");
+    wait_for_more_acks(&cluster, 1);
+    cluster.run_ok(&["down"]);
+    let taken_count = cluster.read_history().taken.len();
+    wait_until("readings without an ack", || {
+        cluster.read_history().taken.len() >= taken_count + 5
+    });
+    drop(fleet);
+    cluster.start_stations();
+    let output = cluster.run_ok(&["fleet", "--duration", "1s", "--json"]);
+    let report = &common::parse_json_lines(output.as_bytes())[0];
+    assert_eq!(report["acked_count"], report["taken_count"]);
+    assert!(
+        report["earlier_acked_count"].as_u64().unwrap() >= 3,
+        "{report}"
+    );
+}
+
+#[test]
 fn two_processes_cannot_run_one_sensor() {
     let cluster = Cluster::start(7, 2, FAST_SAMPLING);
     let assert_refused = |arguments: &[&str]| {

@@ -143,6 +143,12 @@ impl RunArguments {
                 report.frame_count,
                 report.retransmission_count
             );
+            if report.earlier_acked_count > 0 {
+                println!(
+                    "{} readings of earlier runs acked",
+                    report.earlier_acked_count
+                );
+            }
         }
         report.require_drained()?;
         Ok(ExitCode::SUCCESS)
