@@ -106,6 +106,15 @@ A kept 0 does depend on all readings since the change, so it does not limit a to
 The cost: a logger that is disconnected from the meter change on looks like an idle register, where it gave `blank` after two days. Its volume counts when it first reads, like that of any register that stood still.
 After a spike the zeros are blank again, because a first run and then a disconnection have the same readings.
 
+An independent test then found four wrong totals. In three, the rule had chosen one of those two explanations:
+
+| Readings | Wrong result | Change |
+|---|---|---|
+| One spike, and days of zeros | The first real step was spread over the idle days | A step that leaves 0 and returns to it is `unstable`, with the least volume 0 |
+| A first run, an outage, and one 0 | The run was omitted as a spike, and its volume spread over the outage as exact | The same |
+| Two spikes 31 hours apart | Together they outlasted the horizon, and counted | Lasting blank readings split a sequence before it is extended. The step to a kept spike is `unstable` too |
+| On any register: a spike, an outage of 80 hours, and one 0 | The spike counted, because its context ended with the 0 and lacked the return | A context continues through up to a horizon of blank readings. Without that bound, memory and dependencies would grow with a disconnection |
+
 The 100,000 histories are unchanged, and each of their days is now checked too. Two days count as one if a fault is within a day's readings of midnight. With a distance of 24 hours instead, about 90 histories failed.
 The six that were examined had a small dip after an outage: up to a day of true readings before the outage is then omitted as a possible spike, and its flow is spread over the silence.
 20,000 further histories have a new register that idles for up to six days.

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from datetime import date, timedelta
 from fractions import Fraction
-from itertools import accumulate, groupby, pairwise, takewhile
+from itertools import accumulate, dropwhile, groupby, pairwise, takewhile
 from math import inf
 from typing import NamedTuple
 
@@ -222,9 +222,38 @@ def list_glitch_times(context: list[Sample]) -> set[int]:
     times: set[int] = set()
     for points in list_sequences(context):
         times |= remove_glitches(points)
-        add_adjacent_zeros(context, points)
-        times |= remove_glitches(points)
+        for part in split_at_lasting_blanks(context, points):
+            add_adjacent_zeros(context, part)
+            times |= remove_glitches(part)
     return times
+
+
+def split_at_lasting_blanks(
+    context: list[Sample], points: list[tuple[int, int, int]]
+) -> list[list[tuple[int, int, int]]]:
+    """Splits points wherever blank readings between two of them are at least the horizon apart."""
+    blank_times = [item.time_ms for item in context if item.is_blank()]
+    parts = [points[:1]]
+    for a, b in pairwise(points):
+        between = blank_times[bisect_left(blank_times, a[0]) : bisect_left(blank_times, b[0])]
+        if between and between[-1] - between[0] >= HORIZON_MS:
+            parts.append([])
+        parts[-1].append(b)
+    return parts
+
+
+def is_blank_zero(sample: Sample) -> bool:
+    return sample.value == 0 and sample.is_blank()
+
+
+def returns_to_zero(samples: list[Sample]) -> bool:
+    """Returns whether the leading values of samples are brief beside the zeros after them."""
+    values = list(takewhile(lambda item: not item.is_blank(), samples))
+    zeros = list(takewhile(is_blank_zero, samples[len(values) :]))
+    if not values or not zeros:
+        return False
+    values_ms, zeros_ms = (items[-1].time_ms - items[0].time_ms for items in (values, zeros))
+    return values_ms < HORIZON_MS and values_ms <= zeros_ms
 
 
 def is_daily_fall(context: list[Sample], a: Sample, b: Sample) -> bool:
@@ -339,6 +368,7 @@ class Register:
             b.time_ms for a, b in pairwise(self.samples) if measure_decrease(a, b)
         ]
         self.kept: dict[int, Sample] = {}  # By time.
+        self.departure_times: set[int] = set()  # Of the first values after the known value 0.
         self.daily_fall_times: set[int] = set()
         self.glitches_by_day: dict[int, list[Sample]] = {}
         self.contested: dict[int, bool] = {}  # By time: whether a kept reading is isolated.
@@ -346,8 +376,8 @@ class Register:
         times = [item.time_ms for item in self.samples]
         at_zero = False
         for day, indices in groupby(range(len(times)), key=lambda index: times[index] // DAY_MS):
-            first = bisect_left(times, (day - 2) * DAY_MS) - 1
-            last = bisect_left(times, (day + 3) * DAY_MS)
+            first = self.find_context_end(bisect_left(times, (day - 2) * DAY_MS) - 1, -1)
+            last = self.find_context_end(bisect_left(times, (day + 3) * DAY_MS), 1)
             context = self.samples[max(first, 0) : last + 1]
             end_ms = times[last] + 1 if last < len(times) else NEVER
             self.contexts_by_day[day] = times[first] if first >= 0 else 0, end_ms
@@ -356,10 +386,12 @@ class Register:
             kept = []
             for index in indices:
                 a, b = self.samples[max(index - 1, 0)], self.samples[index]
+                at_zero = is_at_zero(a if index else None, at_zero, b)
                 if b.is_blank():
-                    at_zero = is_at_zero(a if index else None, at_zero, b)
                     is_kept = at_zero and b.value == 0
                 else:
+                    if at_zero and b.value:
+                        self.departure_times.add(b.time_ms)
                     is_kept = b.time_ms not in glitch_times
                     at_zero = is_kept and b.value == 0
                 if is_kept:
@@ -368,6 +400,17 @@ class Register:
                     self.daily_fall_times.add(b.time_ms)
             self.kept |= {item.time_ms: item for item in kept}
             self.contested |= judge_rivals(context, kept)
+
+    def find_context_end(self, nearest: int, direction: int) -> int:
+        """Returns the index of a context's outermost reading, which is out of range without one."""
+        samples, index = self.samples, nearest
+        while (
+            0 <= index < len(samples)
+            and samples[index].is_blank()
+            and abs(samples[index].time_ms - samples[nearest].time_ms) < HORIZON_MS
+        ):
+            index += direction
+        return index
 
     def get_dependency(self, from_ms: int, to_ms: int, has_later_reading: bool) -> tuple[int, int]:
         """Returns the times of the readings that decide the total from from_ms to to_ms."""
@@ -395,6 +438,18 @@ class Register:
                 start = index
             start = index + 1 if is_last else start
 
+    def leaves_zero_briefly(self, start: int, end: int) -> bool:
+        """Returns whether the step leaves the known value 0, and the register reads 0 again."""
+        course = self.samples[start + 1 : end + 1]
+        course = list(dropwhile(lambda item: item.time_ms not in self.departure_times, course))
+        if not course:
+            return False
+        if any(is_blank_zero(item) and item.time_ms not in self.kept for item in course):
+            return True
+        _, end_ms = self.contexts_by_day[course[-1].time_ms // DAY_MS]
+        later = takewhile(lambda item: item.time_ms < end_ms, self.samples[end:])
+        return returns_to_zero(list(later))
+
     def create_step(self, start: int, end: int) -> Step:
         a, b = self.samples[start], self.samples[end]
         limit = compute_limit(a, b)
@@ -404,6 +459,7 @@ class Register:
         is_unstable = minimum > a.value and bool(ends)
         if any(ends):
             is_unstable = not (is_long_step(a, b) and find_link(a, b).is_rollover)
+        is_unstable = is_unstable or self.leaves_zero_briefly(start, end)
         if limit is not None and minimum >= limit + b.resolution:
             kind, minimum, maximum, accepted = "excess_flow", 0, minimum, minimum
         elif is_unstable and (minimum > 0 or not kind):

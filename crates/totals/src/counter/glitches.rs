@@ -86,14 +86,38 @@ fn add_adjacent_zeros(facts: &[CounterFacts], entries: &[Entry], points: &mut Ve
     start.or(end).is_some()
 }
 
+/// Returns the time from the first to the last of `entries`, if there is one.
+fn measure_duration_ms<'a>(mut entries: impl Iterator<Item = &'a Entry>) -> Option<u64> {
+    let first = entries.next()?;
+    Some(entries.last().unwrap_or(first).sample.timestamp_ms - first.sample.timestamp_ms)
+}
+
+/// Returns whether the leading values of `entries` last less than the horizon, and no longer than the
+/// blank zeros after them. A spike from 0 then explains them at least as well as a dropout.
+pub(super) fn returns_to_zero(entries: &[Entry]) -> bool {
+    let (values, rest) = entries.split_at(entries.iter().take_while(|it| !it.is_blank).count());
+    let zeros = (rest.iter()).take_while(|it| it.is_blank && it.sample.get_value() == 0);
+    (measure_duration_ms(values.iter()).zip(measure_duration_ms(zeros)))
+        .is_some_and(|(values_ms, zeros_ms)| values_ms < HORIZON_MS && values_ms <= zeros_ms)
+}
+
 /// Returns the indices of the glitches among `entries`, ascending. `facts` has those of each device.
 pub(super) fn list_glitches(facts: &[CounterFacts], entries: &[Entry]) -> Vec<usize> {
     let mut glitches = Vec::new();
     for mut points in list_sequences(entries) {
         while remove_glitches(&mut points, &mut glitches) {}
         // A 0 can also be a disconnection, so it explains only the falls that remain.
-        if add_adjacent_zeros(facts, entries, &mut points) {
-            while remove_glitches(&mut points, &mut glitches) {}
+        let is_joined = |from: &Point, to: &Point| {
+            let blanks = entries[from.index..to.index]
+                .iter()
+                .filter(|it| it.is_blank);
+            measure_duration_ms(blanks).is_none_or(|duration_ms| duration_ms < HORIZON_MS)
+        };
+        for part in points.chunk_by(is_joined) {
+            let mut part = part.to_vec();
+            if add_adjacent_zeros(facts, entries, &mut part) {
+                while remove_glitches(&mut part, &mut glitches) {}
+            }
         }
     }
     glitches.sort_unstable();

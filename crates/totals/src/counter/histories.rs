@@ -300,7 +300,18 @@ fn check_history(seed: u64) -> Result<bool, String> {
         get_context_ms(step.from.timestamp_ms).start..get_context_ms(step.to.timestamp_ms).end;
     let [first, last] = [context_ms.start, context_ms.end]
         .map(|time_ms| readings.partition_point(|it| it.time_ms < time_ms));
-    let context = readings[first.saturating_sub(1)..readings.len().min(last + 1)].iter();
+    let is_context_end = |nearest: usize, index: &usize| {
+        let Reading { time_ms, value, .. } = readings[*index];
+        let sample = Sample {
+            timestamp_ms: time_ms,
+            value: Decimal::new(value, 0),
+            ..step.to
+        };
+        !facts.is_blank(&sample) || time_ms.abs_diff(readings[nearest].time_ms) >= HORIZON_MS
+    };
+    let first = (0..first).rfind(|it| is_context_end(first - 1, it));
+    let last = (last..readings.len()).find(|it| is_context_end(last, it));
+    let context = readings[first.unwrap_or(0)..=last.unwrap_or(readings.len() - 1)].iter();
     let is_end = [step.from, step.to]
         .iter()
         .any(|sample| facts.is_blank(sample));
@@ -391,7 +402,8 @@ fn check_new_register(seed: u64) -> Result<(), String> {
     let (indices, fault_value, uncertain_indices) = match random.random_range(0..4) {
         0 => (0..0, 0, 0..0),
         1 => (glitch_indices.clone(), -9999, glitch_indices),
-        2 => (glitch_indices, MODULUS / 4, idle_index..flow_index),
+        2 if glitch_indices.end < flow_index => (glitch_indices, MODULUS / 4, 0..0),
+        2 => (glitch_indices.clone(), MODULUS / 4, glitch_indices),
         _ => {
             let end = start + random.random_range(1..5 * 24);
             (start..end, 0, flow_index..end)

@@ -17,7 +17,9 @@ use serde::Serialize;
 
 use self::facts::Link;
 pub(crate) use self::facts::{CounterFacts, MaxFlow, MeterChange};
-use self::glitches::{Entry, is_daily_fall, is_jitter, list_glitches, list_sequences};
+use self::glitches::{
+    Entry, is_daily_fall, is_jitter, list_glitches, list_sequences, returns_to_zero,
+};
 use self::rivals::{Levels, Rivalry};
 use self::step::Course;
 pub use self::step::ExceptionKind;
@@ -29,15 +31,22 @@ pub const HORIZON_MS: u64 = DAY_MS;
 /// The readings of a UTC day are judged with those of this many days on each side: one for the rest
 /// of a glitch, and one for the readings that judge that.
 const CONTEXT_DAY_COUNT: u64 = 2;
-/// A total depends on at most this much around its range, unless a silence of over a day crosses an end.
+/// A total depends on at most this much around its range, unless a silence of over a day or blank readings cross an end.
 pub(crate) const MARGIN_MS: u64 = (CONTEXT_DAY_COUNT + 2) * DAY_MS;
 
-/// Returns the days whose readings, with the nearest one beyond each end, decide whether the one at
+/// Returns the days whose readings, with those beyond each end up to [`ends_context`], decide whether the one at
 /// `time_ms` counts.
 fn get_context_ms(time_ms: u64) -> Range<u64> {
     let day = time_ms / DAY_MS;
     day.saturating_sub(CONTEXT_DAY_COUNT) * DAY_MS
         ..(day + CONTEXT_DAY_COUNT + 1).saturating_mul(DAY_MS)
+}
+
+/// Returns whether a context reaches no further than `entry`, if `nearest` is the first one beyond its days.
+/// A blank reading does not show whether the register returns.
+fn ends_context(nearest: &Entry, entry: &Entry) -> bool {
+    !entry.is_blank
+        || (entry.sample.timestamp_ms).abs_diff(nearest.sample.timestamp_ms) >= HORIZON_MS
 }
 
 /// A reading of a register.
@@ -70,7 +79,7 @@ pub(crate) trait StepSink {
     fn add_kept_reading(&mut self, time_ms: u64, is_blank: bool, context_ms: &Range<u64>);
 }
 
-/// Turns the samples of one register into steps. Its memory grows with the readings of five days.
+/// Turns the samples of one register into steps. Its memory grows with the readings of seven days at most.
 #[derive(Default)]
 pub(crate) struct Register {
     entries: Vec<Entry>,
@@ -128,17 +137,28 @@ impl Register {
             change,
             fall,
         });
-        while (self.entries.get(self.next_index))
-            .is_some_and(|next| get_context_ms(next.sample.timestamp_ms).end <= sample.timestamp_ms)
-        {
-            self.judge_day(facts, sink);
+        while self.has_complete_context() {
+            self.judge_day(facts, sample.timestamp_ms + 1, sink);
+        }
+    }
+
+    /// Returns whether the newest entry ends the context of the first one that has not been judged.
+    fn has_complete_context(&self) -> bool {
+        let Some((next, newest)) = self.entries.get(self.next_index).zip(self.entries.last())
+        else {
+            return false;
+        };
+        let end_ms = get_context_ms(next.sample.timestamp_ms).end;
+        newest.sample.timestamp_ms >= end_ms && {
+            let index = (self.entries).partition_point(|it| it.sample.timestamp_ms < end_ms);
+            ends_context(&self.entries[index], newest)
         }
     }
 
     /// Emits the remaining steps.
     pub fn finish(mut self, facts: &[CounterFacts], sink: &mut impl StepSink) {
         while self.next_index < self.entries.len() {
-            self.judge_day(facts, sink);
+            self.judge_day(facts, u64::MAX, sink);
         }
         self.close_step(facts, sink, &[], &[]);
     }
@@ -165,28 +185,20 @@ impl Register {
         }
     }
 
-    /// Emits the steps that end on the day of the next entry, whose context is complete.
-    fn judge_day(&mut self, facts: &[CounterFacts], sink: &mut impl StepSink) {
+    /// Emits the steps that end on the day of the next entry, whose context has all later entries.
+    fn judge_day(&mut self, facts: &[CounterFacts], context_end_ms: u64, sink: &mut impl StepSink) {
         let mut entries = std::mem::take(&mut self.entries);
         let first_ms = entries[self.next_index].sample.timestamp_ms;
         let days_ms = get_context_ms(first_ms);
-        let expired_count = entries
-            .partition_point(|it| it.sample.timestamp_ms < days_ms.start)
-            .saturating_sub(1);
+        let earlier_count = entries.partition_point(|it| it.sample.timestamp_ms < days_ms.start);
+        let first_index = (0..earlier_count)
+            .rfind(|index| ends_context(&entries[earlier_count - 1], &entries[*index]));
+        let expired_count = first_index.unwrap_or(0);
+        let context_ms =
+            first_index.map_or(0, |it| entries[it].sample.timestamp_ms)..context_end_ms;
         entries.drain(..expired_count);
         let day_end =
             entries.partition_point(|it| it.sample.timestamp_ms / DAY_MS <= first_ms / DAY_MS);
-        let [earliest_ms, latest_ms] =
-            [0, entries.len() - 1].map(|index| entries[index].sample.timestamp_ms);
-        let context_ms = if earliest_ms < days_ms.start {
-            earliest_ms
-        } else {
-            0
-        }..if latest_ms >= days_ms.end {
-            latest_ms + 1
-        } else {
-            u64::MAX
-        };
         let glitches = list_glitches(facts, &entries);
         let levels = Vec::from_iter(list_sequences(&entries).into_iter().map(Levels::new));
         for index in self.next_index - expired_count..day_end {
@@ -227,6 +239,10 @@ impl Register {
                     let course = &mut self.course;
                     course.omitted_count += 1;
                     course.has_blank_end = is_omitted_blank;
+                    course.leaves_zero |= is_at_zero && !is_blank && !is_zero;
+                    course.returns_to_zero |= course.leaves_zero
+                        && (is_omitted_blank && is_zero
+                            || is_kept && returns_to_zero(&entries[index..]));
                     if is_omitted_blank {
                         let blank_ms = course.blank_ms.get_or_insert((sample.timestamp_ms, 0));
                         blank_ms.1 = sample.timestamp_ms;

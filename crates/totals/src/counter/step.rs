@@ -82,6 +82,9 @@ pub(super) struct Course {
     pub has_blank_end: bool,
     /// The times of the first and the last blank reading that is not kept.
     pub blank_ms: Option<(u64, u64)>,
+    /// Whether a reading that is not blank follows the known value 0, and whether the register then reads 0 again.
+    pub leaves_zero: bool,
+    pub returns_to_zero: bool,
     pub max_rise: i128,
     pub max_deep_fall: i128,
     /// The greater of those of its two ends.
@@ -191,6 +194,7 @@ impl Step {
         };
         let is_unstable = (volume > 0 || kind.is_none())
             && match course.rivalry {
+                _ if course.returns_to_zero => true,
                 Rivalry::None => false,
                 Rivalry::Contested => volume > start,
                 Rivalry::Isolated => !(is_long && is_rollover),

@@ -440,17 +440,17 @@ fn zeros_after_the_first_flow_of_a_new_register_are_blank() {
     let runs = [(1000, 1), (0, 2), (10, 1), (20, 1), (0, 200), (5000, 1)];
     assert_eq!(
         evaluate_runs(&create_exchange_facts(), &runs),
-        (5000, None, vec![Blank])
+        (0, None, vec![Unstable])
     );
 }
 
 #[test]
 fn spike_on_a_register_at_zero_adds_no_volume() {
     for (before_count, after_count, expected) in [
-        (0, 200, (37, None, vec![Blank])),
+        (0, 200, (0, None, vec![Unstable])),
         (200, 0, create_exact(37)),
-        (200, 3, create_exact(37)),
-        (200, 200, (37, None, vec![Blank])),
+        (200, 3, (0, None, vec![Unstable])),
+        (200, 200, (0, None, vec![Unstable])),
     ] {
         let runs = [
             (1000, 1),
@@ -468,6 +468,73 @@ fn spike_on_a_register_at_zero_adds_no_volume() {
     assert_eq!(
         evaluate_values(&create_facts(HOUR_MS), &[0, 0, 9000, 0, 9000, 37, 74]),
         (37, None, vec![Blank])
+    );
+}
+
+#[test]
+fn recurring_spikes_on_a_register_at_zero_add_no_volume() {
+    for (facts, first, zero_count) in [
+        (create_exchange_facts(), 65_535, 20),
+        (create_exchange_facts(), 9000, 30),
+        (create_facts(HOUR_MS), 9000, 30),
+    ] {
+        let mut runs = vec![
+            (1000, usize::from(!facts.meter_changes.is_empty())),
+            (0, 30),
+            (first, 1),
+        ];
+        runs.extend([(0, zero_count), (65_535, 1)].repeat(3));
+        runs.push((0, 120));
+        let (minimum, maximum, _) = evaluate_runs(&facts, &runs);
+        assert_eq!((minimum, maximum), (0, None), "{runs:?}");
+    }
+}
+
+#[test]
+fn first_run_that_is_taken_for_a_spike_is_an_exception() {
+    for zero_count in [0, 30] {
+        let runs = [
+            (1000, 1),
+            (0, zero_count),
+            (600, 10),
+            (SILENT, 100),
+            (0, 30),
+            (600, 50),
+        ];
+        let (minimum, _, kinds) = evaluate_runs(&create_exchange_facts(), &runs);
+        assert_eq!((minimum, kinds), (0, vec![Unstable]));
+    }
+}
+
+#[test]
+fn blank_reading_across_a_silence_hides_no_glitch() {
+    for middle in [
+        [99_999_999, SILENT, 0],
+        [99_999_999, SILENT, -9999],
+        [0, SILENT, 7],
+    ] {
+        let runs = [
+            (500_000, 30),
+            (502_900, 5),
+            (middle[0], 1),
+            (middle[1], 80),
+            (middle[2], 2),
+            (502_900, 50),
+        ];
+        let (minimum, maximum, _) = evaluate_runs(&create_facts(HOUR_MS), &runs);
+        assert!(
+            minimum == 2900 && maximum.is_none_or(|it| it == 2900),
+            "{minimum}: {runs:?}"
+        );
+    }
+}
+
+#[test]
+fn brief_dropout_after_the_first_flow_is_bridged() {
+    let values = [1000, 0, 10, 20, 30, 0, 50];
+    assert_eq!(
+        evaluate_values(&create_exchange_facts(), &values),
+        create_exact(50)
     );
 }
 
