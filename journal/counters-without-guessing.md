@@ -115,6 +115,9 @@ An independent test then found four wrong totals. In three, the rule had chosen 
 | Two spikes 31 hours apart | Together they outlasted the horizon, and counted | Lasting blank readings split a sequence before it is extended. The step to a kept spike is `unstable` too |
 | On any register: a spike, an outage of 80 hours, and one 0 | The spike counted, because its context ended with the 0 and lacked the return | A context continues through up to a horizon of blank readings. Without that bound, memory and dependencies would grow with a disconnection |
 
+These changes exposed a fault of the readers. If the margin after a range ended within a day before now, they did not widen it, because a verifier accepts such an end of an archive. A total could thus lack
+the newest readings on which it depended, and differ between two ranges. Readers now widen by the dependency itself.
+
 The 100,000 histories are unchanged, and each of their days is now checked too. Two days count as one if a fault is within a day's readings of midnight. With a distance of 24 hours instead, about 90 histories failed.
 The six that were examined had a small dip after an outage: up to a day of true readings before the outage is then omitted as a possible spike, and its flow is spread over the silence.
 20,000 further histories have a new register that idles for up to six days.

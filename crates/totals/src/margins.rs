@@ -38,6 +38,10 @@ impl ExtraMargins {
     /// it did, in which case the totals must be computed again.
     pub fn grow(&mut self, totals: &SiteTotals, now_ms: u64) -> bool {
         let (whole, counter) = (&totals.whole, &totals.counter);
+        // A verifier lets evidence end up to a horizon before its as-of time, but a reader needs that time too.
+        let read_until_ms = (whole.to_ms.saturating_add(MARGIN_MS)).saturating_add(self.after_ms);
+        let has_unread_dependency =
+            (counter.dependency_ms.as_ref()).is_some_and(|range_ms| range_ms.end > read_until_ms);
         let mut has_grown = false;
         for (margin_ms, is_lacking, max_ms) in [
             (
@@ -47,7 +51,7 @@ impl ExtraMargins {
             ),
             (
                 &mut self.after_ms,
-                counter.lacks_later_readings,
+                counter.lacks_later_readings || has_unread_dependency,
                 now_ms.saturating_sub(whole.to_ms),
             ),
         ] {
