@@ -11,4 +11,6 @@ the seals need to meet the old condition only for `k - r`. A successor derives t
 **Check.** An earlier rule of this kind was forged. A test therefore enumerates every order of up to six replacements, every set of signers and every capture for `f = 3` and `k = 2`. No accepted case lacks an honest
 witness, and some do with one captured older slot fewer. It checks the counting argument, and is no model of the protocol.
 
-**What stays.** Only the last 256 seal intervals are searched. A sensor that has been out of reach for longer at the upgrade gets no proof, and only the two oldest members can vouch for its backlog.
+**A long silence.** Only the last 256 seal intervals were searched, so a sensor that had been out of reach for longer got no proof. The search now also covers the 256 intervals before the end of each of the sensor's last two
+closed ranges. The second one matters after a restart, when fresh readings have been sealed ahead of the backlog. A search of all seals was not built: its time grows with the history, at every start.
+The unconditional proofs are now derived at each start too, because release 0.5.0 has written its file without them.

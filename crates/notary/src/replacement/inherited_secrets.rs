@@ -9,7 +9,7 @@ use pastnet_storage::FileSystem;
 use pastnet_storage::key_files::get_slot_file_name;
 
 use super::derive_key_proofs;
-use super::sealed_key_proofs::get_search_start_ms;
+use super::sealed_key_proofs::list_search_ranges;
 use crate::Result;
 use crate::context::SlotIo;
 use crate::ledger::{EarlierSecret, InheritedState, Ledger};
@@ -27,6 +27,8 @@ pub struct InheritedSecrets {
     has_new_seals: bool,
     /// The horizon at the last search.
     horizon_ms: u64,
+    /// The earliest timestamp that the last search needed.
+    search_start_ms: u64,
     /// The earliest monotonic time of the next search.
     search_ms: u64,
 }
@@ -61,6 +63,7 @@ impl InheritedSecrets {
             tenure: tenure.inheritance.map(|_| tenure.clone()),
             has_new_seals: true,
             horizon_ms: 0,
+            search_start_ms: 0,
             search_ms: 0,
         })
     }
@@ -93,8 +96,7 @@ impl InheritedSecrets {
             return Ok(());
         };
         let terms = tenure.inheritance.unwrap_or_default();
-        self.has_new_seals |=
-            self.horizon_ms > get_search_start_ms(io).max(io.store.get_horizon_ms());
+        self.has_new_seals |= self.horizon_ms > self.search_start_ms.max(io.store.get_horizon_ms());
         if context.now.wall_ms.saturating_sub(terms.until_ms) > context.registry.get_max_delay_ms()
         {
             io.store.ledger_mut().erase_inherited_secrets();
@@ -111,6 +113,7 @@ impl InheritedSecrets {
             self.tenure = None;
         } else if self.has_new_seals && context.now.monotonic_ms >= self.search_ms {
             (self.has_new_seals, self.horizon_ms) = (false, io.store.get_horizon_ms());
+            self.search_start_ms = u64::MAX;
             self.search_ms = context.now.monotonic_ms + SEARCH_INTERVAL_MS;
             for inherited in context.registry.list_inherited_secrets(cell, tenure) {
                 let (generation, start_ms) =
@@ -119,6 +122,9 @@ impl InheritedSecrets {
                     .store
                     .ledger()
                     .list_unproven_sensors(generation, start_ms);
+                let ranges_ms = sensors.iter().flat_map(|it| list_search_ranges(io, *it));
+                self.search_start_ms =
+                    ranges_ms.fold(self.search_start_ms, |ms, it| ms.min(it.start));
                 let proofs = derive_key_proofs(io, inherited.tenure.station, sensors)?;
                 (io.store.ledger_mut()).add_inherited_key_proofs(generation, &proofs);
             }

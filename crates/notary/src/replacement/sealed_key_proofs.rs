@@ -6,6 +6,7 @@
 //! signers had to require that. A wrong time in a record cannot satisfy that condition.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use pastnet_evidence::{RecordBody, Scope, SlotId, SlotSet, Tenure, get_period_start_ms};
 use pastnet_protocol::{Quorum, SensorId, StationId, get_rekey_epoch};
@@ -16,8 +17,11 @@ use crate::Result;
 use crate::context::{Context, SlotIo};
 use crate::ledger::ConditionalKeyProofs;
 
-/// The seal intervals that are searched. With the defaults they exceed the delivery limit.
+/// The seal intervals that are searched before the last seal, and before the end of a sensor's sealed
+/// readings. With the defaults they exceed the delivery limit.
 const SEARCHED_INTERVALS: u64 = 256;
+/// A sensor's last closed range may follow a backlog whose proof is in the seals of the previous one.
+const SEARCHED_CLOSED_RANGES: usize = 2;
 
 /// The tenure of this successor or a later one, and the key epoch of its rekey messages.
 #[derive(Clone, Copy)]
@@ -29,13 +33,19 @@ struct Succession {
     since_ms: u64,
 }
 
-/// Returns the earliest timestamp of the seals that [`derive_key_proofs`] searches.
-pub(super) fn get_search_start_ms(io: &SlotIo<'_>) -> u64 {
+/// Returns the timestamps of the seals that [`derive_key_proofs`] searches for `sensor`, however long it has been silent.
+pub(super) fn list_search_ranges(io: &SlotIo<'_>, sensor: SensorId) -> Vec<Range<u64>> {
     let span_ms = SEARCHED_INTERVALS.saturating_mul(io.context.parameters().seal_interval_ms);
-    (io.store.last_seal()).map_or(0, |seal| seal.id.last_ms.saturating_sub(span_ms))
+    let series = io.store.ledger().get_series(sensor);
+    let closed_ranges = series.map_or(&[][..], |series| series.closed_ranges());
+    let last_ranges = closed_ranges.iter().rev().take(SEARCHED_CLOSED_RANGES);
+    let get_range = |last_ms: u64| last_ms.saturating_sub(span_ms)..last_ms.saturating_add(1);
+    // A disk that is being rebuilt lacks closed ranges.
+    let recent_ms = (io.store.last_seal()).map(|seal| get_range(seal.id.last_ms).start..u64::MAX);
+    Vec::from_iter(last_ranges.map(|it| get_range(it.last_ms)).chain(recent_ms))
 }
 
-/// Returns the proofs that the recent seals give for the messages of `sensors` with the keys of `station`.
+/// Returns the proofs that the seals give for the messages of `sensors` with the keys of `station`.
 pub fn derive_key_proofs(
     io: &SlotIo<'_>,
     station: StationId,
@@ -45,9 +55,10 @@ pub fn derive_key_proofs(
     search_seals(io, &successions, io.context.quorum(), sensors)
 }
 
-/// Returns the proofs for this station's own keys of `sensors` that hold if some older slots are captured.
+/// Returns the proofs for this station's own keys of `sensors` by the number of captured older slots.
 ///
-/// Each captured older slot leaves one fewer among this successor and the later ones.
+/// Each captured older slot leaves one fewer among this successor and the later ones. The proofs for none
+/// are those that the file of release 0.5.0 lacks for a sensor that had been silent for long.
 pub fn derive_conditional_proofs(
     io: &SlotIo<'_>,
     sensors: &[SensorId],
@@ -60,7 +71,7 @@ pub fn derive_conditional_proofs(
         older_slots: SlotSet::from_count(quorum.slot_count()) - successor_slots,
         received_s: BTreeMap::new(),
     };
-    for captured_count in 1..=quorum.k.min(proofs.older_slots.len() as u8) {
+    for captured_count in 0..=quorum.k.min(proofs.older_slots.len() as u8) {
         let k = quorum.k - captured_count;
         let found = search_seals(io, &successions, Quorum { k, ..quorum }, sensors.to_vec())?;
         let entries =
@@ -83,36 +94,47 @@ fn search_seals(
     let Some(last_seal) = io.store.last_seal().filter(|_| has_enough_successions) else {
         return Ok(Vec::new());
     };
+    // Every proof needs a reading that follows the first `q` successions.
+    let begun_ms = (successions[..quorum.size()].iter()).fold(0, |ms, it| it.since_ms.max(ms));
+    let mut searches = Vec::from_iter(sensors.into_iter().map(|sensor| {
+        let mut ranges_ms = list_search_ranges(io, sensor);
+        ranges_ms.retain(|range_ms| range_ms.end > begun_ms);
+        (sensor, ranges_ms, BTreeSet::new())
+    }));
+    let starts_ms = searches.iter().flat_map(|it| &it.1).map(|it| it.start);
+    let Some(from_ms) = starts_ms.min() else {
+        return Ok(Vec::new());
+    };
     // A file from before the horizon may be unverified.
-    let from_ms = get_search_start_ms(io).max(io.store.get_horizon_ms());
+    let from_ms = (from_ms.max(successions[0].since_ms)).max(io.store.get_horizon_ms());
     let mut ids = segments.list(from_ms, u64::MAX, None, usize::MAX)?;
     ids.retain(|id| id.is_signed);
     // Every stored seal existed by then. The timestamps correct a clock that was behind.
     let stored_ms = (ids.iter().map(|id| id.last_ms)).fold(last_seal.stored_ms, u64::max);
-    ids.retain(|id| id.last_ms >= successions[0].since_ms);
-    let mut signers = BTreeMap::from_iter(sensors.into_iter().map(|it| (it, BTreeSet::new())));
     let (mut proofs, mut signed_ms) = (Vec::new(), 0);
-    let mut add_proofs = |reader: SegmentReader<'_>| {
-        let stations = Vec::from_iter(reader.signatures().iter().map(|it| it.station));
-        for signature in reader.signatures() {
-            signed_ms = signed_ms.max(get_period_start_ms(signature.period.saturating_add(1)));
-        }
-        let time_s = u32::try_from(signed_ms.min(stored_ms) / 1000).unwrap_or(u32::MAX);
-        signers.retain(|sensor, indices| {
-            if let Ok(Some(leaf)) = reader.read_leaf(*sensor) {
-                indices.extend(list_signer_indices(successions, &stations, leaf.last_ms));
-            }
-            let is_proven = has_honest_witness(successions, indices, quorum);
-            proofs.extend(is_proven.then_some((*sensor, time_s)));
-            !is_proven
-        });
-        Ok(signers.is_empty())
-    };
     for id in ids {
-        // A damaged seal proves nothing, and the store records it for repair.
-        if let Ok(true) = segments.read_segment(&id, &mut add_proofs) {
-            break;
+        let overlaps = |range: &Range<u64>| id.first_ms < range.end && range.start <= id.last_ms;
+        if !searches.iter().flat_map(|it| &it.1).any(overlaps) {
+            continue;
         }
+        let add_proofs = |reader: SegmentReader<'_>| {
+            let stations = Vec::from_iter(reader.signatures().iter().map(|it| it.station));
+            for signature in reader.signatures() {
+                signed_ms = signed_ms.max(get_period_start_ms(signature.period.saturating_add(1)));
+            }
+            let time_s = u32::try_from(signed_ms.min(stored_ms) / 1000).unwrap_or(u32::MAX);
+            searches.retain_mut(|(sensor, _, indices)| {
+                if let Ok(Some(leaf)) = reader.read_leaf(*sensor) {
+                    indices.extend(list_signer_indices(successions, &stations, leaf.last_ms));
+                }
+                let is_proven = has_honest_witness(successions, indices, quorum);
+                proofs.extend(is_proven.then_some((*sensor, time_s)));
+                !is_proven
+            });
+            Ok(())
+        };
+        // A damaged seal proves nothing, and the store records it for repair.
+        let _ = segments.read_segment(&id, add_proofs);
     }
     Ok(proofs)
 }

@@ -407,14 +407,15 @@ fn spare_sensor_without_a_key_epoch_is_certified_after_five_replacements() {
 }
 
 /// Starts five successors without the key proofs that release 0.4.0 lacks, while a sensor buffers. The
-/// station `stopped_index` stays down.
-fn assert_backlog_of_the_upgrade_is_certified(stopped_index: usize) {
+/// sensor has been silent for over `silent_intervals` seal intervals, and the station `stopped_index` stays down.
+fn assert_backlog_of_the_upgrade_is_certified(stopped_index: usize, silent_intervals: u64) {
     let mut cell = start_cell();
     (0..5).for_each(|retired| replace_without_inheritance(&mut cell, retired));
     cell.run_for(8 * INTERVAL_MS);
     cell.is_sampling = false;
     cell.run_for(4 * INTERVAL_MS);
     let mut jammed = cell.sensors.pop().unwrap();
+    cell.run_for(silent_intervals * INTERVAL_MS);
     // The other sensors' readings cause the checkpoint that drops this one's testimony.
     cell.is_sampling = true;
     cell.run_for(18 * INTERVAL_MS);
@@ -441,12 +442,17 @@ fn assert_backlog_of_the_upgrade_is_certified(stopped_index: usize) {
 
 #[test]
 fn backlog_of_the_upgrade_is_certified_without_the_newest_member() {
-    assert_backlog_of_the_upgrade_is_certified(STATION_COUNT + 4);
+    assert_backlog_of_the_upgrade_is_certified(STATION_COUNT + 4, 0);
 }
 
 #[test]
 fn backlog_of_the_upgrade_is_certified_without_the_oldest_member() {
-    assert_backlog_of_the_upgrade_is_certified(5);
+    assert_backlog_of_the_upgrade_is_certified(5, 0);
+}
+
+#[test]
+fn backlog_of_the_upgrade_is_certified_after_a_silence_of_256_seal_intervals() {
+    assert_backlog_of_the_upgrade_is_certified(5, 256);
 }
 
 /// A captured slot sends every member a block with invalid witnesses at each of `forged_indices`.
