@@ -38,7 +38,7 @@ origin plant forgeries at every member, and so delete the genuine frame.
 | `outage-during-drain` | The runs were still full, so the queue was the only slack. The relay gave its first receipt 15 s after the next request, 23 s after the cell's last answer | For ten minutes after an outage, 5 s of silence suffice, and the relay then spools all unanswered frames | 8 before; 0 on five seeds |
 | `outage-beside-injector` | Three forged negative acks within 40 ms ended the sensor's recent ack, and 15 acked requests had used up its recent receipt. It then took no sample that its full runs could not retain | While runs await their acks, an ack renews a recent receipt | 1 or 2 on four seeds in five; 0 on all five |
 | `outage-full-spools` | Firmware 0.5.0 needs two receipts for a sample whose block is larger than the evicted one. All three relays had filled together, so their receipts were for the same frame, one in 320 s | A sensor that shows no new index gets a second receipt after a quarter of the interval | 640 s before; 360 to 380 s on three seeds |
-| `outage-after-relay-restart` | A restart 19 s before the end of an outage made it look too short to count, so the next one had the timeout of 15 s | A relay that starts with spooled frames uses 5 s for ten minutes | 27 before; 0 on four seeds and 1 on the fifth. `third-outage-within-seconds` still skips up to 3, in those 5 s, instead of 36 |
+| `outage-after-relay-restart` | A restart 19 s before the end of an outage made it look too short to count, so the next one had the timeout of 15 s | A relay that starts with spooled frames uses 5 s for ten minutes | 27 before; 0 on four seeds and 1 on the fifth. `third-outage-within-seconds` still skipped up to 3, instead of 36, for [another cause](bugs/bug-third-outage-within-seconds.md) |
 | `outage-beside-false-answers` | Any member's answer ended the cell's silence. A captured one answered every spooled frame, and so stopped the receipts | A relay also spools once `k + 1` origins are silent, until `k + 1` members answer | 189 before; 0 on five seeds |
 
 **Wrong guess.** Split blocks and shedding were suspected of the 640 s. They only changed which blocks met.

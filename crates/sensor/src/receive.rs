@@ -160,10 +160,10 @@ impl Sensor {
         }
         self.release_redundant_runs();
         self.stream.set_flag(HAS_RECENT_ACK, true);
-        // Until the runs of an outage are delivered, a new reading may not fit in them. The few failures
+        // Until the runs of an outage are released, a new reading may not fit in them. The few failures
         // that end `HAS_RECENT_ACK`, which anybody can forge, must then skip no sample. This ack shows
         // that the relays take the frame version that a recent receipt selects.
-        if self.has_unproven_runs() {
+        if self.has_outage_runs() {
             if self.stream.has_recent_receipt()
                 && attempt.range_count == 0
                 && attempt.block_count > 0

@@ -66,6 +66,22 @@ impl Sensor {
         (PREFIX_BYTES + self.config.layout().get_all_witness_bytes()) as u64 + RUN_HEADER_BYTES
     }
 
+    /// The most samples that the runs hold at the start of an outage: those that were acked, batched or streamed.
+    fn get_lead_count(&self) -> u64 {
+        let config = &self.config;
+        ACKED_SAMPLES + u64::from(config.blocks_per_ack.max(config.min_blocks_per_frame))
+    }
+
+    /// Whether the runs hold readings of an outage. The last such run outlasts the acks of its readings,
+    /// until the blocks with their witnesses are acked too.
+    pub(crate) fn has_outage_runs(&self) -> bool {
+        let is_old = |first_index| {
+            u64::from(self.next_index().saturating_sub(first_index)) > self.get_lead_count()
+        };
+        self.has_unproven_runs()
+            || (self.iter_runs().next()).is_some_and(|oldest| is_old(oldest.first_index()))
+    }
+
     /// Samples are thinned once the free bytes only just cover the rest of the outage.
     pub(crate) fn get_sample_rate(
         &self,
@@ -81,10 +97,8 @@ impl Sensor {
         };
         let (config, first) = (&self.config, oldest.run.first_reading());
         let (capacity, period_ms) = (self.get_run_capacity() as u64, config.sample_period_ms);
-        // The samples that were acked, batched or streamed before the outage do not count towards its length.
-        let lead_count =
-            ACKED_SAMPLES + u64::from(config.blocks_per_ack.max(config.min_blocks_per_frame));
-        let outage_ms = timestamp_ms.saturating_sub(first.timestamp_ms + lead_count * period_ms);
+        let outage_ms =
+            timestamp_ms.saturating_sub(first.timestamp_ms + self.get_lead_count() * period_ms);
         let free_bytes = capacity.saturating_sub(self.runs.used_bytes.into());
         let reserve_divisor = JAM_RESERVE_DIVISORS[usize::from(period_ms < FAST_PERIOD_MS)];
         if outage_ms <= JAM_MS && free_bytes > capacity / reserve_divisor {
