@@ -2,7 +2,7 @@
 
 **Found by** the soak (`soak.md`), and reproduced by an independent tester (a model instance).
 
-**Partly fixed,** by the [second attempt](#second-attempt). The first is in `experiments/blackout-catch-up/`, and is not applied.
+**Partly fixed,** by the [second](#second-attempt) and the [third attempt](#third-attempt). The first is in `experiments/blackout-catch-up/`, and is not applied.
 
 **Symptom.** On narrow links, after a blackout of a cell with one injecting member, the first tainted row took up to 253 s, against 32 s without it.
 
@@ -62,3 +62,47 @@ were acked at 831 s, and verified after that. Two members had needed 389 and 430
 | Skipped samples | 182; 112 | 126; 182 |
 
 The limit of 60 s is still missed. During the catch-up, retransmitted frames, their requests and their packets' headers take about two thirds of the links, and yield to nothing. The first attempt's deferral addresses that.
+
+## Third attempt
+
+All figures are from the patch's scenario in the simulator: a blackout of 90 s, with 29 sensors at 1 s among 959.
+
+### The losses
+
+**Wrong guess.** The skipped samples were ascribed to the missing quorum. Only the sensors at 1 s skipped any, all between 20 s before and 20 s after the restart, and without the injector they still skipped 18.
+
+| Cause | Outcome |
+|---|---|
+| With three channels at 1 s, half of the runs' space lasts for 90 s, or 70 s if acks already lag. The other half is the [reserve for 72 hours](../retained-runs.md). The sensor then probes every 4 to 5 s | Stays. No station can act before it hears the sensor, and a jam skips the same samples |
+| After the restart a retry got neither an ack nor a receipt. Queueing origins drop retries, and the relay spooled them after 15 s, when the sensor had forgotten the attempt | A relay spools a fast sensor's overdue request at once |
+| For the same reason, one sensor's queue was full of blocks without receipts a minute later. It left four blocks out of the queue, and three acked readings never got their witnesses | The same change |
+
+| Seeds 0; 1; 2 | Skipped samples |
+|---|---|
+| Before | 100; 101; 75 |
+| With the receipts | 43; 23; 106 |
+| The same with a jam of 90 s instead of the blackout | 73; 30; 111 |
+
+The change also alters the lag of the acks before the blackout, so only the last two rows start from one state. `blackout-fills-fast-sensors` skipped 5 samples before, and now none.
+On ten seeds it skips one sample in all, instead of 15.
+
+Only fast sensors get these receipts. A slow one has minutes of slack, and a copy of each of its retries would lengthen every drain.
+
+### The delay
+
+Each member lists about 1,100 block ids of every peer, 130 kB in all. The two stations that hear the most sensors fill their uplinks with forwarded retries, so their lists take 30 to 40 s, and the others need one of them.
+The follower's first result then takes another 25 to 50 s. The table has seeds 0 to 3, with the receipts; a change of any kind reshuffles a seed by about 20 s.
+
+| Option | Five members have caught up, s | First tainted row, s |
+|---|---|---|
+| None, seeds 0 to 2 | 36 to 65 | 65 to 95 |
+| An intact disk awaits one pass of testimony | 33 to 57 | 60 to 81 |
+| The answers to an intact member that is catching up travel in the class `Records` | 27 to 44 | 86 to 99 |
+| The same in the class `Testimony`, which a captured member could then fill | 21 to 50 | 65 to 79 |
+| Origins defer backlogs for 60 s after a start of the whole cell | 46 to 53 | 63 to 75 |
+| They also drop retries, which skips up to 60 more samples | 25 to 51 | 38 to 72 |
+| A busy relay holds requests for 300 ms, to share packets | 44 to 67 | 69 to 93 |
+| It also forwards a quarter of the retries for 60 s after its start | 27 to 87 | 55 to 121 |
+| Both, and origins defer backlogs | 24 to 46 | 44 to 64 |
+
+None meets the limit of 60 s on every seed, so none was applied. The last is the most promising, and needs a flag in the heartbeat.

@@ -6,6 +6,7 @@ mod admission;
 mod broadcast;
 mod bulk;
 mod custody_keys;
+mod fast_sensors;
 mod pacing;
 mod receipts;
 mod recheck;
@@ -31,6 +32,7 @@ use self::admission::Admission;
 use self::broadcast::Broadcasts;
 use self::bulk::BulkDrain;
 use self::custody_keys::CustodyKeys;
+use self::fast_sensors::FastSensors;
 use self::pacing::{BacklogWindow, Charge};
 use self::receipts::Receipts;
 use self::recheck::Rechecks;
@@ -120,6 +122,7 @@ pub(crate) struct Relay {
     /// When each station was last reported as unreachable.
     unreachable_ms: BTreeMap<StationId, u64>,
     silences: Silences,
+    fast_sensors: FastSensors,
     spool: Spool,
     bulk: BulkDrain,
     rechecks: Rechecks,
@@ -153,6 +156,7 @@ impl Relay {
             broadcasts: Broadcasts::default(),
             unreachable_ms: BTreeMap::new(),
             silences: Silences::new(k, spool.list_cells_with_frames(), now_ms),
+            fast_sensors: FastSensors::default(),
             spool,
             bulk: BulkDrain::new(first_token),
             rechecks: Rechecks::new(first_token),
@@ -237,6 +241,7 @@ impl Relay {
         let is_retry = frame.ack_request().is_retry;
         let is_turn = is_retry && (u16::from(frame.link_tag()[0]) ^ io.station.0).is_multiple_of(4);
         let is_standby = !is_turn && self.broadcasts.is_standby(frame.sensor());
+        let is_overdue = (self.fast_sensors).record_request(io.registry, frame, io.now.wall_ms);
         if is_backlog && ((is_slow && is_standby) || !window.admits_live_frame(now_ms)) {
             self.spool_frame(io, sender, frame, 0);
             return;
@@ -245,7 +250,7 @@ impl Relay {
         let is_unreachable = self.silences.is_unreachable(destination.0, now_ms);
         let is_congested = self.pending_bytes > CONGESTED_BYTES && !(is_backlog || is_unreachable);
         if is_congested && is_retry && is_standby {
-            if may_be_evicted(frame) {
+            if is_overdue || may_be_evicted(frame) {
                 self.spool_frame(io, sender, frame, 0);
             }
             return;
@@ -257,6 +262,7 @@ impl Relay {
         let retry_s = (now_ms / 1000) as u32 + CERTIFICATE_WAIT_S;
         let is_spooled = match is_unreachable {
             true => self.spool_frame(io, sender, frame, 0),
+            false if is_overdue => self.spool_frame(io, sender, frame, retry_s),
             // The custody receipt makes firmware before release 0.5 wait for the slow ack.
             false => is_slow && is_backlog && self.spool_frame(io, sender, frame, retry_s),
         };
