@@ -76,6 +76,7 @@ All figures are from the patch's scenario in the simulator: a blackout of 90 s, 
 | With three channels at 1 s, half of the runs' space lasts for 90 s, or 70 s if acks already lag. The other half is the [reserve for 72 hours](../retained-runs.md). The sensor then probes every 4 to 5 s | Stays. No station can act before it hears the sensor, and a jam skips the same samples |
 | After the restart a retry got neither an ack nor a receipt. Queueing origins drop retries, and the relay spooled them after 15 s, when the sensor had forgotten the attempt | A relay spools a fast sensor's overdue request at once |
 | For the same reason, one sensor's queue was full of blocks without receipts a minute later. It left four blocks out of the queue, and three acked readings never got their witnesses | The same change |
+| With those receipts, four readings of seed 1 lost their witnesses in that way, which the checker excuses beside a captured relay. The queue was full of blocks that the runs held too, but one unretained reading protected every block before it | A retained reading displaces the blocks before the first unretained one |
 
 | Seeds 0; 1; 2 | Skipped samples |
 |---|---|

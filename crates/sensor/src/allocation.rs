@@ -1,8 +1,8 @@
 //! Finds space for a new reading in the runs and in the block queue.
 //!
 //! A reading that no run retains, and the `L - 1` blocks with its witnesses, stay in the queue until a
-//! station has them. A retained reading that would displace them stays out of the queue. If the runs need
-//! their space too, the newest go first, because the oldest hold the witnesses of spooled readings.
+//! station has them. A retained reading displaces the blocks before them, or else stays out of the queue. If
+//! the runs need their space too, the newest go first, because the oldest hold the witnesses of spooled readings.
 //! See `journal/retained-runs.md`.
 
 use pastnet_protocol::ReadingRef;
@@ -86,7 +86,12 @@ impl Sensor {
         retention: &Retention,
         entry_bytes: usize,
     ) -> Result<Allocation> {
-        let eviction = Eviction::InCustodyOrFrom(self.runs.best_effort_end_index);
+        let end_index = self.runs.best_effort_end_index;
+        let start_index = match end_index > self.buffer.front.next_index {
+            true => self.find_first_unretained_index(),
+            false => end_index,
+        };
+        let eviction = Eviction::InCustodyOrOutside(start_index, end_index);
         let run_bytes = retention.get_used_bytes();
         let is_queued = self.make_space(run_bytes + entry_bytes, eviction).is_ok();
         if !is_queued {

@@ -129,16 +129,16 @@ impl<'a> BufferEntry<'a> {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Eviction {
     Never,
-    /// Those in custody, and any from this index on.
-    InCustodyOrFrom(u32),
+    /// Those in custody, any before the first index, and any from the second on.
+    InCustodyOrOutside(u32, u32),
 }
 
 impl Eviction {
-    pub const IN_CUSTODY: Self = Self::InCustodyOrFrom(u32::MAX);
+    pub const IN_CUSTODY: Self = Self::InCustodyOrOutside(0, u32::MAX);
 
     fn allows(self, entry: &BufferEntry<'_>) -> bool {
-        matches!(self, Self::InCustodyOrFrom(index)
-            if entry.has_flag(FLAG_IN_CUSTODY) || entry.index >= index)
+        matches!(self, Self::InCustodyOrOutside(start, end)
+            if entry.has_flag(FLAG_IN_CUSTODY) || !(start..end).contains(&entry.index))
     }
 }
 

@@ -122,6 +122,15 @@ impl Sensor {
         is_found
     }
 
+    /// The first index that no run holds, among those for which the queue may have witnesses.
+    pub(crate) fn find_first_unretained_index(&self) -> u32 {
+        let mut index = (self.buffer.front.next_index).saturating_sub(self.get_window_reach());
+        for stored in self.iter_runs() {
+            (stored.run).for_each_reading(|reading| index += u32::from(reading.index == index));
+        }
+        index
+    }
+
     /// The size up to which a run fits in one packet, or else in few fragments.
     pub(crate) fn get_max_run_bytes(&self) -> usize {
         (usize::from(self.config.max_frame_bytes).saturating_sub(FRAME_OVERHEAD_BYTES))

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pastnet_protocol::{Decimal, Quorum, Run, encode_custody_receipt};
+use pastnet_protocol::{Decimal, Frame, MAX_REPLY_BYTES, Quorum, Run, encode_custody_receipt};
 use pastnet_sensor::SensorConfig;
 
 use super::harness::{Harness, ValueSource, create_config};
@@ -229,6 +229,34 @@ fn spooled_readings_are_proved_after_the_relays_are_off_for_an_hour() {
 #[test]
 fn spooled_readings_are_proved_after_the_relays_are_off_for_a_day() {
     assert_spooled_readings_are_proved(24 * HOUR_MS);
+}
+
+#[test]
+fn retained_readings_displace_retained_blocks_instead_of_the_witnesses_of_unretained_ones() {
+    let config = SensorConfig::new(create_config().sensor, Quorum::default(), 1000);
+    let mut harness = create_harness(config, read_three_channels, 0);
+    harness.loss = 1.0;
+    harness.run_for(600_000);
+    // Only the probes get receipts, so the queue stays full of blocks without one.
+    let is_unretained =
+        |harness: &Harness| !(harness.sensor).is_retained(harness.sensor.next_index() - 1);
+    for _ in 0..60 {
+        let bytes = harness.frames.last().unwrap().clone();
+        let mut receipt = [0; MAX_REPLY_BYTES];
+        let length = encode_custody_receipt(&Frame::parse(&bytes).unwrap(), &mut receipt);
+        if bytes.len() < 64 && !is_unretained(&harness) {
+            harness.deliver_datagram(&receipt[..length]);
+        }
+        harness.run_for(1000);
+    }
+    assert!(is_unretained(&harness));
+    for _ in 0..config.window_length {
+        (harness.take_reading(&read_three_channels(harness.wall_ms))).unwrap();
+    }
+    harness.loss = 0.0;
+    harness.run_for(60_000);
+    harness.shut_down();
+    assert_eq!(list_proved_timestamps(&harness).len(), harness.taken.len());
 }
 
 /// Relays spool for 8 hours of each of three days, and are otherwise off. Asserts that every reading that
