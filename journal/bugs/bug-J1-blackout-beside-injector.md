@@ -107,3 +107,6 @@ The follower's first result then takes another 25 to 50 s. The table has seeds 0
 | Both, and origins defer backlogs | 24 to 46 | 44 to 64 |
 
 None meets the limit of 60 s on every seed, so none was applied. The last is the most promising, and needs a flag in the heartbeat.
+
+**J2 seems to have another cause.** Its scenario also fails in the simulator: the unsealed readings peak at 50,088 instead of 22,209, and the log at 35 MB instead of 5. It skips no sample, and every reading verifies.
+Its largest traffic is the messages of sealing, with 510 bytes a reading against 47 here. They were not traced.
