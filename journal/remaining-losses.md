@@ -1,7 +1,6 @@
 # Why the remaining losses remain
 
 Each loss in `known-issues/` that concerns sensors should need old firmware, exceed the fault budget, or be the trade-off of the window length. The budget of a cell is `k` captured and `f - 1` unavailable slots.
-A slot whose present keys a sensor lacks gives it no share, so it is unavailable to that sensor.
 
 ## Old firmware
 
@@ -17,11 +16,6 @@ With five or more new members, no quorum can ack after `f - 1` messages. Success
 The test of `old-spare-sensor` ran the present firmware, and failed only because it demanded a seal of the key proof's closing block. That block has no value, and by design precedes every proof.
 
 ## Beyond the fault budget
-
-**`jam-during-key-proof`.** The sensor has missed `f` or more replacements, so `f` slots were unavailable to it. Until `k + 1` members have answered its challenge, its time may come from retired keys, and
-[tags for `f` new slots would let that time verify](bugs/bug-sensors-16-retired-keys-set-the-clock.md). With `n - k` new keys, until the successors have its key proof, every reading that it could make is one that a thief
-could make later from the same messages. Either way the cell must refuse the reading in one of two runs that it cannot tell apart. The sensor cannot keep tagging with its old keys instead: it learns that more messages follow only after it has applied
-one, and both sets take 128 more bytes for each slot.
 
 **`recent-successors-lost`.** `n - k` members are lost for good, and with them the only record of when each sensor opened their messages. Take two runs. In one, the sensor opened the messages before the outage. In the other it was jammed
 since before the replacements, its readings were certified with inherited secrets, and its thief opens the messages and writes the outage anew. The `k` survivors may be captured, and say the same in both. The seals differ only in their receive times:
@@ -42,5 +36,10 @@ a prompt one shows own keys at `k + 1` slots, of which one is honest, and so pro
 
 ## None of these
 
-**`upgrade-with-five-successors`** needs stations of release 0.4.0, and a sensor that is out of reach for ten days before their upgrade. [Conditional proofs](bugs/bug-upgrade-with-five-successors.md) ended its other cause.
-A search of all seals for such sensors would end this one, and would delay the first start by a time that grows with the history. It was not built.
+**`jam-during-key-proof`** was once labelled as beyond the fault budget, by counting a slot whose present keys a sensor lacks as unavailable. That is not the budget that the manual states.
+In `jam-after-five-replacements` no station is faulty: five planned replacements follow each other during a jam, a second jam starts after a sensor's third rekey message, and 11 of its readings never verify.
+
+The sensor has missed `f` or more replacements. Until `k + 1` members have answered its challenge, its time may come from retired keys, and
+[tags for `f` new slots would let that time verify](bugs/bug-sensors-16-retired-keys-set-the-clock.md). With `n - k` new keys, until the successors have its key proof, every reading that it could make is one that a thief
+could make later from the same messages. Either way the cell must refuse the reading in one of two runs that it cannot tell apart. The sensor cannot keep tagging with its old keys instead: it learns that more messages follow only after it has applied
+one, and both sets take 128 more bytes for each slot.
