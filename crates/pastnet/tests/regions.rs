@@ -2,6 +2,9 @@
 
 mod common;
 
+use std::collections::BTreeSet;
+use std::net::{TcpListener, UdpSocket};
+
 use common::{Cluster, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -144,6 +147,57 @@ fn interrupted_command_replaces_the_lost_stations_of_all_cells_under_load() {
     kill_process(Pid::from_child(&fleet.0), Signal::TERM).unwrap();
     fleet.wait_for_success();
     cluster.assert_all_verified(&cluster.read_history());
+}
+
+#[test]
+fn recovery_that_awaits_its_successors_fails_no_other_step() {
+    let cluster = Cluster::start(15, 2, &FAST_PARAMETERS);
+    let cells = list_cells(&cluster);
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let mut names = registry.list_stations().map(|it| &it.name);
+    let relay = names.find(|it| !cells.concat().contains(it)).unwrap();
+    let lost = Vec::from_iter(
+        cells[0][..3]
+            .iter()
+            .chain([&cells[1][0], relay])
+            .map(String::as_str),
+    );
+    lost.iter().for_each(|name| cluster.kill_station(name));
+    // A station with a host name gets a bundle, which this test never starts. Its connections are closed at once.
+    let sockets = [(); 4].map(|()| {
+        (
+            TcpListener::bind("localhost:0").unwrap(),
+            UdpSocket::bind("127.0.0.1:0").unwrap(),
+        )
+    });
+    let rows = sockets
+        .iter()
+        .enumerate()
+        .map(|(number, (backhaul, radio))| {
+            let [backhaul, radio] = [backhaul.local_addr(), radio.local_addr()].map(Result::unwrap);
+            format!("spare-{number},localhost:{},{radio}\n", backhaul.port())
+        });
+    for (backhaul, _) in &sockets {
+        let listener = backhaul.try_clone().unwrap();
+        std::thread::spawn(move || listener.incoming().for_each(drop));
+    }
+    let table = format!("id,host,radio-address\n{}", String::from_iter(rows));
+    std::fs::write(cluster.get_path("spares.csv"), table).unwrap();
+
+    let options =
+        "replace-region --spares-file spares.csv --reason Fire --archive none --yes --lost";
+    let output = cluster.run_command(&[Vec::from_iter(options.split(' ')), lost.clone()].concat());
+    let [names, error] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    let retired_names = names.lines().map(|line| line.split('\t').next().unwrap());
+    assert_eq!(
+        BTreeSet::from_iter(retired_names),
+        BTreeSet::from_iter(lost),
+        "{error}"
+    );
+    assert!(
+        !output.status.success() && error.contains("1 steps are not complete"),
+        "{error}"
+    );
 }
 
 #[test]

@@ -84,7 +84,7 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         let is_revoked = registry.is_station_revoked(retired.id);
         if is_revoked && list_station_cells(&registry, retired.id).is_empty() {
             self.publish_missing_rekeys(retired.id).await?;
-            environment.publish_changes(&[]).await?;
+            (environment.publish_changes(&list_tenure_cells(&registry, retired.id))).await?;
             return find_successor_name(&registry, &retired);
         }
         let mut succession = create_succession(&registry, &retired, new_station, 0);
@@ -157,8 +157,7 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
             self.environment.get_registry(),
             self.environment.start_change()?,
         );
-        let mut cells = registry.list_cells();
-        cells.retain(|cell| registry.get_tenure(*cell, station).is_some());
+        let cells = list_tenure_cells(&registry, station);
         for cell in &cells {
             builder.add_missing_rekeys(self.issuer, *cell)?;
         }
@@ -293,6 +292,13 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         require_distinct_addresses(&builder)?;
         Ok(builder)
     }
+}
+
+/// Returns the cells in which `station` holds or held a slot.
+fn list_tenure_cells(registry: &Registry, station: StationId) -> Vec<CellId> {
+    let mut cells = registry.list_cells();
+    cells.retain(|cell| registry.get_tenure(*cell, station).is_some());
+    cells
 }
 
 /// Returns the present definition of the station called `name`, and its cells, each of which has given a quorum.

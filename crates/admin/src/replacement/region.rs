@@ -15,6 +15,7 @@ use pastnet_evidence::read::Request;
 use pastnet_evidence::{Registry, Station};
 use pastnet_protocol::{CellId, StationId};
 
+use super::procedure::find_successor_name;
 use super::readiness::wait_until_replaceable;
 use super::{NewStation, OperatorEnvironment, RecoveryOptions, ReplacementOptions};
 use crate::Session;
@@ -195,7 +196,7 @@ impl Session {
     }
 
     /// Performs `steps`, each once its cell is ready, and calls `report` with each retired station's name
-    /// and its successor's. A step that fails or waits stops none of another cell. It gives up after
+    /// and its successor's once that is signed. A step that fails or waits stops none of another cell. It gives up after
     /// `timeout` without a step. Needs the root and authority keys.
     pub fn replace_region(
         &self,
@@ -220,17 +221,26 @@ impl Session {
                     timeout,
                     skips_wait: false,
                 };
-                let result = match step.is_recovery {
-                    true => self.recover_cell(&new_stations, reason, recovery_options),
+                // The unpublished changes of earlier steps must not fail this one.
+                self.committed_records.borrow_mut().clear();
+                let error = match step.is_recovery {
+                    true => self
+                        .recover_cell(&new_stations, reason, recovery_options)
+                        .err(),
                     false => self
                         .replace_station(&new_stations[0], reason, options)
-                        .map(|name| vec![name]),
+                        .err(),
                 };
-                match result {
-                    Ok(names) => (retired_names.iter().zip(names))
-                        .for_each(|(retired, name)| report(retired, &name)),
-                    Err(error) => failures.push(format!("{}: {error:#}", retired_names.join(", "))),
+                // A recovery is incomplete until its successors run, so the operator needs their names then too.
+                for retired_name in &retired_names {
+                    let retired = self.find_station(retired_name);
+                    let registry = self.get_registry();
+                    if let Ok(name) = retired.and_then(|it| find_successor_name(&registry, &it)) {
+                        report(retired_name, &name);
+                    }
                 }
+                failures
+                    .extend(error.map(|error| format!("{}: {error:#}", retired_names.join(", "))));
                 progress_at = Instant::now();
                 false
             });

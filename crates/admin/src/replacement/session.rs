@@ -195,7 +195,7 @@ impl OperatorEnvironment for Session {
         self.commit_change(change)
     }
 
-    /// Tolerates that other changes than those of the members of `cells` stay queued.
+    /// Tolerates that other changes than those of the members of `cells`, or without cells of relays, stay queued.
     async fn publish_changes(&self, cells: &[CellId]) -> Result<()> {
         let registry = self.get_registry();
         let is_required = |record: &Record| {
@@ -206,8 +206,9 @@ impl OperatorEnvironment for Session {
                 body => !body.get_slot_changes().is_empty(),
             };
             let affected_cells = registry.list_affected_cells(record);
+            let is_about_relay = cells.is_empty() && affected_cells.is_empty();
             retires_station
-                && (cells.is_empty() || affected_cells.iter().any(|it| cells.contains(it)))
+                && (is_about_relay || affected_cells.iter().any(|it| cells.contains(it)))
         };
         self.publish_required_changes(is_required, cells).map(drop)
     }
