@@ -137,7 +137,10 @@ fn main() -> Result<()> {
     let (live_name, mut devices) = (format!("sensor-{}", arguments.sensors), Vec::new());
     for (id, _) in (registry.list_sensors()).filter(|(_, sensor)| sensor.name != live_name) {
         let mut state = [0; pastnet_sensor::MAX_STATE_BYTES];
-        let length = (issuer.issue_state(&registry, id, start_ms)?).save_state(&mut state);
+        let mut issued = issuer.issue_state(&registry, id, start_ms)?;
+        // Release 0.5.0 cannot load a state with a value key.
+        issued.disable_encryption();
+        let length = issued.save_state(&mut state);
         let mut sensor = Sensor::load_state(&state[..length])?;
         sensor.set_clock(start_ms, start_ms, 1);
         devices.push(Device {
