@@ -112,3 +112,24 @@ fn stored_bundle_stays_readable() {
     let bundle = EvidenceBundle::decode(include_bytes!("golden/bundle-v1")).unwrap();
     assert_eq!(bundle.into_vec(), excerpts);
 }
+
+/// An hour of a cell with 950 sensors at 10 s, whose testimony has one reading in each leaf.
+#[test]
+fn stored_testimony_of_a_full_seal_is_readable() {
+    const SENSOR_COUNT: u32 = 950;
+    const READING_COUNT: u32 = 360;
+    const SIGNER_COUNT: u16 = 5;
+    let mut bundle = EvidenceBundle::default();
+    for index in 0..READING_COUNT {
+        let create_leaf =
+            |number| encode_leaf(SensorId::new(CELL, number), &[TestReading::new(index)]);
+        let leaves = Vec::from_iter((0..SENSOR_COUNT).map(create_leaf));
+        let mut excerpts = create_excerpts(0, leaves);
+        excerpts.iter_mut().for_each(|it| it.proof.clear());
+        for station in 0..SIGNER_COUNT {
+            (excerpts.iter_mut()).for_each(|it| it.signatures[0].station = StationId(station));
+            bundle.add_excerpts(excerpts.clone());
+        }
+    }
+    assert!(EvidenceBundle::decode(&bundle.encode()) == Ok(bundle));
+}

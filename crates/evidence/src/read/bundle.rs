@@ -6,6 +6,7 @@ use pastnet_protocol::CellId;
 use serde::{Deserialize, Serialize};
 
 use super::excerpt_list::{KeySignature, KeyTable, MAX_EXPANDED_BYTES};
+use super::leaf_list::LeafList;
 use crate::merkle::{compute_paths, merge_paths};
 use crate::{Error, Excerpt, Hash, Result, Signature, Statement, StatementKind, hash_leaf};
 
@@ -28,17 +29,7 @@ pub struct EvidenceBundle {
     keys: KeyTable,
     parts: Vec<Part>,
     /// The leaves of all parts, in order.
-    #[serde(
-        serialize_with = "super::wire::leaves::serialize",
-        deserialize_with = "deserialize_page"
-    )]
-    leaves: Vec<Vec<u8>>,
-}
-
-fn deserialize_page<'a, D: serde::Deserializer<'a>>(
-    input: D,
-) -> std::result::Result<Vec<Vec<u8>>, D::Error> {
-    (super::LeafColumns::deserialize(input)?.decode_page()).map_err(serde::de::Error::custom)
+    leaves: LeafList,
 }
 
 impl From<Vec<Excerpt>> for EvidenceBundle {
@@ -97,7 +88,7 @@ impl EvidenceBundle {
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let (keys, parts, columns): (_, _, super::LeafColumns) = postcard::from_bytes(bytes)
             .map_err(|error| Error::malformed("evidence bundle", error))?;
-        let leaves = columns.decode()?;
+        let leaves = columns.decode_stored()?;
         Ok(Self {
             keys,
             parts,
@@ -107,12 +98,12 @@ impl EvidenceBundle {
 
     /// Returns the number of excerpts.
     pub fn len(&self) -> usize {
-        self.leaves.len()
+        self.leaves.count_leaves()
     }
 
     /// Returns whether the bundle holds no excerpt.
     pub fn is_empty(&self) -> bool {
-        self.leaves.is_empty()
+        self.len() == 0
     }
 
     /// Returns an upper estimate of the size on the wire.
@@ -120,7 +111,7 @@ impl EvidenceBundle {
         let part_bytes = |part: &Part| 32 * (1 + part.nodes.len() + 3 * part.signatures.len());
         self.keys.estimate_size_bytes()
             + self.parts.iter().map(part_bytes).sum::<usize>()
-            + self.leaves.iter().map(Vec::len).sum::<usize>()
+            + self.leaves.count_bytes()
     }
 
     /// Returns the excerpts whose leaves `is_selected` accepts, by statement and unverified. The
@@ -128,11 +119,23 @@ impl EvidenceBundle {
     pub fn select_excerpts(
         self,
         max_bytes: usize,
-        mut is_selected: impl FnMut(&[u8]) -> bool,
+        is_selected: impl FnMut(&[u8]) -> bool,
     ) -> Vec<Excerpt> {
-        let (mut leaves, mut excerpts) = (self.leaves.into_iter(), Vec::new());
-        let mut remaining_bytes = max_bytes;
-        let expand_part = |part: &Part| {
+        let mut excerpts = Vec::new();
+        self.visit_excerpts(max_bytes, is_selected, |found| excerpts.extend(found));
+        excerpts
+    }
+
+    /// Like [`Self::select_excerpts`], but passes the excerpts of each statement to `visit`. Those of one
+    /// statement take at most 256 MiB.
+    pub fn visit_excerpts(
+        self,
+        mut max_bytes: usize,
+        mut is_selected: impl FnMut(&[u8]) -> bool,
+        mut visit: impl FnMut(Vec<Excerpt>),
+    ) {
+        let mut leaves = self.leaves.iter();
+        let mut expand_part = |part: &Part, excerpts: &mut Vec<_>, remaining_bytes: &mut usize| {
             let (mut indexed, mut next_index) = (Vec::new(), 0_u32);
             for &(gap, length) in &part.runs {
                 let first_index = next_index.checked_add(gap)?;
@@ -152,23 +155,29 @@ impl EvidenceBundle {
                 root,
             };
             for ((leaf_index, leaf), proof) in indexed.into_iter().zip(paths) {
-                if is_selected(&leaf) {
-                    remaining_bytes =
+                if is_selected(leaf) {
+                    *remaining_bytes =
                         remaining_bytes.checked_sub(size_of::<Excerpt>() + path_bytes)?;
                     excerpts.push(Excerpt {
                         statement,
                         signatures: (self.keys)
-                            .expand_signatures(&part.signatures, &mut remaining_bytes)?,
+                            .expand_signatures(&part.signatures, remaining_bytes)?,
                         leaf_index,
-                        leaf,
+                        leaf: leaf.to_vec(),
                         proof,
                     });
                 }
             }
             Some(())
         };
-        self.parts.iter().try_for_each(expand_part);
-        excerpts
+        self.parts.iter().try_for_each(|part| {
+            let (mut excerpts, part_bytes) = (Vec::new(), max_bytes.min(MAX_EXPANDED_BYTES));
+            let mut remaining_bytes = part_bytes;
+            let result = expand_part(part, &mut excerpts, &mut remaining_bytes);
+            max_bytes -= part_bytes - remaining_bytes;
+            visit(excerpts);
+            result
+        });
     }
 
     /// Like [`Self::select_excerpts`] for all leaves and 256 MiB.

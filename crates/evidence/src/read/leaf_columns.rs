@@ -11,12 +11,17 @@ use super::columns::{
     ColumnReader, ColumnWriter, CompressedColumn, MAX_EXPANDED_BYTES, decompress_columns,
 };
 use super::is_listed_time;
+use super::leaf_list::LeafList;
 use crate::{Error, LeafRef, LeafWriter, Result};
 
 /// The memory that a decoded leaf or reading takes besides its bytes.
 const ITEM_OVERHEAD_BYTES: usize = 32;
 /// The memory for the columns and leaves of one message: as much as the lists of the largest may take.
 const MAX_PAGE_BYTES: usize = 40 << 20;
+/// The same for the leaves of a segment's testimony. An hour of 950 sensors at 10 s counts about 90 MB.
+const MAX_STORED_BYTES: usize = 256 << 20;
+/// The readings by which an encoder's table grows at least.
+const MIN_TABLE_GROWTH: usize = 8;
 
 /// For each sensor, the difference from the previous id and the number of its readings.
 const SENSORS: usize = 0;
@@ -115,6 +120,30 @@ impl ReadingPredictor {
     }
 }
 
+/// Returns a table for each sensor of `leaves`, ascending.
+fn create_tables<'a>(leaves: impl Iterator<Item = LeafRef<'a>>) -> Vec<Table<'a>> {
+    let remove_duplicates = |readings: &mut Vec<ReadingRef<'a>>| {
+        readings.sort_unstable();
+        readings.dedup();
+    };
+    let mut by_sensor = BTreeMap::<SensorId, Vec<ReadingRef<'a>>>::new();
+    for leaf in leaves {
+        let readings = by_sensor.entry(leaf.sensor()).or_default();
+        // Each signer repeats a reading, so the duplicates are removed before the vector grows.
+        if readings.len() + leaf.len() > readings.capacity() {
+            remove_duplicates(readings);
+            readings.reserve_exact(readings.len() / 2 + leaf.len().max(MIN_TABLE_GROWTH));
+        }
+        readings.extend(leaf.iter().map(|(reading, _)| reading));
+    }
+    let create_table = |(sensor, mut readings)| {
+        remove_duplicates(&mut readings);
+        readings.shrink_to_fit();
+        Table::new(sensor, readings)
+    };
+    by_sensor.into_iter().map(create_table).collect()
+}
+
 impl Encoder {
     fn push_tables(&mut self, tables: &[Table<'_>]) {
         let (mut previous_id, mut predictor) = (0, ReadingPredictor::default());
@@ -207,13 +236,13 @@ impl<'a> Decoder<'a> {
         Some(leaf.finish())
     }
 
-    fn read_leaves(&mut self) -> Option<Vec<Vec<u8>>> {
+    fn read_leaves<T: Default + Extend<Vec<u8>>>(&mut self) -> Option<T> {
         let mut tables = self.read_tables()?;
-        let (mut leaves, mut table_index, mut delay_s) = (Vec::new(), 0_usize, 0);
+        let (mut leaves, mut table_index, mut delay_s) = (T::default(), 0_usize, 0);
         while !self.is_empty(LEAF_SENSORS) {
             self.charge_bytes(ITEM_OVERHEAD_BYTES)?;
             let length = self.read_number(LEAF_LENGTHS)?;
-            leaves.push(
+            leaves.extend([
                 match self.read_number::<u64>(LEAF_SENSORS)?.checked_sub(1) {
                     None => self.read_bytes(INVALID_LEAVES, length)?.to_vec(),
                     Some(code) => {
@@ -222,7 +251,7 @@ impl<'a> Decoder<'a> {
                         self.read_entries(tables.get_mut(table_index)?, length, &mut delay_s)?
                     }
                 },
-            );
+            ]);
         }
         Some(leaves)
     }
@@ -230,22 +259,9 @@ impl<'a> Decoder<'a> {
 
 impl LeafColumns {
     /// Encodes `leaves`.
-    pub fn encode<'a>(leaves: impl IntoIterator<Item = &'a [u8]>) -> Self {
-        let parse_leaf = |bytes| LeafRef::parse(bytes).map_err(|_| bytes);
-        let leaves: Vec<_> = leaves.into_iter().map(parse_leaf).collect();
-        let mut by_sensor = BTreeMap::<SensorId, Vec<LeafRef<'_>>>::new();
-        for leaf in leaves.iter().flatten() {
-            by_sensor.entry(leaf.sensor()).or_default().push(*leaf);
-        }
-        let create_table = |(sensor, leaves): (SensorId, Vec<LeafRef<'a>>)| {
-            let entries = leaves.iter().flat_map(LeafRef::iter);
-            let mut readings: Vec<_> = entries.map(|(reading, _)| reading).collect();
-            readings.sort_unstable();
-            readings.dedup();
-            readings.shrink_to_fit();
-            Table::new(sensor, readings)
-        };
-        let mut tables: Vec<Table<'_>> = by_sensor.into_iter().map(create_table).collect();
+    pub fn encode<'a>(leaves: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
+        let leaves = leaves.map(|bytes| LeafRef::parse(bytes).map_err(|_| bytes));
+        let mut tables = create_tables(leaves.clone().flatten());
         let (mut encoder, mut table_index, mut delay_s) = (Encoder::default(), 0, 0);
         encoder.push_tables(&tables);
         for leaf in leaves {
@@ -271,7 +287,7 @@ impl LeafColumns {
     }
 
     /// Returns the leaves of a message, unvalidated. Fails if they and their columns together exceed 40 MiB.
-    pub fn decode_page(&self) -> Result<Vec<Vec<u8>>> {
+    pub fn decode_page<T: Default + Extend<Vec<u8>>>(&self) -> Result<T> {
         let cause = "a column is truncated or out of range, or the data exceed 40 MiB";
         let read_leaves = |columns: [Vec<u8>; COLUMN_COUNT]| {
             let free_bytes = MAX_PAGE_BYTES.checked_sub(columns.iter().map(Vec::len).sum())?;
@@ -284,8 +300,19 @@ impl LeafColumns {
     /// Returns the leaves, unvalidated. Fails if they or their columns exceed 64 MiB.
     pub fn decode(&self) -> Result<Vec<Vec<u8>>> {
         let cause = "a column is truncated or out of range, or the data exceed 64 MiB";
-        decompress_columns(&self.columns, MAX_EXPANDED_BYTES)
-            .and_then(|columns| Decoder::new(&columns, MAX_EXPANDED_BYTES).read_leaves())
+        (self.decode_within(MAX_EXPANDED_BYTES))
             .ok_or_else(|| Error::malformed("leaf columns", cause))
+    }
+
+    /// Like [`Self::decode`], for leaves of up to 256 MiB.
+    pub(super) fn decode_stored(&self) -> Result<LeafList> {
+        let cause = "a column is truncated or out of range, or the data exceed 256 MiB";
+        (self.decode_within(MAX_STORED_BYTES))
+            .ok_or_else(|| Error::malformed("leaf columns", cause))
+    }
+
+    fn decode_within<T: Default + Extend<Vec<u8>>>(&self, max_bytes: usize) -> Option<T> {
+        let columns = decompress_columns(&self.columns, MAX_EXPANDED_BYTES)?;
+        Decoder::new(&columns, max_bytes).read_leaves()
     }
 }

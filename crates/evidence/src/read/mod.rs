@@ -7,6 +7,7 @@ mod columns;
 mod excerpt_list;
 mod leaf_columns;
 mod leaf_edits;
+mod leaf_list;
 mod record_digests;
 mod refills;
 mod sealed_summary;

@@ -46,12 +46,17 @@ pub fn attach_testimony(io: &SlotIo<'_>, segment: &Segment) -> Option<Segment> {
     Some(attached)
 }
 
-/// Returns the testimony kept for those of `seals` that have at most `k` undeclared signatures.
-pub fn read_kept_testimony(io: &SlotIo<'_>, seals: &[Excerpt]) -> io::Result<Vec<Excerpt>> {
+/// Calls `visit` with `seals`, and then with each testimony that is kept for those with at most `k` undeclared
+/// signatures.
+pub fn visit_seals(
+    io: &SlotIo<'_>,
+    seals: Vec<Excerpt>,
+    mut visit: impl FnMut(Vec<Excerpt>),
+) -> io::Result<()> {
     let (context, segments) = (io.context, io.store.segments());
-    let (registry, mut untrusted, mut excerpts) = (context.registry, BTreeMap::new(), Vec::new());
+    let (registry, mut untrusted) = (context.registry, BTreeMap::new());
     let exposures = registry.list_exposures(context.membership.cell);
-    for seal in seals {
+    for seal in &seals {
         let (cell, root) = (seal.statement.cell, seal.statement.root);
         let is_trusted = |signature: &&Signature| {
             let is_exposed = |exposure: &Exposure| {
@@ -70,11 +75,12 @@ pub fn read_kept_testimony(io: &SlotIo<'_>, seals: &[Excerpt]) -> io::Result<Vec
             sensors.insert(range.sensor);
         }
     }
+    visit(seals);
     for (root, (range, sensors)) in untrusted {
         let ids = segments.list(range.from_ms, range.to_ms, None, usize::MAX)?;
         if let Some(id) = ids.iter().find(|id| id.root == root) {
-            excerpts.extend(segments.read_segment(id, |reader| reader.read_testimony(&sensors))?);
+            segments.read_segment(id, |reader| reader.visit_testimony(&sensors, &mut visit))?;
         }
     }
-    Ok(excerpts)
+    Ok(())
 }

@@ -29,7 +29,7 @@ pub use self::certificates::{
 pub use self::contradictions::find_certified_conflict;
 use self::contradictions::find_contradictions;
 pub use self::kept_summaries::{keep_summaries, load_summaries};
-use self::kept_testimony::read_kept_testimony;
+use self::kept_testimony::visit_seals;
 pub use self::kept_testimony::{attach_testimony, has_bounded_testimony};
 pub use self::lease::Leases;
 pub use self::sealed_summary::SealedSummaryScans;
@@ -137,8 +137,7 @@ impl SlotIo<'_> {
             self.add_refuting_evidence(*range, &leaf, (&mut seals, &mut points))?;
         }
         let mut excerpts = EvidenceBundle::default();
-        seals.extend(read_kept_testimony(self, &seals)?);
-        excerpts.add_excerpts(seals);
+        visit_seals(self, seals, |found| excerpts.add_excerpts(found))?;
         visit_certificates(self, &points, |found| excerpts.add_excerpts(found));
         let complete = selection.get_end_cursor();
         Ok(Response::Evidence { excerpts, complete })
@@ -249,8 +248,7 @@ impl SlotIo<'_> {
             self.add_refuting_evidence(range, &unsealed, (&mut seals, &mut ranges))?;
             Ok(range.to_ms)
         })?;
-        seals.extend(read_kept_testimony(self, &seals)?);
-        visit(seals);
+        visit_seals(self, seals, &mut visit)?;
         certificates::visit_proofs(self, &ranges, visit);
         Ok(complete)
     }

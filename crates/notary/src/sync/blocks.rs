@@ -237,7 +237,7 @@ impl ItemSet for ReadingSet {
         else {
             return Ok(Outcome::Postponed);
         };
-        let leaves = columns.decode_page().unwrap_or_default();
+        let leaves: Vec<_> = columns.decode_page().unwrap_or_default();
         let lengths = decompress(lengths, MAX_EXPANDED_BYTES).unwrap_or_default();
         let mut lengths = decode_value::<Vec<u16>>(&lengths).into_iter().flatten();
         let mut blocks = Vec::new();

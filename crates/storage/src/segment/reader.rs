@@ -1,20 +1,16 @@
 //! Random access to one sensor's leaf in a segment file.
 
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
 use std::io;
 
-use pastnet_evidence::read::{EvidenceBundle, SegmentId};
-use pastnet_evidence::{Excerpt, MerkleTree, Signature, Statement, get_leaf_sensor};
+use pastnet_evidence::read::SegmentId;
+use pastnet_evidence::{Excerpt, MerkleTree, Signature, Statement};
 use pastnet_protocol::SensorId;
 
 use super::group::Group;
 use super::header::{Header, PREFIX_BYTES, create_group_tree};
 use super::{GROUP_LEAF_COUNT, Leaf, MAX_SEGMENT_LEAF_BYTES, check_limit, create_tree};
 use crate::file_system::{File, create_data_error};
-
-/// The most memory that the testimony of one call may take as excerpts.
-const MAX_TESTIMONY_EXCERPT_BYTES: usize = 64 << 20;
 
 enum SegmentSource<'a> {
     File(Box<dyn File>),
@@ -226,15 +222,6 @@ impl<'a> SegmentReader<'a> {
     /// Returns whether the seal keeps testimony.
     pub fn has_testimony(&self) -> bool {
         self.header.testimony.is_some()
-    }
-
-    /// Returns the kept testimony of `sensors`, unverified. Nothing authenticates it as a whole, so
-    /// what does not decode counts as absent.
-    pub fn read_testimony(&self, sensors: &BTreeSet<SensorId>) -> io::Result<Vec<Excerpt>> {
-        let bundle = EvidenceBundle::decode(&self.read_testimony_bytes()?).unwrap_or_default();
-        let is_selected =
-            |leaf: &[u8]| get_leaf_sensor(leaf).is_some_and(|id| sensors.contains(&id));
-        Ok(bundle.select_excerpts(MAX_TESTIMONY_EXCERPT_BYTES, is_selected))
     }
 
     pub(super) fn read_testimony_bytes(&self) -> io::Result<Vec<u8>> {

@@ -1,81 +1,122 @@
-//! Checks the testimony of an overdue seal. The root does not cover it, so any holder can omit or replace it.
+//! Reads and checks the testimony of an overdue seal. The root does not cover it, so any holder can omit or replace it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use pastnet_evidence::read::EvidenceBundle;
 use pastnet_evidence::{
-    Registry, SignatureVerifier, SlotId, SlotSet, Statement, StatementKind, VerifiedExcerpt,
-    compute_quorum_time_s, get_leaf_sensor, list_leaf_entries, verify_excerpts,
+    Excerpt, Registry, SignatureVerifier, SlotId, SlotSet, Statement, StatementKind,
+    VerifiedExcerpt, compute_quorum_time_s, get_leaf_sensor, list_leaf_entries, verify_excerpts,
 };
+use pastnet_protocol::{MAX_SLOTS, ReadingRef, SensorId};
 
 use super::SegmentReader;
 
-/// The sensors whose excerpts are in memory together.
-const SENSORS_PER_PASS: usize = 32;
+/// The memory of the excerpts that are returned together. An hour of one sensor at 10 s takes about 4 MB.
+const MAX_COLLECTED_BYTES: usize = 256 << 20;
+/// Bounds the work of a visit beyond that: an excerpt of each slot for each sealed reading, with its key proof.
+const MAX_VISITED_BYTES_PER_READING: usize = MAX_SLOTS * 2048;
+
+fn is_leaf_of(sensors: &BTreeSet<SensorId>, leaf: &[u8]) -> bool {
+    get_leaf_sensor(leaf).is_some_and(|sensor| sensors.contains(&sensor))
+}
 
 impl SegmentReader<'_> {
+    /// Nothing authenticates the testimony as a whole, so what does not decode counts as absent.
+    fn read_bundle(&self) -> io::Result<EvidenceBundle> {
+        Ok(EvidenceBundle::decode(&self.read_testimony_bytes()?).unwrap_or_default())
+    }
+
+    /// Returns up to 256 MiB of the kept testimony of `sensors`, unverified.
+    pub fn read_testimony(&self, sensors: &BTreeSet<SensorId>) -> io::Result<Vec<Excerpt>> {
+        let is_selected = |leaf: &[u8]| is_leaf_of(sensors, leaf);
+        Ok((self.read_bundle()?).select_excerpts(MAX_COLLECTED_BYTES, is_selected))
+    }
+
+    /// Calls `visit` with the unverified excerpts of `sensors` in each kept testimony.
+    pub fn visit_testimony(
+        &self,
+        sensors: &BTreeSet<SensorId>,
+        visit: impl FnMut(Vec<Excerpt>),
+    ) -> io::Result<()> {
+        let max_bytes = (self.reading_count() as usize)
+            .saturating_mul(MAX_VISITED_BYTES_PER_READING)
+            .max(MAX_COLLECTED_BYTES);
+        (self.read_bundle()?).visit_excerpts(max_bytes, |leaf| is_leaf_of(sensors, leaf), visit);
+        Ok(())
+    }
+
     /// Counts the readings for which the kept testimony is not a certificate with the sealed time or an
     /// earlier one.
     pub fn count_unproven_readings(&self, registry: &Registry) -> io::Result<usize> {
-        let (mut verifier, mut unproven_count) = (SignatureVerifier::default(), 0);
-        for leaves in self.read_all_leaves()?.chunks(SENSORS_PER_PASS) {
-            let sensors = leaves.iter().filter_map(|leaf| get_leaf_sensor(leaf));
-            let excerpts = self.read_testimony(&sensors.collect())?;
-            let excerpts = verify_excerpts(registry, &mut verifier, excerpts);
-            unproven_count += count_unproven_entries(registry, leaves, excerpts.iter().flatten());
-        }
-        Ok(unproven_count)
+        let (leaves, mut verifier) = (self.read_all_leaves()?, SignatureVerifier::default());
+        let mut supports = Supports::from_iter(leaves.iter().filter_map(|leaf| {
+            let supports = list_leaf_entries(leaf).map(Support::new).collect();
+            Some((get_leaf_sensor(leaf)?, supports))
+        }));
+        self.visit_testimony(&supports.keys().copied().collect(), |excerpts| {
+            for excerpt in verify_excerpts(registry, &mut verifier, excerpts)
+                .iter()
+                .flatten()
+            {
+                add_excerpt(registry, &mut supports, excerpt);
+            }
+        })?;
+        let quorum = registry.parameters().quorum;
+        let is_unproven = |support: &&Support<'_>| {
+            let quorum_s = compute_quorum_time_s(quorum, (0..).map(SlotId).zip(support.stated_s));
+            quorum_s == u32::MAX
+                || (quorum_s > support.sealed_s && support.early_slots.len() <= quorum.k.into())
+        };
+        Ok(supports.values().flatten().filter(is_unproven).count())
     }
 }
 
+/// The readings of each sensor's sealed leaf, ascending.
+type Supports<'a> = BTreeMap<SensorId, Vec<Support<'a>>>;
+
 /// What the testimony says of one sealed reading.
-#[derive(Default)]
-struct Support {
+struct Support<'a> {
+    reading: ReadingRef<'a>,
     sealed_s: u32,
-    stated_times: Vec<(SlotId, u32)>,
+    /// By slot, the earliest stated time, or `u32::MAX`.
+    stated_s: [u32; MAX_SLOTS],
     /// The slots that prove `sealed_s` or an earlier time within the bounds of their key periods.
     early_slots: SlotSet,
 }
 
-fn count_unproven_entries<'a>(
-    registry: &Registry,
-    leaves: &'a [Vec<u8>],
-    testimony: impl Iterator<Item = &'a VerifiedExcerpt>,
-) -> usize {
-    let list_entries = |leaf: &'a [u8]| {
-        list_leaf_entries(leaf)
-            .map(move |(reading, time_s)| ((get_leaf_sensor(leaf), reading), time_s))
-    };
-    let entries = leaves.iter().flat_map(|leaf| list_entries(leaf));
-    let mut readings = BTreeMap::from_iter(entries.map(|(key, sealed_s)| {
-        let support = Support {
+impl<'a> Support<'a> {
+    fn new((reading, sealed_s): (ReadingRef<'a>, u32)) -> Self {
+        Self {
+            reading,
             sealed_s,
-            ..Support::default()
-        };
-        (key, support)
-    }));
-    for excerpt in testimony.filter(|excerpt| excerpt.statement.kind == StatementKind::Testimony) {
-        let Statement { cell, root, .. } = excerpt.statement;
-        let scopes = (excerpt.signatures.iter())
-            .filter_map(|signature| registry.get_testimony_scope(cell, signature, &root));
-        for scope in scopes {
-            for (key, stated_s) in list_entries(&excerpt.leaf) {
-                if let Some(support) = readings.get_mut(&key)
-                    && scope.timestamps.contains(&key.1.timestamp_ms)
-                {
-                    support.stated_times.push((scope.slot, stated_s));
-                    if stated_s.max(scope.earliest_s) <= support.sealed_s {
-                        support.early_slots.insert(scope.slot);
-                    }
+            stated_s: [u32::MAX; MAX_SLOTS],
+            early_slots: SlotSet::EMPTY,
+        }
+    }
+}
+
+fn add_excerpt(registry: &Registry, supports: &mut Supports<'_>, excerpt: &VerifiedExcerpt) {
+    let Statement {
+        kind, cell, root, ..
+    } = excerpt.statement;
+    let supports = (excerpt.get_sensor()).and_then(|sensor| supports.get_mut(&sensor));
+    let Some(supports) = supports.filter(|_| kind == StatementKind::Testimony) else {
+        return;
+    };
+    let scopes = (excerpt.signatures.iter())
+        .filter_map(|signature| registry.get_testimony_scope(cell, signature, &root));
+    for scope in scopes {
+        for (reading, stated_s) in list_leaf_entries(&excerpt.leaf) {
+            if let Ok(index) = supports.binary_search_by(|support| support.reading.cmp(&reading))
+                && scope.timestamps.contains(&reading.timestamp_ms)
+            {
+                let support = &mut supports[index];
+                support.stated_s[scope.slot] = stated_s.min(support.stated_s[scope.slot]);
+                if stated_s.max(scope.earliest_s) <= support.sealed_s {
+                    support.early_slots.insert(scope.slot);
                 }
             }
         }
     }
-    let quorum = registry.parameters().quorum;
-    let is_unproven = |support: &&Support| {
-        let quorum_s = compute_quorum_time_s(quorum, support.stated_times.iter().copied());
-        quorum_s == u32::MAX
-            || (quorum_s > support.sealed_s && support.early_slots.len() <= quorum.k.into())
-    };
-    readings.values().filter(is_unproven).count()
 }
