@@ -84,7 +84,25 @@ pub(super) struct Claim<'a> {
     quorum_s: u32,
 }
 
-impl Claim<'_> {
+impl<'a> Claim<'a> {
+    #[inline]
+    fn new(
+        (reading, received_s): (ReadingRef<'a>, u32),
+        source: &ClaimSource,
+        source_index: u32,
+    ) -> Self {
+        Self {
+            reading,
+            received_s: match (received_s, source) {
+                (FORKED, ClaimSource::Listing { .. }) => UNCERTIFIED,
+                _ => received_s,
+            },
+            source_index,
+            certified_s: None,
+            quorum_s: u32::MAX,
+        }
+    }
+
     /// Compares the readings. A call of `memcmp` for each short payload would take most of the time.
     #[inline]
     fn compare_readings(&self, other: &Self) -> Ordering {
@@ -94,7 +112,20 @@ impl Claim<'_> {
     }
 }
 
-/// All claims about one sensor's readings.
+/// The lowest of some indices, and the highest of some.
+struct IndexBounds {
+    lowest: i64,
+    highest: i64,
+}
+
+impl IndexBounds {
+    const EMPTY: Self = Self {
+        lowest: i64::MAX,
+        highest: i64::MIN,
+    };
+}
+
+/// All claims about one sensor's readings in a range, and about those that contradict one of them.
 pub(super) struct Claims<'a> {
     pub quorum: Quorum,
     /// The first well-formed listing of each slot.
@@ -226,22 +257,36 @@ impl<'a> Claims<'a> {
             claims,
             ..
         } = &mut collected;
-        for (source_index, (source, leaf)) in (0..).zip(leaves.drain(..)) {
-            for (reading, mut received_s) in list_leaf_entries(leaf) {
-                if let (FORKED, ClaimSource::Listing { listing_slots }) = (received_s, &source) {
+        let (mut inner, mut outer) = (IndexBounds::EMPTY, IndexBounds::EMPTY);
+        for (source_index, (source, leaf)) in (0..).zip(&leaves) {
+            for (reading, received_s) in list_leaf_entries(leaf) {
+                if let (FORKED, ClaimSource::Listing { listing_slots }) = (received_s, source) {
                     *forked_slots = *forked_slots | *listing_slots;
-                    received_s = UNCERTIFIED;
                 }
-                claims.push(Claim {
-                    reading,
-                    received_s,
-                    source_index,
-                    certified_s: None,
-                    quorum_s: u32::MAX,
-                });
+                if reading.timestamp_ms < range.from_ms {
+                    outer.highest = outer.highest.max(reading.index.into());
+                } else if reading.timestamp_ms >= range.to_ms {
+                    outer.lowest = outer.lowest.min(reading.index.into());
+                } else {
+                    inner.lowest = inner.lowest.min(reading.index.into());
+                    inner.highest = inner.highest.max(reading.index.into());
+                    claims.push(Claim::new((reading, received_s), source, source_index));
+                }
             }
-            sources.push(source);
         }
+        // A reading outside `range` matters only if it contradicts one in it. A backlog's leaves have thousands.
+        if outer.highest >= inner.lowest || outer.lowest <= inner.highest {
+            let is_contradicting = |(reading, _): &(ReadingRef<'_>, u32)| {
+                let index = i64::from(reading.index);
+                (reading.timestamp_ms < range.from_ms && index >= inner.lowest)
+                    || (reading.timestamp_ms >= range.to_ms && index <= inner.highest)
+            };
+            for (source_index, (source, leaf)) in (0..).zip(&leaves) {
+                let entries = list_leaf_entries(leaf).filter(is_contradicting);
+                claims.extend(entries.map(|entry| Claim::new(entry, source, source_index)));
+            }
+        }
+        sources.extend(leaves.drain(..).map(|(source, _)| source));
         // Each index nearly always has one reading, so the second sort has nothing to do.
         claims.sort_by_key(|claim| claim.reading.index);
         claims.sort_by(Claim::compare_readings);
