@@ -420,3 +420,21 @@ fn quantized_values_take_less_space_than_their_digits() {
     assert!(bytes.len() < 3000, "{} bytes", bytes.len());
     assert_eq!(Segment::parse(&bytes).unwrap().1, leaves);
 }
+
+#[test]
+fn scan_without_the_testimony_cost_has_budget_left_after_a_long_leaf() {
+    let leaf = create_leaf(0, (0..2000).map(|index| index * 10_000));
+    let budget_bytes = 4 * leaf.len();
+    let mut segment = create_signed_segment(&[leaf]);
+    segment.set_testimony(vec![1; 100]).unwrap();
+    let store = SegmentStore::open(Arc::new(MemoryFileSystem::new(0)), "segments");
+    store.insert(&segment).unwrap();
+    let begin_scan = || store.begin_scan(budget_bytes).unwrap();
+    let scans = [begin_scan(), begin_scan().exclude_testimony_cost()];
+    let are_exhausted = scans.map(|mut scan| {
+        let range = SensorRange::new(SensorId::new(CELL, 0), 0, 1);
+        assert_eq!(scan.find_leaves(range).unwrap().sealed.len(), 1);
+        scan.is_exhausted()
+    });
+    assert_eq!(are_exhausted, [true, false]);
+}

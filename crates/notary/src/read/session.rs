@@ -225,7 +225,11 @@ impl RangeLister<'_> {
         let segments = self.io.store.segments();
         let scan = match &mut self.scan {
             Some(scan) => scan,
-            empty => empty.insert(segments.begin_scan(SUMMARY_BUDGET_BYTES)?),
+            empty => empty.insert(
+                segments
+                    .begin_scan(SUMMARY_BUDGET_BYTES)?
+                    .exclude_testimony_cost(),
+            ),
         };
         let is_history = range.is_history(self.io.context.get_as_of_ms());
         if is_full && stored.until_ms > range.from_ms || is_history && scan.is_exhausted() {

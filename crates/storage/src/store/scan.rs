@@ -26,6 +26,8 @@ const LOOKUP_COST_BYTES: usize = 384;
 /// The most leaves that a lookup keeps for the next, which pays this fraction of their size.
 const MAX_RECENT_LEAVES: usize = 4;
 const RECENT_COST_DIVISOR: usize = 16;
+/// The budget that one byte of a leaf costs if its seal keeps testimony, which a reader may need too.
+const TESTIMONY_COST_FACTOR: usize = 12;
 
 /// The leaves of one sensor that overlap `from_ms..until_ms`.
 #[derive(Debug, Default)]
@@ -67,6 +69,8 @@ pub struct SegmentScan<'a> {
     skipped_spans_ms: [Range<u64>; 2],
     /// The leaves of the latest [`Self::find_leaves`]. The seal of a backlog has one for many ranges of its sensor.
     recent_leaves: BTreeMap<SegmentId, Leaf>,
+    /// [`TESTIMONY_COST_FACTOR`], or 1 after [`Self::exclude_testimony_cost`].
+    testimony_cost_factor: usize,
 }
 
 /// The directory listings and the open segments of a scan.
@@ -100,6 +104,7 @@ impl<'a> SegmentScan<'a> {
             cache,
             skipped_spans_ms: Default::default(),
             recent_leaves: BTreeMap::new(),
+            testimony_cost_factor: TESTIMONY_COST_FACTOR,
         })
     }
 
@@ -117,6 +122,12 @@ impl<'a> SegmentScan<'a> {
         self.skipped_spans_ms = spans_ms;
     }
 
+    /// Charges nothing for kept testimony, because the budget bounds only this scan's work and no later response.
+    pub fn exclude_testimony_cost(mut self) -> Self {
+        self.testimony_cost_factor = 1;
+        self
+    }
+
     /// Returns whether the budget is spent, so that the response should end.
     pub fn is_exhausted(&self) -> bool {
         self.budget_bytes == 0
@@ -131,7 +142,7 @@ impl<'a> SegmentScan<'a> {
     /// overlaps a range if the interval from its lowest to its highest timestamp does.
     pub fn find_leaves(&mut self, range: SensorRange) -> io::Result<LeafPage> {
         let mut recent_leaves = std::mem::take(&mut self.recent_leaves);
-        let mut found_leaves = BTreeMap::new();
+        let (mut found_leaves, testimony_factor) = (BTreeMap::new(), self.testimony_cost_factor);
         let (items, until_ms) = self.find(range.from_ms, range.to_ms, |reader| {
             let id = reader.id();
             let recent = (recent_leaves.remove(&id)).filter(|leaf| leaf.sensor == range.sensor);
@@ -145,7 +156,7 @@ impl<'a> SegmentScan<'a> {
             Ok(leaf.map(|leaf| Match {
                 first_ms: leaf.first_ms,
                 last_ms: leaf.last_ms,
-                size_bytes: leaf.bytes.len() * get_cost_factor(reader) / divisor,
+                size_bytes: leaf.bytes.len() * get_cost_factor(reader, testimony_factor) / divisor,
                 item: (id.is_signed, leaf),
             }))
         })?;
@@ -167,9 +178,10 @@ impl<'a> SegmentScan<'a> {
 
     /// Like `find_leaves`, with proofs for the leaves of signed segments.
     pub fn find_excerpts(&mut self, range: SensorRange) -> io::Result<ExcerptPage> {
-        let sensor = range.sensor;
+        let (sensor, testimony_factor) = (range.sensor, self.testimony_cost_factor);
         let (items, until_ms) = self.find(range.from_ms, range.to_ms, |reader| {
-            let (cost_factor, is_signed) = (get_cost_factor(reader), reader.id().is_signed);
+            let cost_factor = get_cost_factor(reader, testimony_factor);
+            let is_signed = reader.id().is_signed;
             Ok(reader
                 .read_proven_leaf(sensor)?
                 .map(|((first_ms, last_ms), item)| Match {
@@ -287,7 +299,11 @@ impl<'a> SegmentScan<'a> {
     }
 }
 
-/// Returns the budget that one byte of a leaf costs. A reader may need its kept testimony too.
-fn get_cost_factor(reader: &SegmentReader<'_>) -> usize {
-    if reader.has_testimony() { 12 } else { 1 }
+/// Returns the budget that one byte of a leaf of `reader` costs.
+fn get_cost_factor(reader: &SegmentReader<'_>, testimony_factor: usize) -> usize {
+    if reader.has_testimony() {
+        testimony_factor
+    } else {
+        1
+    }
 }
