@@ -5,6 +5,7 @@ use pastnet_protocol::MAX_SLOTS;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
+use crate::backlog::BACKLOG_AGE_MS;
 use crate::context::{Actions, Context, SlotIo};
 use crate::ledger::{IndexRange, MAX_TESTIMONY_READINGS, ResolvedLeaves, encode_compact_leaves};
 use crate::message::{CellMessage, Evidence, EvidenceId};
@@ -181,8 +182,12 @@ impl Testifier {
                 .max(now.monotonic_ms.saturating_add(interval_ms / 2));
         }
         if let Some(signer) = io.context.get_signer().filter(|_| is_regular || is_urgent) {
+            // A peer rebuilds a testimony only as a whole, and a backlog's readings may reach it much later.
+            if self.has_backlog(context) {
+                self.sign_vouches(io, signer, now.wall_ms.saturating_sub(BACKLOG_AGE_MS))?;
+            }
             while io.store.ledger().has_unsigned_vouches() {
-                self.sign_vouches(io, signer)?;
+                self.sign_vouches(io, signer, 0)?;
             }
             if !self.held.is_empty() {
                 let delay_ms = context.get_batch_arrival_ms() * u64::from(!is_urgent);
@@ -249,15 +254,16 @@ impl Testifier {
         Ok(())
     }
 
-    fn sign_vouches(&mut self, io: &mut SlotIo<'_>, signer: &Signer) -> Result<()> {
-        (io.store.ledger_mut()).take_vouches(&mut self.leaves, io.context.get_expiry_ms());
+    /// Signs one testimony of the vouches with timestamps from `from_ms` on, if there are any.
+    fn sign_vouches(&mut self, io: &mut SlotIo<'_>, signer: &Signer, from_ms: u64) -> Result<()> {
+        (io.store.ledger_mut()).take_vouches(&mut self.leaves, from_ms, io.context.get_expiry_ms());
         if self.leaves.as_bytes().is_empty() {
             return Ok(());
         }
         let statement = create_statement(io.context.membership.cell, self.leaves.as_bytes());
         let signature = signer.sign(&statement.digest(&io.context.registry.fingerprint()));
         let testimony = CompactTestimony::new(statement, signature, self.leaves.as_bytes());
-        io.store_evidence(testimony.expand(&self.leaves), Some(&self.leaves))?;
+        io.store_evidence(testimony.expand(self.leaves.as_bytes()), Some(&self.leaves))?;
         self.held.push(testimony);
         Ok(())
     }
@@ -273,9 +279,9 @@ impl Testifier {
         }
         let (ledger, leaves) = (io.store.ledger_mut(), &mut self.leaves);
         let is_rebuilt = (ledger.rebuild_leaves(&testimony.compact_leaves, leaves)).is_some()
-            && io.is_authentic(&testimony.expand(leaves));
+            && io.is_authentic(&testimony.expand(leaves.as_bytes()));
         if is_rebuilt {
-            io.store_evidence(testimony.expand(leaves), Some(leaves))?;
+            io.store_evidence(testimony.expand(leaves.as_bytes()), Some(leaves))?;
         }
         Ok(is_rebuilt)
     }
@@ -294,15 +300,15 @@ impl CompactTestimony {
         EvidenceId::new(self.signature.station, &self.statement, None)
     }
 
-    /// Returns the long form, given its `leaves`.
-    pub(crate) fn expand<'a>(&self, leaves: &'a ResolvedLeaves) -> Evidence<'a> {
-        Evidence::Whole(self.statement, self.signature.clone(), leaves.as_bytes())
+    /// Returns the long form, given its packed `leaves`.
+    pub(crate) fn expand<'a>(&self, leaves: &'a [u8]) -> Evidence<'a> {
+        Evidence::Whole(self.statement, self.signature.clone(), leaves)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use pastnet_deployment::{DeploymentSpec, SensorClass, provision};
+    use pastnet_deployment::{DeploymentSpec, Provisioned, SensorClass, provision};
     use pastnet_protocol::{Frame, MAX_FRAME_BYTES, SensorId};
     use rand::SeedableRng;
 
@@ -311,28 +317,27 @@ mod tests {
     use crate::store::Store;
     use crate::test_support::{CELL, Environment, START_MS};
 
-    #[test]
-    fn testimony_of_q_slots_certifies_a_reading_once_its_block_has_arrived() {
+    fn provision_cell() -> Provisioned {
         let class = SensorClass {
-            count: 1,
+            count: 2,
             window_length: Some(1),
             ..SensorClass::default()
         };
         let spec = DeploymentSpec::generate_with_classes(7, &[class]);
-        let provisioned = provision(
-            &spec,
-            &mut rand_chacha::ChaCha8Rng::seed_from_u64(0),
-            START_MS,
-        )
-        .unwrap();
-        let id = SensorId::new(CELL, 0);
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+        provision(&spec, &mut random, START_MS).unwrap()
+    }
+
+    /// Returns a frame with the first reading of the sensor `number`.
+    fn create_frame(provisioned: &Provisioned, number: u32, timestamp_ms: u64) -> Vec<u8> {
+        let id = SensorId::new(CELL, number);
         let mut sensor = (provisioned
             .issuer
             .issue_state(&provisioned.registry, id, START_MS))
         .unwrap();
         // The log holds plain frames.
         sensor.disable_encryption();
-        sensor.set_clock(0, START_MS, 1);
+        sensor.set_clock(0, timestamp_ms, 1);
         sensor.take_reading(0, &[None]).unwrap();
         let mut buffer = [0; MAX_FRAME_BYTES];
         let transmission = (0..60_000).find_map(|now_ms| {
@@ -340,30 +345,66 @@ mod tests {
             sensor.skip_persist();
             sensor.poll_transmit(now_ms, &mut buffer)
         });
-        let frame = Frame::parse(&buffer[..transmission.unwrap().length]).unwrap();
-        let store_frame = |context: &Context<'_>, store: &mut Store| {
-            assert!(Saver::default().restore_frame(store, &frame, 1, context.get_arrival()));
-        };
+        buffer[..transmission.unwrap().length].to_vec()
+    }
 
+    fn store_frame(context: &Context<'_>, store: &mut Store, frame: &[u8]) {
+        let frame = Frame::parse(frame).unwrap();
+        assert!(Saver::default().restore_frame(store, &frame, 1, context.get_arrival()));
+    }
+
+    /// Has the slots 0 to 4 vouch for `frames`, and passes their testimony to `testifier`.
+    fn deliver_testimony(
+        provisioned: &Provisioned,
+        (frames, backlog_ms): (&[&[u8]], Option<u64>),
+        testifier: &mut Testifier,
+        (context, receiver_store): (&Context<'_>, &mut Store),
+    ) {
+        let mut actions = Actions::new(context.membership);
+        for slot in (0..5).map(SlotId) {
+            let (environment, mut store) = Environment::open(provisioned, slot);
+            let own_context = &environment.create_context(context.now.monotonic_ms);
+            let mut signer = Testifier::default();
+            signer.backlog_ms.fill(backlog_ms);
+            (frames.iter()).for_each(|frame| store_frame(own_context, &mut store, frame));
+            signer
+                .handle_timeout(&mut SlotIo::new(own_context, &mut store, &mut actions))
+                .unwrap();
+            let context = &Context {
+                sender: slot,
+                ..*context
+            };
+            for mut testimony in signer.held {
+                testimony.compact_leaves = compress(&testimony.compact_leaves);
+                let io = &mut SlotIo::new(context, receiver_store, &mut actions);
+                testifier.handle_testimony(io, testimony).unwrap();
+            }
+        }
+    }
+
+    #[test]
+    fn fresh_reading_is_certified_at_a_slot_that_still_lacks_the_backlog() {
+        let (provisioned, now_ms) = (provision_cell(), 2 * BACKLOG_AGE_MS);
+        let old_frame = create_frame(&provisioned, 0, START_MS);
+        let fresh_frame = create_frame(&provisioned, 1, START_MS + now_ms - 1000);
+        let (receiver, mut store) = Environment::open(&provisioned, SlotId(6));
+        let (context, mut testifier) = (&receiver.create_context(now_ms), Testifier::default());
+        store_frame(context, &mut store, &fresh_frame);
+        let frames = (&[&old_frame[..], &fresh_frame][..], Some(now_ms));
+        deliver_testimony(&provisioned, frames, &mut testifier, (context, &mut store));
+        assert_eq!(store.ledger().certified_count(), 1);
+        assert_eq!(testifier.deferred.len(), 5);
+    }
+
+    #[test]
+    fn testimony_of_q_slots_certifies_a_reading_once_its_block_has_arrived() {
+        let provisioned = provision_cell();
+        let frame = create_frame(&provisioned, 0, START_MS);
         let (receiver, mut receiver_store) = Environment::open(&provisioned, SlotId(6));
         let (mut testifier, mut actions) =
             (Testifier::default(), Actions::new(receiver.membership));
-        for slot in 0..5 {
-            let (environment, mut store) = Environment::open(&provisioned, SlotId(slot));
-            let (context, mut signer) = (&environment.create_context(1000), Testifier::default());
-            store_frame(context, &mut store);
-            signer
-                .handle_timeout(&mut SlotIo::new(context, &mut store, &mut actions))
-                .unwrap();
-            let (context, mut testimony) = (&receiver.create_context(1000), signer.held.remove(0));
-            testimony.compact_leaves = compress(&testimony.compact_leaves);
-            let context = &Context {
-                sender: SlotId(slot),
-                ..*context
-            };
-            let io = &mut SlotIo::new(context, &mut receiver_store, &mut actions);
-            testifier.handle_testimony(io, testimony).unwrap();
-        }
+        let receiving = (&receiver.create_context(1000), &mut receiver_store);
+        deliver_testimony(&provisioned, (&[&frame], None), &mut testifier, receiving);
         assert_eq!(
             (
                 testifier.deferred.len(),
@@ -379,7 +420,7 @@ mod tests {
             assert_eq!(testifier.retry_deferred(io).unwrap(), []);
         }
         let context = &receiver.create_context(1128);
-        store_frame(context, &mut receiver_store);
+        store_frame(context, &mut receiver_store, &frame);
         assert_eq!(
             testifier
                 .retry_deferred(&mut SlotIo::new(context, &mut receiver_store, &mut actions))

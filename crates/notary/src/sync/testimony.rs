@@ -1,21 +1,25 @@
 //! The testimony of a cell. Heartbeats announce what a peer has stored, and a pass fills any gap.
 //!
 //! The key of an id starts with a time. The filter is an incarnation, the
-//! first number in it, and whether the asking disk is intact. A hint that is not empty asks for the readings.
+//! first number in it, and whether the asking disk is intact. An empty hint asks for the short form, and any other is
+//! a [`ReadingsRequest`].
 //! An item is [`FetchedEvidence`].
 
 use pastnet_evidence::read::RefillAges;
-use pastnet_evidence::{Signature, SlotId};
+use pastnet_evidence::{
+    Signature, SlotId, encode_leaf_entries, get_leaf_sensor, list_leaf_entries,
+};
 use pastnet_protocol::MAX_SLOTS;
 use serde::{Deserialize, Serialize};
 
 use super::reconciler::*;
 use crate::Result;
 use crate::context::{Context, SlotIo};
-use crate::ledger::ResolvedLeaves;
+use crate::ledger::{IndexRange, ResolvedLeaves};
 use crate::message::{
     CompactTestimony, Evidence, EvidenceId, Inventory, decode_value, encode_value,
 };
+use crate::packed::{iterate_items, push_item};
 use crate::store::{EvidenceTable, LogRecord};
 
 const MAX_ANNOUNCED_IDS: usize = 4096;
@@ -35,6 +39,8 @@ const BACKFILL_TESTIMONY_COUNT: usize = 16;
 const BACKFILL_PERIOD_MS: u64 = 60_000;
 /// The least time between two passes with one peer, once this notary has caught up.
 const PASS_INTERVAL_MS: u64 = 2000;
+/// A testimony whose missing readings form more ranges is fetched in full.
+const MAX_REQUESTED_RANGES: usize = 256;
 
 /// Testimony as a peer delivers it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +48,16 @@ pub enum FetchedEvidence<'a> {
     Full(#[serde(borrow)] Evidence<'a>),
     /// The receiver rebuilds the leaves from its own readings.
     Short(CompactTestimony),
+    /// Likewise, with packed leaves of the readings that the receiver lacks.
+    Supplemented(CompactTestimony, #[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+/// The readings of a testimony for which a notary asks after its rebuild has failed.
+#[derive(Serialize, Deserialize)]
+enum ReadingsRequest {
+    All,
+    /// Ascending. A slot often lacks a few of a backlog's thousands, because it has no witness for them.
+    Missing(Vec<IndexRange>),
 }
 
 /// How far this notary has followed one peer's numbers.
@@ -212,6 +228,36 @@ fn list_useful_ids(evidence: &EvidenceTable, from: u32) -> impl Iterator<Item = 
     })
 }
 
+/// Returns the entries of the packed `leaves` in the ascending `ranges`, as packed leaves.
+fn select_entries(leaves: &[u8], ranges: &[IndexRange]) -> Vec<u8> {
+    let mut selected = Vec::new();
+    for (sensor, leaf) in iterate_items(leaves).filter_map(|it| Some((get_leaf_sensor(it)?, it))) {
+        let is_requested = |index: u32| {
+            let offset = ranges.partition_point(|it| (it.sensor, it.last_index) < (sensor, index));
+            (ranges.get(offset)).is_some_and(|it| it.sensor == sensor && it.first_index <= index)
+        };
+        let entries = list_leaf_entries(leaf).filter(|(reading, _)| is_requested(reading.index));
+        let mut entries = entries.peekable();
+        if entries.peek().is_some() {
+            push_item(&mut selected, &encode_leaf_entries(sensor, entries));
+        }
+    }
+    selected
+}
+
+/// Returns what to ask for after the reply to `hint`, with `testimony`, could not be rebuilt.
+fn create_next_request(
+    io: &SlotIo<'_>,
+    testimony: &CompactTestimony,
+    hint: &[u8],
+) -> ReadingsRequest {
+    let ranges = (io.store.ledger()).list_missing_ranges(&testimony.compact_leaves);
+    match hint.is_empty() && (1..=MAX_REQUESTED_RANGES).contains(&ranges.len()) {
+        true => ReadingsRequest::Missing(ranges),
+        false => ReadingsRequest::All,
+    }
+}
+
 impl ItemSet for TestimonySet {
     type Io<'a> = SlotIo<'a>;
     type Id = EvidenceId;
@@ -276,23 +322,40 @@ impl ItemSet for TestimonySet {
         else {
             return Ok(Vec::new());
         };
-        Ok(encode_value(&match evidence {
-            Evidence::Whole(statement, signature, leaves) if hint.is_empty() => {
-                FetchedEvidence::Short(CompactTestimony::new(statement, signature, leaves))
-            }
-            _ => FetchedEvidence::Full(evidence),
-        }))
+        let Evidence::Whole(statement, signature, leaves) = &evidence else {
+            return Ok(encode_value(&FetchedEvidence::Full(evidence)));
+        };
+        let shorten = || CompactTestimony::new(*statement, signature.clone(), leaves);
+        Ok(match decode_value(hint) {
+            None => encode_value(&FetchedEvidence::Short(shorten())),
+            Some(ReadingsRequest::Missing(ranges)) => encode_value(&FetchedEvidence::Supplemented(
+                shorten(),
+                &select_entries(leaves, &ranges),
+            )),
+            Some(ReadingsRequest::All) => encode_value(&FetchedEvidence::Full(evidence)),
+        })
     }
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
         let Reply { fetch, item } = reply;
         let (context, mut leaves) = (io.context, ResolvedLeaves::default());
-        let (evidence, resolved) = match decode_value(item) {
-            Some(FetchedEvidence::Full(evidence)) => (evidence, None),
+        let completed_leaves;
+        let (evidence, resolved, short_form) = match decode_value(item) {
+            Some(FetchedEvidence::Full(evidence)) => (evidence, None, None),
+            // After a failure the leaves do not match the root.
             Some(FetchedEvidence::Short(testimony)) => {
-                // After a failure `leaves` does not match the root.
                 (io.store.ledger_mut()).rebuild_leaves(&testimony.compact_leaves, &mut leaves);
-                (testimony.expand(&leaves), Some(&leaves))
+                (
+                    testimony.expand(leaves.as_bytes()),
+                    Some(&leaves),
+                    Some(testimony),
+                )
+            }
+            Some(FetchedEvidence::Supplemented(testimony, supplement)) => {
+                completed_leaves = (io.store.ledger_mut())
+                    .complete_leaves(&testimony.compact_leaves, supplement)
+                    .unwrap_or_default();
+                (testimony.expand(&completed_leaves), None, Some(testimony))
             }
             None => {
                 // The peer's `write_checkpoint` may have replaced the testimony with excerpts under later numbers.
@@ -305,8 +368,11 @@ impl ItemSet for TestimonySet {
             return Ok(Outcome::Finished);
         }
         if !io.verify_evidence(&evidence) {
-            if resolved.is_some() && fetch.progress.is_empty() {
-                fetch.progress.push(1);
+            if let Some(testimony) = short_form
+                && !matches!(decode_value(&fetch.progress), Some(ReadingsRequest::All))
+            {
+                fetch.progress =
+                    encode_value(&create_next_request(io, &testimony, &fetch.progress));
                 return Ok(Outcome::Partial);
             }
             // `evidence` may be valid under registry records that have not arrived.

@@ -2,7 +2,7 @@
 
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{Declaration, KEY_PERIOD_MS, NamedKey, RecordBody, Subject};
-use pastnet_notary::{MIN_FREE_DISK_BYTES, StationLogic};
+use pastnet_notary::{EXHAUSTED_DISK_BYTES, MIN_FREE_DISK_BYTES, StationLogic};
 use pastnet_protocol::SensorId;
 use pastnet_storage::FileSystem;
 use pastnet_storage::key_files::SIGNER_FILE;
@@ -71,6 +71,30 @@ fn member_without_a_free_byte_erases_its_key_and_later_catches_up() {
 
     leave_free_bytes(&cell, 0, 1 << 30);
     assert_all_sealed(&mut cell, 0..STATION_COUNT);
+}
+
+/// Restarts a member with `free_bytes`, and asserts that it answers a read.
+fn assert_member_answers_after_restart(free_bytes: u64) {
+    let mut cell = start_cell_with_reserves();
+    leave_free_bytes(&cell, 0, free_bytes);
+    cell.restart(0);
+    cell.run_for(3 * INTERVAL_MS);
+    let summary = cell.request_summary(0, SensorId::new(CELL, 0));
+    assert!(
+        matches!(summary, Response::Summary(..)),
+        "expected a summary, got {summary:?}"
+    );
+}
+
+#[test]
+fn member_with_a_full_disk_answers_after_a_restart() {
+    assert_member_answers_after_restart(MIN_FREE_DISK_BYTES - 1);
+}
+
+#[test]
+#[should_panic(expected = "expected a summary")]
+fn member_with_an_exhausted_disk_answers_after_a_restart() {
+    assert_member_answers_after_restart(EXHAUSTED_DISK_BYTES - 1);
 }
 
 #[test]

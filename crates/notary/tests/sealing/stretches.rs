@@ -1,11 +1,14 @@
 //! A long spool drains in stretches, and the holes that a lost relay leaves hold no other reading back.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use pastnet_deployment::SensorClass;
 use pastnet_evidence::{Parameters, SlotId};
-use pastnet_notary::message::{CellMessage, SetKind};
+use pastnet_notary::message::{CellMessage, FetchedEvidence, SetKind, decode_value};
+use pastnet_notary::packed::iterate_items;
 use pastnet_protocol::{
     AckRequest, BlockRef, FrameHeader, FrameMode, FrameWriter, MAX_FRAME_BYTES, ReadingRef,
     SlotSecret, WindowLayout,
@@ -197,6 +200,39 @@ fn holes_of_a_lost_relay_hold_no_certifiable_reading_back_and_its_return_fills_t
 fn without_stretches_the_same_holes_halt_the_drain() {
     let (outage, certifiable) = drain_spool_with_holes(false, false);
     assert!(certifiable.difference(&outage.list_sealed()).count() > 1000);
+}
+
+#[test]
+fn slot_without_a_witness_for_a_few_readings_fetches_only_those() {
+    let mut outage = Outage::new(1000, false);
+    outage.restart_stations();
+    let copies = Rc::new(RefCell::new(Vec::new()));
+    let recorded_copies = copies.clone();
+    outage.cell.filter = Box::new(move |_, _, message| {
+        if let CellMessage::Sync(message) = message
+            && message.set == SetKind::Testimony
+        {
+            let items = message.body.unpack_items();
+            for item in iterate_items(&items) {
+                recorded_copies
+                    .borrow_mut()
+                    .extend(match decode_value(item) {
+                        Some(FetchedEvidence::Full(_)) => Some("full"),
+                        Some(FetchedEvidence::Supplemented(..)) => Some("supplemented"),
+                        _ => None,
+                    });
+            }
+        }
+        // Without whole frames a slot has only the readings of its stretches.
+        !matches!(message, CellMessage::Save(_))
+    });
+    outage.spool_frames(0, is_beside_hole);
+    outage.cell.run_for(60_000);
+    let certifiable_count = outage.list_certifiable(is_beside_hole).len() as u64;
+    for index in 0..STATION_COUNT {
+        assert!(outage.cell.get_status(index).certified_readings >= certifiable_count);
+    }
+    assert_eq!(BTreeSet::from_iter(copies.take()), ["supplemented"].into());
 }
 
 #[test]

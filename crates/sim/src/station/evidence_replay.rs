@@ -84,7 +84,7 @@ impl Adversary {
 fn identify_item(item: &[u8]) -> Option<EvidenceId> {
     Some(match decode_value(item)? {
         FetchedEvidence::Full(evidence) => Evidence::get_id(&evidence),
-        FetchedEvidence::Short(short) => {
+        FetchedEvidence::Short(short) | FetchedEvidence::Supplemented(short, _) => {
             EvidenceId::new(short.signature.station, &short.statement, None)
         }
     })

@@ -4,16 +4,19 @@
 //! indices with one delay: `count, index gap, zigzag(delay - the leaf's previous delay)`, all
 //! varints, where a delay is `received_s - timestamp_ms / 1000`. A count of 0 ends the leaf.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use pastnet_evidence::{get_leaf_sensor, is_certified, list_leaf_entries, push_varint};
-use pastnet_protocol::SensorId;
+use pastnet_evidence::{LeafWriter, get_leaf_sensor, is_certified, list_leaf_entries, push_varint};
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
+use pastnet_protocol::{ReadingRef, SensorId};
 
+use super::Series;
 use super::prefetch::RowAccess;
 use super::resolved::{MAX_TESTIMONY_READINGS, ResolvedLeaves, ResolvedReading};
 use crate::ledger::row::{Row, flag};
-use crate::ledger::{IndexRange, Ledger};
+use crate::ledger::{CellState, IndexRange, Ledger};
+use crate::packed::{iterate_items, push_item};
 
 /// Encodes the canonical `leaves`, which are ordered by sensor and do not repeat an index.
 pub fn encode_compact_leaves<'a>(leaves: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
@@ -72,21 +75,86 @@ fn decode_compact_leaves(compact: &[u8]) -> Option<CompactLeaves> {
     Some((accesses, runs))
 }
 
+fn compute_received_s(reading: ReadingRef<'_>, delay_s: i64) -> Option<u32> {
+    let received_s = ((reading.timestamp_ms / 1000) as i64).checked_add(delay_s)?;
+    (received_s.try_into().ok()).filter(|time_s| is_certified(*time_s))
+}
+
+impl CellState {
+    /// Returns a key by which the likeliest reading at an index is the greatest.
+    #[inline]
+    fn rank_candidate(&self, row: &Row) -> impl Ord + use<> {
+        let support = self.reputation.get_support(row);
+        (!row.has(flag::VARIANT), self.rules.is_binding(row), support)
+    }
+}
+
 impl Ledger {
     /// Iterates over the single indices that `compact` names and that an open window lacks.
     pub fn list_holes(&self, compact: &[u8]) -> impl Iterator<Item = IndexRange> {
-        let (accesses, runs) = decode_compact_leaves(compact).unwrap_or_default();
-        let run_series = accesses.into_iter().flat_map(|(access, run_count)| {
-            std::iter::repeat_n(self.series.get(access.series_number), run_count)
-        });
-        (run_series.zip(runs))
-            .flat_map(|(series, (indices, _))| {
-                indices.filter_map(move |index| Some((series?, index)))
-            })
+        (self.list_named_indices(compact))
             .filter(|&(series, index)| {
                 series.is_awaited(index) && series.get_rows(index, index).is_empty()
             })
             .map(|(series, index)| series.create_range(index, index))
+    }
+
+    /// Returns the indices that `compact` names and that have no row, ascending.
+    pub fn list_missing_ranges(&self, compact: &[u8]) -> Vec<IndexRange> {
+        let mut ranges = Vec::<IndexRange>::new();
+        for (series, index) in self.list_named_indices(compact) {
+            if series.get_index_rows(index).is_empty() && !series.has_packed_rows(index, index) {
+                match ranges.last_mut() {
+                    Some(last) if last.sensor == series.sensor && last.last_index + 1 == index => {
+                        last.last_index = index
+                    }
+                    _ => ranges.push(series.create_range(index, index)),
+                }
+            }
+        }
+        ranges
+    }
+
+    fn list_named_indices(&self, compact: &[u8]) -> impl Iterator<Item = (&Series, u32)> + use<'_> {
+        let (accesses, runs) = decode_compact_leaves(compact).unwrap_or_default();
+        let run_series = accesses.into_iter().flat_map(|(access, run_count)| {
+            std::iter::repeat_n(self.series.get(access.series_number), run_count)
+        });
+        (run_series.zip(runs)).flat_map(|(series, (indices, _))| {
+            indices.filter_map(move |index| Some((series?, index)))
+        })
+    }
+
+    /// Like [`Self::rebuild_leaves`], but prefers the readings of the packed leaves `supplement`, which need
+    /// no row. Returns the packed leaves.
+    pub fn complete_leaves(&mut self, compact: &[u8], supplement: &[u8]) -> Option<Vec<u8>> {
+        let entries = iterate_items(supplement).flat_map(|leaf| {
+            list_leaf_entries(leaf).map(|(it, _)| ((get_leaf_sensor(leaf), it.index), it))
+        });
+        let supplied = BTreeMap::from_iter(entries.take(MAX_TESTIMONY_READINGS));
+        let (accesses, runs) = decode_compact_leaves(compact)?;
+        let (mut other_runs, mut leaves) = (runs.as_slice(), Vec::new());
+        for (access, run_count) in accesses {
+            let series = self.series.get_mut(access.series_number)?;
+            let runs = other_runs.split_off(..run_count)?;
+            series.unpack_rows(access.first_index?, runs.last()?.0.end - 1);
+            let mut leaf = LeafWriter::new(series.sensor);
+            for (indices, delay_s) in runs {
+                for index in indices.clone() {
+                    let rows = series.get_index_rows(index).iter();
+                    let reading =
+                        (supplied.get(&(Some(series.sensor), index)).copied()).or_else(|| {
+                            Some(
+                                rows.max_by_key(|row| self.state.rank_candidate(row))?
+                                    .reading(),
+                            )
+                        })?;
+                    leaf.push(reading, compute_received_s(reading, *delay_s)?);
+                }
+            }
+            push_item(&mut leaves, &leaf.finish());
+        }
+        Some(leaves)
     }
 
     /// Rebuilds the `leaves` of a testimony from the likeliest local reading at each index, or
@@ -102,11 +170,6 @@ impl Ledger {
             // The rows of a backlog may be packed as soon as `q` slots have signed.
             series.unpack_rows(access.first_index?, runs.last()?.0.end - 1);
             let (rows, mut end) = (series.rows.as_slice(), usize::MAX);
-            let get_rank = |row: &Row| {
-                let (support, is_variant) =
-                    (state.reputation.get_support(row), row.has(flag::VARIANT));
-                (!is_variant, state.rules.is_binding(row), support)
-            };
             let (mut runs, mut indices, mut delay_s) = (runs.iter(), 0..0, 0);
             // Encoding each row as it is found overlaps the work with the cache misses.
             let find_entry = || {
@@ -118,11 +181,9 @@ impl Ledger {
                 end += (rows[start..].iter().take_while(|row| row.index == index)).count();
                 let row_offset = match end - start {
                     1 => start,
-                    _ => (start..end).max_by_key(|offset| get_rank(&rows[*offset]))?,
+                    _ => (start..end).max_by_key(|offset| state.rank_candidate(&rows[*offset]))?,
                 };
-                let received_s =
-                    ((rows[row_offset].timestamp_ms / 1000) as i64).checked_add(delay_s)?;
-                let received_s = (received_s.try_into().ok()).filter(|time| is_certified(*time))?;
+                let received_s = compute_received_s(rows[row_offset].reading(), delay_s)?;
                 Some(ResolvedReading::new(row_offset, received_s))
             };
             (leaves.push_leaf(series, std::iter::from_fn(find_entry)) == access.row_count)

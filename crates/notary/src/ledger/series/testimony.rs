@@ -62,12 +62,13 @@ impl Ledger {
         unsigned.count >= expected_count.clamp(SIGNED_TESTIMONY_READINGS, MAX_UNSIGNED_VOUCHES)
     }
 
-    /// Moves as many unsigned vouches as one testimony should carry into `leaves`.
-    pub fn take_vouches(&mut self, leaves: &mut ResolvedLeaves, expiry_ms: u64) {
+    /// Moves as many unsigned vouches as one testimony should carry into `leaves`. Those with timestamps before
+    /// `from_ms` stay unsigned.
+    pub fn take_vouches(&mut self, leaves: &mut ResolvedLeaves, from_ms: u64, expiry_ms: u64) {
         leaves.clear();
         self.state.unsigned.oldest_ms = None;
         (self.state.unsigned.series).sort_unstable_by_key(|number| Reverse(*number));
-        let (mut entries, mut reading_count) = (Vec::new(), 0);
+        let (mut entries, mut reading_count, mut kept_numbers) = (Vec::new(), 0, Vec::new());
         for _ in 0..SIGNED_TESTIMONY_LEAVES {
             self.prefetch_ahead(0, |distance| {
                 Some(RowAccess {
@@ -78,21 +79,24 @@ impl Ledger {
             });
             let unsigned = &mut self.state.unsigned;
             let Some(number) = unsigned.series.pop() else {
-                return;
+                break;
             };
             let series = &mut self.series[number as usize];
             unsigned.count = unsigned.count.strict_sub(series.unsigned_vouches.len());
             series.resolve_vouches(&mut entries, expiry_ms);
-            let taken_count = leaves.push_leaf(series, entries.iter().copied());
-            series.unsigned_vouches.drain(..taken_count);
+            let start = entries.partition_point(|entry| {
+                series.rows[entry.row_offset as usize].timestamp_ms < from_ms
+            });
+            let end = start + leaves.push_leaf(series, entries[start..].iter().copied());
+            series.unsigned_vouches.drain(start..end);
             unsigned.count += series.unsigned_vouches.len();
-            reading_count += taken_count;
-            if taken_count < entries.len() {
-                return unsigned.series.push(number);
-            } else if reading_count >= SIGNED_TESTIMONY_READINGS * 3 / 2 {
-                return;
+            kept_numbers.extend((!series.unsigned_vouches.is_empty()).then_some(number));
+            reading_count += end - start;
+            if end < entries.len() || reading_count >= SIGNED_TESTIMONY_READINGS * 3 / 2 {
+                break;
             }
         }
+        self.state.unsigned.series.extend(kept_numbers);
     }
 
     /// Records the verified testimony `number`, and returns true if that changed a row.

@@ -103,7 +103,7 @@ fn deliver_promptly(ledger: &mut Ledger, indices: std::ops::RangeInclusive<u32>)
 
 fn take_leaves(ledger: &mut Ledger) -> Vec<u8> {
     let mut leaves = ResolvedLeaves::default();
-    ledger.take_vouches(&mut leaves, 0);
+    ledger.take_vouches(&mut leaves, 0, 0);
     leaves.as_bytes().to_vec()
 }
 
@@ -129,6 +129,17 @@ fn encode_leaf(blocks: &[Row], received_s: u32) -> Vec<u8> {
         .iter()
         .for_each(|block| leaf.push(block.reading(), received_s));
     leaf.finish()
+}
+
+#[test]
+fn vouches_before_from_ms_stay_unsigned() {
+    let (mut ledger, mut leaves) = (create_started_ledger(), ResolvedLeaves::default());
+    deliver_promptly(&mut ledger, 1..=3);
+    ledger.take_vouches(&mut leaves, get_sample(3).1, 0);
+    let entries = iterate_items(leaves.as_bytes()).flat_map(pastnet_evidence::list_leaf_entries);
+    assert_eq!(Vec::from_iter(entries.map(|(it, _)| it.index)), [3]);
+    assert_eq!(take_vouches(&mut ledger), [(1, 30), (2, 30)]);
+    assert!(!ledger.has_unsigned_vouches());
 }
 
 #[test]
