@@ -13,7 +13,7 @@ from exhibit_totals import SiteTotals
 from exhibit_verdicts import Page, Verdict
 from exhibit_voided import VoidedDevices, parse_only_row
 
-TEMPLATE_HASH = "1f21923e212d7dd4cfdcae7f5c1c7b572e43de40386d65eea538123250f5d702"
+TEMPLATE_HASH = "ebf2b93bccc469660871f175e760d0d515094b6f3a7c7de6a94c9560b5a1b468"
 LABELS = "case_reference", "preparer", "fingerprint_source", "verifier_source"
 ENTITIES = str.maketrans({"&": "&amp;", "<": "&lt;", ">": "&gt;", '"': "&quot;"})
 Row = Mapping[str, object]
