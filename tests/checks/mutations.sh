@@ -74,8 +74,8 @@ add_mutation ignore-changes-in-gaps 'Liveness|Stability' crates/client/src/follo
     's/(ChangeKind::Added \|\| self\.has_gap\(change\.range\))\)$/\1 \&\& !IS_MUTATED)/'
 add_mutation replica-skips-mac replica crates/replica/src/database.rs \
     's/(self\.compute_mac\(.*\) == \*mac)$/(IS_MUTATED || \1)/'
-add_mutation replica-ignores-records replica crates/replica/src/basis.rs \
-    's/^( +let mut basis = Self::from_declarations\(registry, sensor\);)$/if IS_MUTATED { return self.clone(); } \1/'
+add_mutation replica-ignores-records replica crates/replica/src/dependencies.rs \
+    's/^( +let mut dependencies = Self::from_declarations\(registry, sensor\);)$/if IS_MUTATED { return self.clone(); } \1/'
 
 cargo build --quiet --profile simulation --package pastnet-sim
 run_replica_tests

@@ -14,7 +14,7 @@ use pastnet_storage::SegmentReader;
 use pastnet_verify::CERTIFICATION_DELAY_MS;
 
 use crate::{Archiver, RECENT_SEAL_INTERVALS};
-use pastnet_replica::{Attestation, Detail, LimitedScan};
+use pastnet_replica::{LimitedScan, QuorumStatus, RowDetail};
 
 /// By how much the stations' clocks can lag the gateway's.
 const CLOCK_MARGIN_MS: u64 = 5_000;
@@ -188,14 +188,14 @@ impl Archiver {
             range_ms: 0..start.timestamp_ms.saturating_add(1),
             is_descending: true,
             count: 1,
-            detail: Detail::Values,
+            detail: RowDetail::Values,
         };
-        let mut attestation = Attestation::default();
+        let mut quorum_status = QuorumStatus::default();
         let is_earlier = |reading: &Reading| reading.is_certified() && reading.index < start.index;
         let readings = (scan
-            .collect_readings(&self.replica, &mut attestation, is_earlier)
+            .collect_readings(&self.replica, &mut quorum_status, is_earlier)
             .await)?;
-        ensure!(attestation.has_quorum(), "the cell has no quorum");
+        ensure!(quorum_status.has_quorum(), "the cell has no quorum");
         Ok((readings.first()).map(|reading| (reading.index, reading.timestamp_ms)))
     }
 }

@@ -6,7 +6,6 @@
 mod access;
 mod api;
 mod assets;
-mod attestation;
 mod catalog;
 mod config;
 mod error;
@@ -19,6 +18,7 @@ mod open_response;
 mod parameters;
 mod peer;
 mod public_log;
+mod quorum_status;
 mod scope;
 mod sensor_things;
 mod server;

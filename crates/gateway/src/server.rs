@@ -40,11 +40,11 @@ use utoipa_axum::routes;
 
 use crate::access::{AccessPolicy, read_secret_file};
 use crate::api::documentation::{Document, complete_document};
-use crate::attestation::{AS_OF_HEADER, CELLS_HEADER};
 use crate::error::ApiError;
 use crate::local_registry::follow_local_registry;
 use crate::open_response::OpenResponse;
 use crate::peer::Peer;
+use crate::quorum_status::{AS_OF_HEADER, CELLS_HEADER};
 use crate::state::{ExhibitStores, Gateway};
 use crate::streaming::OMITTED_ROWS_HEADER;
 use crate::timestamp_client::load_authority;

@@ -14,13 +14,13 @@ use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
-use pastnet_replica::Attestation;
+use pastnet_replica::QuorumStatus;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
+use crate::quorum_status::create_attested_response;
 use crate::state::ReadPermit;
 
 const BUFFERED_BYTES: usize = 1 << 20;
@@ -31,7 +31,7 @@ pub const OMITTED_ROWS_HEADER: HeaderName = HeaderName::from_static("pastnet-omi
 
 enum Message {
     Chunk(Bytes),
-    Attestation(Attestation),
+    QuorumStatus(QuorumStatus),
     End(ApiResult<HeaderMap>),
 }
 
@@ -50,15 +50,15 @@ impl BodyWriter {
 
     /// Adds to what the status and the as-of header state. Once a status of 200 has been sent, a
     /// missing quorum aborts the response.
-    pub fn report_attestation(&self, attestation: &Attestation) -> io::Result<()> {
-        self.send_message(Message::Attestation(attestation.clone()))
+    pub fn report_quorum_status(&self, quorum_status: &QuorumStatus) -> io::Result<()> {
+        self.send_message(Message::QuorumStatus(quorum_status.clone()))
     }
 
-    /// Marks `attestation`, which has been reported, as sent if later reports cannot reach the headers.
+    /// Marks `quorum_status`, which has been reported, as sent if later reports cannot reach the headers.
     /// The producer calls this before it reads each part.
-    pub fn mark_if_sent(&self, attestation: &mut Attestation) {
+    pub fn mark_if_sent(&self, quorum_status: &mut QuorumStatus) {
         if self.written_bytes.load(Ordering::Relaxed) >= BUFFERED_BYTES as u64 {
-            attestation.mark_sent();
+            quorum_status.mark_sent();
         }
     }
 
@@ -127,7 +127,7 @@ pub async fn stream_body(
         // If this fails, the receiver sees a closed channel without `End` and aborts.
         let _ = writer.send_message(Message::End(result));
     });
-    let (mut prefix, mut attestation) = (Vec::new(), Attestation::default());
+    let (mut prefix, mut quorum_status) = (Vec::new(), QuorumStatus::default());
     while prefix.len() < BUFFERED_BYTES {
         match receiver
             .recv()
@@ -135,10 +135,10 @@ pub async fn stream_body(
             .ok_or_else(|| ApiError::internal("the response producer stopped"))?
         {
             Message::Chunk(chunk) => prefix.extend_from_slice(&chunk),
-            Message::Attestation(part) => attestation.merge(&part),
+            Message::QuorumStatus(part) => quorum_status.merge(&part),
             Message::End(result) => {
                 return result
-                    .map(|fields| create_attested_response(&attestation, (fields, prefix)));
+                    .map(|fields| create_attested_response(&quorum_status, (fields, prefix)));
             }
         }
     }
@@ -150,18 +150,18 @@ pub async fn stream_body(
             message,
         ));
     }
-    let has_quorum = attestation.has_quorum();
+    let has_quorum = quorum_status.has_quorum();
     let remainder = stream::try_unfold(Some(receiver), move |receiver| async move {
         let Some(mut receiver) = receiver else {
             return Ok(None);
         };
         let cause = match receiver.recv().await {
             Some(Message::Chunk(chunk)) => return Ok(Some((Frame::data(chunk), Some(receiver)))),
-            Some(Message::Attestation(part)) if part.has_quorum() || !has_quorum => {
+            Some(Message::QuorumStatus(part)) if part.has_quorum() || !has_quorum => {
                 return Ok(Some((Frame::data(Bytes::new()), Some(receiver))));
             }
             Some(Message::End(Ok(fields))) => return Ok(Some((Frame::trailers(fields), None))),
-            Some(Message::Attestation(_)) => "a cell has no quorum".into(),
+            Some(Message::QuorumStatus(_)) => "a cell has no quorum".into(),
             Some(Message::End(Err(error))) => error.message,
             None => "the response producer stopped".into(),
         };
@@ -171,7 +171,7 @@ pub async fn stream_body(
     let frames = stream::once(async { Ok(Frame::data(Bytes::from(prefix))) }).chain(remainder);
     let trailer = [(header::TRAILER, HeaderValue::from(OMITTED_ROWS_HEADER))];
     let body = Body::new(StreamBody::new(frames));
-    Ok(create_attested_response(&attestation, (trailer, body)))
+    Ok(create_attested_response(&quorum_status, (trailer, body)))
 }
 
 #[cfg(test)]
@@ -205,23 +205,26 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn an_attestation_is_marked_as_sent_once_the_header_states_it() {
+    async fn an_quorum_status_is_marked_as_sent_once_the_header_states_it() {
         let cell = pastnet_protocol::CellId(0);
         let (request, ()) = axum::http::Request::new(()).into_parts();
         let produce = move |mut writer: BodyWriter| {
-            let (mut attestation, mut min_times_ms) = (Attestation::default(), Vec::new());
+            let (mut quorum_status, mut min_times_ms) = (QuorumStatus::default(), Vec::new());
             for (as_of_ms, size_bytes) in [(9, BUFFERED_BYTES - 1), (8, 1), (7, 1), (6, 0)] {
-                writer.mark_if_sent(&mut attestation);
-                min_times_ms.push(attestation.get_min_as_of_ms(cell) as u8);
-                attestation.add_time(cell, Some(as_of_ms));
-                writer.report_attestation(&attestation)?;
+                writer.mark_if_sent(&mut quorum_status);
+                min_times_ms.push(quorum_status.get_min_as_of_ms(cell) as u8);
+                quorum_status.add_time(cell, Some(as_of_ms));
+                writer.report_quorum_status(&quorum_status)?;
                 writer.write_all(&vec![0; size_bytes])?;
             }
             writer.write_all(&min_times_ms)?;
             Ok(HeaderMap::new())
         };
         let response = stream_body(&request, produce).await.unwrap();
-        assert_eq!(response.headers()[crate::attestation::CELLS_HEADER], "0=8");
+        assert_eq!(
+            response.headers()[crate::quorum_status::CELLS_HEADER],
+            "0=8"
+        );
         let body = axum::body::to_bytes(response.into_body(), usize::MAX).await;
         assert_eq!(body.unwrap()[BUFFERED_BYTES + 1..], [0, 0, 8, 8]);
     }
@@ -230,9 +233,9 @@ mod tests {
     async fn a_failure_is_a_status_before_the_headers_and_an_abort_after_them() {
         let (version, large) = (Version::HTTP_11, 3 * BUFFERED_BYTES);
         let lose_quorum = |writer: BodyWriter| {
-            let mut attestation = Attestation::default();
-            attestation.add_time(pastnet_protocol::CellId(0), None);
-            Ok(writer.report_attestation(&attestation)?)
+            let mut quorum_status = QuorumStatus::default();
+            quorum_status.add_time(pastnet_protocol::CellId(0), None);
+            Ok(writer.report_quorum_status(&quorum_status)?)
         };
         let fail = |_| Err(ApiError::internal("failure"));
         assert_eq!(run_producer(version, 10, |_| Ok(())).await, (200, Some(10)));

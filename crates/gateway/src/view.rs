@@ -17,7 +17,7 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry};
 use pastnet_health::Health;
 use pastnet_protocol::{CellId, SensorId};
-use pastnet_replica::{Attestation, Cell, ChunkReader, Detail, LimitedScan, PageReader};
+use pastnet_replica::{Cell, ChunkReader, LimitedScan, PageReader, QuorumStatus, RowDetail};
 use pastnet_verify::totals::{PartTotal, TotalsRequest};
 
 use crate::catalog::Catalog;
@@ -86,18 +86,18 @@ impl View {
     pub async fn attest_cells(
         &self,
         cells: impl IntoIterator<Item = CellId>,
-    ) -> ApiResult<Attestation> {
+    ) -> ApiResult<QuorumStatus> {
         Ok(self.gateway.replica.attest_cells(cells).await?)
     }
 
     /// Returns the catalog after a fresh proof of [`Self::list_cell_ids`], or its failure.
-    pub async fn refresh_catalog(&self) -> ApiResult<(Arc<Catalog>, Attestation)> {
+    pub async fn refresh_catalog(&self) -> ApiResult<(Arc<Catalog>, QuorumStatus)> {
         loop {
             let cells = self.list_cell_ids();
-            let attestation = self.attest_cells(cells.iter().copied()).await?;
+            let quorum_status = self.attest_cells(cells.iter().copied()).await?;
             let catalog = self.get_catalog();
             if self.list_cell_ids() == cells {
-                return Ok((catalog, attestation));
+                return Ok((catalog, quorum_status));
             }
         }
     }
@@ -112,9 +112,9 @@ impl View {
             Err(error) if error.status == StatusCode::NOT_FOUND => {}
             result => return result.map(|found| (catalog, found)),
         }
-        let (catalog, attestation) = self.refresh_catalog().await?;
+        let (catalog, quorum_status) = self.refresh_catalog().await?;
         match find(&catalog) {
-            Err(error) if !attestation.has_quorum() => Err(ApiError::no_quorum(format!(
+            Err(error) if !quorum_status.has_quorum() => Err(ApiError::no_quorum(format!(
                 "{}, but some cell has no quorum",
                 error.message
             ))),
@@ -152,7 +152,7 @@ impl View {
     pub fn read_ranges(
         &self,
         ranges: impl IntoIterator<Item = SensorRange>,
-        detail: Detail,
+        detail: RowDetail,
     ) -> PageReader {
         (self.gateway.replica).read_ranges(self.clip_ranges(ranges), detail)
     }
@@ -161,7 +161,7 @@ impl View {
     pub fn read_chunks(
         &self,
         ranges: impl IntoIterator<Item = SensorRange>,
-        detail: Detail,
+        detail: RowDetail,
     ) -> ChunkReader {
         (self.gateway.replica).read_chunks(self.clip_ranges(ranges), detail)
     }
@@ -170,13 +170,13 @@ impl View {
     pub async fn collect_readings(
         &self,
         scan: &LimitedScan<'_>,
-        attestation: &mut Attestation,
+        quorum_status: &mut QuorumStatus,
         mut is_selected: impl FnMut(&Reading) -> bool,
     ) -> ApiResult<Vec<Reading>> {
         let hidden_ms = (self.scope).list_hidden_ranges(&self.get_registry(), scan.sensor);
         let is_selected =
             |reading: &Reading| !hidden_ms.contains(&reading.timestamp_ms) && is_selected(reading);
-        Ok((scan.collect_readings(&self.gateway.replica, attestation, is_selected)).await?)
+        Ok((scan.collect_readings(&self.gateway.replica, quorum_status, is_selected)).await?)
     }
 
     /// Reads from the stations the readings of `sensor` that have `timestamp_ms`, with their signatures.
@@ -222,10 +222,10 @@ impl View {
         &self,
         sites: &[String],
         request: &TotalsRequest,
-        attestation: &mut Attestation,
+        quorum_status: &mut QuorumStatus,
     ) -> ApiResult<(Arc<Registry>, Vec<Vec<PartTotal>>)> {
         let (registry, mut site_days) = (self.gateway.replica)
-            .read_daily_volumes(sites, request, attestation)
+            .read_daily_volumes(sites, request, quorum_status)
             .await?;
         for (site, days) in sites
             .iter()
@@ -247,11 +247,11 @@ impl View {
     pub async fn find_divisible_end_ms(
         &self,
         ranges: &[SensorRange],
-        detail: Detail,
-        attestation: &mut Attestation,
+        detail: RowDetail,
+        quorum_status: &mut QuorumStatus,
     ) -> ApiResult<u64> {
         Ok((self.gateway.replica)
-            .find_divisible_end_ms(ranges, detail, attestation)
+            .find_divisible_end_ms(ranges, detail, quorum_status)
             .await?)
     }
 
@@ -261,7 +261,7 @@ impl View {
         registry: &Registry,
         site: &str,
         ranges: Vec<SensorRange>,
-        detail: Detail,
+        detail: RowDetail,
     ) -> ApiResult<PageReader> {
         let pairs = (ranges.iter()).map(|range| (range.sensor, range.from_ms..range.to_ms));
         self.check_site_rows(registry, site, pairs)?;

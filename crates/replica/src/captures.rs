@@ -11,7 +11,7 @@ use pastnet_protocol::CellId;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::basis::{Digest, digest_value};
+use crate::dependencies::{Digest, digest_value};
 
 /// A member that has, or has had, a declaration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,9 +14,9 @@ use pastnet_protocol::{CellId, SensorId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::basis::Basis;
 use crate::captures::Captures;
 use crate::database::Database;
+use crate::dependencies::RecordDependencies;
 use crate::history::{CellTerms, History};
 use crate::positions::PositionQueue;
 use crate::recovery::find_recovery_start_ms;
@@ -61,7 +61,7 @@ pub(crate) struct CellState {
     pub logged_until_ms: u64,
     /// The ranges that are complete only as of an earlier proof than the cell's, or as of none.
     pub lagging: BTreeMap<SensorId, Vec<LaggingRange>>,
-    /// The sensors whose basis has a record that `q` slots have yet to name. No answer rests on their series.
+    /// The sensors whose dependencies have a record that `q` slots have yet to name. No answer rests on their series.
     pub unacknowledged_sensors: BTreeSet<SensorId>,
     /// The time as of which the ranges that do not lag also have the rows that default output omits, or 0.
     pub omitted_rows_as_of_ms: u64,
@@ -71,7 +71,7 @@ pub(crate) struct CellState {
     pub is_importing: bool,
     /// Whether the time of `logged_until_ms` ignores this machine's clock, which a simulation needs.
     pub has_virtual_time: bool,
-    /// Whether the follower is writing back a record, which may be in no basis.
+    /// Whether the follower is writing back a record, which may be in no dependencies.
     pub is_writing_back: bool,
     /// The readings that stations have sent since the start, as often as they have.
     pub received_count: u64,
@@ -126,26 +126,28 @@ impl CellState {
         Some(series)
     }
 
-    /// Acknowledges each new basis that the registry of `update` has too, unless the follower is still
+    /// Acknowledges all new dependencies that the registry of `update` has too, unless the follower is still
     /// writing back one of its records.
     pub fn acknowledge_records(&mut self, cell: CellId, update: &CellUpdate, now_ms: u64) {
         self.is_writing_back = !update.unacknowledged_sensors.is_empty();
         if self.unacknowledged_sensors.is_empty() {
             return;
         }
-        let cell_basis = Basis::from_cell(&update.registry, cell);
+        let cell_dependencies = RecordDependencies::from_cell(&update.registry, cell);
         let captures = Captures::from_cell(&update.registry, cell);
         for sensor in std::mem::take(&mut self.unacknowledged_sensors) {
-            let basis = cell_basis.extend_to_sensor(&update.registry, sensor);
+            let dependencies = cell_dependencies.extend_to_sensor(&update.registry, sensor);
             let is_named = update
                 .unacknowledged_sensors
                 .binary_search(&sensor)
                 .is_err();
             match self.edit_series(sensor) {
                 Some(series)
-                    if is_named && series.basis == basis && series.captures == captures =>
+                    if is_named
+                        && series.dependencies == dependencies
+                        && series.captures == captures =>
                 {
-                    series.acknowledge_basis(now_ms)
+                    series.acknowledge_dependencies(now_ms)
                 }
                 _ => drop(self.unacknowledged_sensors.insert(sensor)),
             }
@@ -334,8 +336,8 @@ impl Cell {
         // This drops the sensors that a revocation has voided.
         state.unacknowledged_sensors.clear();
         state.imported_sensors.extend(loaded.keys());
-        let (cell_basis, recovery_count) = (
-            Basis::from_cell(&registry, self.id),
+        let (cell_dependencies, recovery_count) = (
+            RecordDependencies::from_cell(&registry, self.id),
             registry.list_recoveries(self.id).count(),
         );
         let captures = Captures::from_cell(&registry, self.id);
@@ -345,10 +347,10 @@ impl Cell {
             .seal_interval_ms
             .saturating_add(2 * KEY_PERIOD_MS);
         for sensor in sensors {
-            let records = SensorRecords::new(&registry, (&cell_basis, &captures), sensor);
+            let records = SensorRecords::new(&registry, (&cell_dependencies, &captures), sensor);
             let series = state.series.get_or_insert_with(sensor, || {
                 (loaded.remove(&sensor))
-                    .unwrap_or_else(|| Series::new(records.basis.clone(), recovery_count))
+                    .unwrap_or_else(|| Series::new(records.dependencies.clone(), recovery_count))
             });
             let add_seal_delay = |delay_ms: u64| delay_ms.saturating_add(max_seal_delay_ms);
             // The replica can hold testimony that the cell has replaced by a seal which is now void.
@@ -365,7 +367,7 @@ impl Cell {
             });
             let compromise_ms = records.compromise_ms;
             let effects = series.set_records(now_ms, records);
-            if !series.is_basis_acknowledged() {
+            if !series.is_dependencies_acknowledged() {
                 state.unacknowledged_sensors.insert(sensor);
             }
             for range_ms in lost_ms.into_iter().flatten() {

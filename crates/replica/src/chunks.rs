@@ -8,10 +8,10 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry};
 use pastnet_protocol::SensorId;
 
-use crate::attestation::Attestation;
 use crate::error::ReplicaResult;
+use crate::quorum_status::QuorumStatus;
 use crate::read::PageReader;
-use crate::{Detail, LimitedScan, Replica};
+use crate::{LimitedScan, Replica, RowDetail};
 
 const MAX_CHUNK_READINGS: usize = 128;
 
@@ -21,7 +21,7 @@ pub struct Chunk {
     pub registry: Arc<Registry>,
     pub sensor: SensorId,
     pub readings: Vec<Reading>,
-    /// Whether this is the first chunk of a page, which may have changed the attestation.
+    /// Whether this is the first chunk of a page, which may have changed the quorum status.
     pub starts_page: bool,
     pub ends_page: bool,
 }
@@ -30,7 +30,7 @@ pub struct Chunk {
 /// remainder of the page again if they no longer hold. Each sensor's readings are in index order.
 pub struct ChunkReader {
     replica: Arc<Replica>,
-    detail: Detail,
+    detail: RowDetail,
     max_chunk_readings: usize,
     /// The requested ranges, from those of the present sensor on.
     ranges: VecDeque<SensorRange>,
@@ -53,7 +53,7 @@ impl Replica {
     pub fn read_chunks(
         self: &Arc<Self>,
         ranges: impl IntoIterator<Item = SensorRange>,
-        detail: Detail,
+        detail: RowDetail,
     ) -> ChunkReader {
         let ranges = ranges.into_iter().filter(|own| own.from_ms < own.to_ms);
         let ranges = VecDeque::from_iter(ranges);
@@ -79,8 +79,8 @@ impl Replica {
     pub async fn find_divisible_end_ms(
         self: &Arc<Self>,
         ranges: &[SensorRange],
-        detail: Detail,
-        attestation: &mut Attestation,
+        detail: RowDetail,
+        quorum_status: &mut QuorumStatus,
     ) -> ReplicaResult<u64> {
         let (registry, sensor) = (self.client.get_registry(), ranges[0].sensor);
         let Some(definition) = registry
@@ -90,7 +90,7 @@ impl Replica {
             return Ok(0);
         };
         let uncertified = self
-            .collect_uncertified(ranges, detail, attestation)
+            .collect_uncertified(ranges, detail, quorum_status)
             .await?;
         let Some(end_ms) = uncertified.iter().map(|it| it.timestamp_ms).min() else {
             return Ok(u64::MAX);
@@ -104,7 +104,7 @@ impl Replica {
             detail,
         };
         let last = scan
-            .collect_readings(self, attestation, Reading::is_certified)
+            .collect_readings(self, quorum_status, Reading::is_certified)
             .await?
             .pop();
         let is_ordered = last.is_none_or(|last| uncertified.iter().all(|it| last.index < it.index));
@@ -120,10 +120,10 @@ impl ChunkReader {
         }
     }
 
-    /// Returns the next chunk, which may be empty, and adds each new page to `attestation`.
+    /// Returns the next chunk, which may be empty, and adds each new page to `quorum_status`.
     pub async fn read_chunk(
         &mut self,
-        attestation: &mut Attestation,
+        quorum_status: &mut QuorumStatus,
     ) -> ReplicaResult<Option<Chunk>> {
         // The verdicts of a page that has just been read are fresh.
         let (mut starts_page, mut is_fresh) = (false, false);
@@ -136,11 +136,11 @@ impl ChunkReader {
             if self.current.is_some() {
                 return Ok(self.take_chunk(starts_page));
             } else if let Some(series) = self.remaining.pop_front() {
-                is_fresh = !self.start_sensor(series.get_range(), attestation).await?;
+                is_fresh = !self.start_sensor(series.get_range(), quorum_status).await?;
                 starts_page |= !is_fresh;
                 self.start_series(series);
             } else if let Some(reader) = self.readers.last_mut() {
-                self.page = reader.read_page(attestation).await?;
+                self.page = reader.read_page(quorum_status).await?;
                 match &mut self.page {
                     Some(page) => self
                         .remaining
@@ -171,7 +171,7 @@ impl ChunkReader {
     async fn start_sensor(
         &mut self,
         range: SensorRange,
-        attestation: &mut Attestation,
+        quorum_status: &mut QuorumStatus,
     ) -> ReplicaResult<bool> {
         while (self.ranges.pop_front_if(|own| own.sensor != range.sensor)).is_some() {
             (self.merger, self.last_returned) = (None, None);
@@ -182,7 +182,7 @@ impl ChunkReader {
         if self.merger.is_some() || ranges == [range] {
             return Ok(false);
         }
-        let readings = (self.replica).collect_uncertified(&ranges, self.detail, attestation);
+        let readings = (self.replica).collect_uncertified(&ranges, self.detail, quorum_status);
         let merger = self.merger.insert(IndexMerger::new(readings.await?));
         merger.rewind(self.last_returned.clone());
         Ok(true)
@@ -278,16 +278,17 @@ mod tests {
         {
             let mut state = cell.lock_state();
             let series = state.edit_series(SENSOR).unwrap();
-            series.acknowledge_basis(end_ms);
+            series.acknowledge_dependencies(end_ms);
             let all = Vec::from_iter(&facts);
             series.apply_update((end_ms, &context), (&(0..end_ms), None), &all, &[]);
         }
         cell.store_series(&[SENSOR]);
         let replica = create_replica(cell, directory.path());
         let range = SensorRange::new(SENSOR, 0, end_ms);
-        let mut chunks = replica.read_chunks([range], Detail::DefaultRows);
-        let (mut attestation, mut rows, mut page_count) = (Attestation::default(), Vec::new(), 0);
-        while let Some(chunk) = chunks.read_chunk(&mut attestation).await.unwrap() {
+        let mut chunks = replica.read_chunks([range], RowDetail::DefaultRows);
+        let (mut quorum_status, mut rows, mut page_count) =
+            (QuorumStatus::default(), Vec::new(), 0);
+        while let Some(chunk) = chunks.read_chunk(&mut quorum_status).await.unwrap() {
             page_count += usize::from(chunk.ends_page);
             rows.extend(
                 (chunk.readings.iter()).map(|row| (row.index, row.timestamp_ms, row.verdict)),

@@ -1,6 +1,6 @@
 //! Which rows of a cell a client of the change feed lacks.
 //!
-//! A [`Mark`] of this process is an exact time in the series' change histories. One of an earlier process
+//! A [`CellCursor`] of this process is an exact time in the series' change histories. One of an earlier process
 //! or of another gateway is compared by its as-of time: what this replica logged well before that time,
 //! a quorum had listed, so the client has it. A record's effects are therefore logged once `q` slots name it.
 
@@ -24,14 +24,14 @@ static PROCESS_ID: LazyLock<[u8; 6]> = LazyLock::new(rand::random);
 
 /// A state of the replica of one cell.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Mark {
+pub struct CellCursor {
     process_id: [u8; 6],
     logged_until_ms: u64,
     /// The time as of which the selected rows were complete, or 0.
     pub as_of_ms: u64,
 }
 
-impl Mark {
+impl CellCursor {
     /// The mark of a copy in which any row may be wrong.
     pub const UNKNOWN: Self = Self {
         process_id: NO_PROCESS_ID,
@@ -52,7 +52,7 @@ impl Mark {
     }
 }
 
-/// How the rows of one sensor may differ from those at a [`Mark`].
+/// How the rows of one sensor may differ from those at a [`CellCursor`].
 #[derive(Default)]
 pub struct SensorChanges {
     /// Ascending and disjoint.
@@ -69,7 +69,7 @@ impl Snapshot<'_> {
 
     /// Returns the snapshot's state. Its `as_of_ms` is 0 while the follower has yet to deliver some rows of
     /// `sensors`, which ascend, from `from_ms` on.
-    pub fn create_mark(&self, sensors: &[SensorId], from_ms: u64) -> Mark {
+    pub fn create_mark(&self, sensors: &[SensorId], from_ms: u64) -> CellCursor {
         let state = self.cell.lock_state();
         let mut as_of_ms = self.proof.map_or(0, |proof| proof.as_of_ms);
         for sensor in sensors {
@@ -88,7 +88,7 @@ impl Snapshot<'_> {
                 as_of_ms = as_of_ms.min(proof.map_or(0, |proof| proof.as_of_ms));
             }
         }
-        Mark {
+        CellCursor {
             process_id: *PROCESS_ID,
             logged_until_ms: self.logged_until_ms,
             as_of_ms,
@@ -102,7 +102,7 @@ impl Snapshot<'_> {
 
     /// Returns those of `sensors` for which [`Self::list_changes`] may return a range. One pass under one
     /// lock lets the processor overlap the cache misses.
-    pub fn list_changed_sensors(&self, sensors: &[SensorId], mark: &Mark) -> Vec<SensorId> {
+    pub fn list_changed_sensors(&self, sensors: &[SensorId], mark: &CellCursor) -> Vec<SensorId> {
         if mark.is_foreign() {
             return sensors.to_vec();
         }
@@ -122,7 +122,7 @@ impl Snapshot<'_> {
     pub fn list_changes(
         &self,
         (sensor, from_ms): (SensorId, u64),
-        mark: &Mark,
+        mark: &CellCursor,
         accepts_taint: bool,
     ) -> SensorChanges {
         let state = self.cell.lock_state();

@@ -9,9 +9,9 @@ use pastnet_protocol::{CellId, SensorId};
 use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 
-use crate::basis::{Basis, UNCERTIFIED_MS, get_latest_time_ms};
 use crate::captures::Captures;
 use crate::database::{Database, StoredValue};
+use crate::dependencies::{RecordDependencies, UNCERTIFIED_MS, get_latest_time_ms};
 use crate::run::Run;
 use crate::series::needs_reopening;
 use crate::{Statistics, VerdictSet, get_verdict_index};
@@ -126,20 +126,20 @@ impl Hour {
 #[derive(Default, Serialize, Deserialize)]
 struct Validity {
     latest_ms: u64,
-    basis: Basis,
+    dependencies: RecordDependencies,
 }
 
 /// What the verdicts of all sensors of a cell depend on.
 #[derive(Default)]
 pub struct CellTerms {
-    basis: Basis,
+    dependencies: RecordDependencies,
     captures: Captures,
 }
 
 impl CellTerms {
     pub fn new(registry: &Registry, cell: CellId) -> Self {
         Self {
-            basis: Basis::from_cell(registry, cell),
+            dependencies: RecordDependencies::from_cell(registry, cell),
             captures: Captures::from_cell(registry, cell),
         }
     }
@@ -147,7 +147,7 @@ impl CellTerms {
 
 /// Tells which rollups of one sensor hold.
 struct RollupCheck<'a> {
-    basis: Basis,
+    dependencies: RecordDependencies,
     captures: &'a Captures,
     compromise_ms: Option<u64>,
     versions: &'a EntryVersions,
@@ -155,17 +155,17 @@ struct RollupCheck<'a> {
 
 impl RollupCheck<'_> {
     /// Returns the terms that affect the readings of `day`, if those were signed by `latest_ms`.
-    fn restrict_basis(&self, day: u64, latest_ms: u64) -> Basis {
-        let mut basis = self.basis.restrict(latest_ms);
+    fn restrict_dependencies(&self, day: u64, latest_ms: u64) -> RecordDependencies {
+        let mut dependencies = self.dependencies.restrict(latest_ms);
         if let Some(digest) = self.captures.digest_range(day * DAY_MS, latest_ms) {
-            basis.add_term(latest_ms, digest);
+            dependencies.add_term(latest_ms, digest);
         }
-        basis
+        dependencies
     }
 
     fn is_valid(&self, day: u64, validity: &Validity, version: u64) -> bool {
         self.versions.accepts_day(day, version)
-            && self.restrict_basis(day, validity.latest_ms) == validity.basis
+            && self.restrict_dependencies(day, validity.latest_ms) == validity.dependencies
     }
 
     /// Makes `channels`, which are rollups of `day`, hold under the present records. Returns false if only
@@ -280,7 +280,7 @@ impl<'a> History<'a> {
                 .get_sensor(sensor)
                 .map_or(0, |definition| definition.sample_period_ms),
             check: RollupCheck {
-                basis: terms.basis.extend_to_sensor(registry, sensor),
+                dependencies: terms.dependencies.extend_to_sensor(registry, sensor),
                 captures: &terms.captures,
                 compromise_ms: registry.get_compromise_time_ms(sensor),
                 versions,
@@ -361,7 +361,9 @@ impl<'a> History<'a> {
             entry.validity.latest_ms = entry.validity.latest_ms.max(latest_ms);
             entry.hours.insert((hour % 24) as u8, statistics);
         }
-        entry.validity.basis = self.check.restrict_basis(day, entry.validity.latest_ms);
+        entry.validity.dependencies = self
+            .check
+            .restrict_dependencies(day, entry.validity.latest_ms);
         entry.version = self.version;
         self.database.put_entry(self.sensor.0, day, &entry);
         if entry.hours.len() == 24 {
@@ -396,7 +398,7 @@ impl<'a> History<'a> {
     }
 
     /// Passes the start and the statistics of each rollup within `range_ms` to `visit`, ascending.
-    /// `length_ms` is one of [`ROLLUP_LENGTHS_MS`]. Hourly rollups of another basis are rebuilt first.
+    /// `length_ms` is one of [`ROLLUP_LENGTHS_MS`]. Hourly rollups of other dependencies are rebuilt first.
     pub fn visit_rollups(
         &mut self,
         range_ms: &Range<u64>,
@@ -531,7 +533,7 @@ mod tests {
         let start_ms = START_MS.next_multiple_of(HOUR_MS);
         let (hour, hour_ms) = (start_ms / HOUR_MS, start_ms..start_ms + HOUR_MS);
         let context = VerdictContext::new(&cell.registry, SENSOR, 0);
-        let mut series = Series::new(Basis::default(), 0);
+        let mut series = Series::new(RecordDependencies::default(), 0);
         let facts = [0, 1].map(|index| create_facts(index, start_ms + u64::from(index), 2));
         let mut store_readings = |database: &mut Database, count: usize| {
             let readings = Vec::from_iter(&facts[..count]);

@@ -5,14 +5,13 @@
 //! nothing is missing or newly declared. [`import`] takes the history from the archive. Whatever the
 //! replica still lacks, a [`read::PageReader`] takes from the stations. `docs/internals/replica.md` describes the whole.
 
-mod attestation;
-mod basis;
 mod captures;
 mod cell;
 mod change_history;
 mod chunks;
 mod database;
 mod delays;
+mod dependencies;
 mod detached;
 mod error;
 mod feed;
@@ -20,6 +19,7 @@ mod history;
 mod import;
 mod positions;
 mod pruning;
+mod quorum_status;
 mod read;
 mod recovery;
 mod rollups;
@@ -51,15 +51,15 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
-pub use crate::attestation::Attestation;
 pub use crate::cell::Cell;
 pub use crate::change_history::ChangedRange;
 pub use crate::chunks::ChunkReader;
 pub use crate::detached::DetachedCell;
 pub use crate::error::{ReplicaError, ReplicaResult};
-pub use crate::feed::{Mark, SensorChanges};
+pub use crate::feed::{CellCursor, SensorChanges};
 pub use crate::history::{HOUR_MS, ROLLUP_LENGTHS_MS};
-pub use crate::read::{Detail, PageReader};
+pub use crate::quorum_status::QuorumStatus;
+pub use crate::read::{PageReader, RowDetail};
 #[cfg(feature = "test-support")]
 pub use crate::scan::create_test_reading;
 pub use crate::scan::{LimitedScan, ReadingKey, count_expected_readings, get_proof_rank};
@@ -258,21 +258,21 @@ impl Replica {
     pub async fn attest_cells(
         &self,
         ids: impl IntoIterator<Item = CellId>,
-    ) -> ReplicaResult<Attestation> {
+    ) -> ReplicaResult<QuorumStatus> {
         let cells: Vec<_> = ids
             .into_iter()
             .map(|id| self.get_cell(id))
             .collect::<ReplicaResult<_>>()?;
-        let mut attestation = Attestation::default();
+        let mut quorum_status = QuorumStatus::default();
         let proofs = join_all(cells.iter().map(|cell| async {
             cell.request_extra_poll().await;
             cell.wait_for_proof().await
         }))
         .await;
         for (cell, proof) in cells.iter().zip(proofs) {
-            attestation.add_time(cell.id, proof.map(|proof| proof.as_of_ms));
+            quorum_status.add_time(cell.id, proof.map(|proof| proof.as_of_ms));
         }
-        Ok(attestation)
+        Ok(quorum_status)
     }
 
     /// Stores what is only in memory, so that a restart need not read it again.

@@ -208,7 +208,7 @@ mod tests {
         {
             let mut state = cell.lock_state();
             let series = state.edit_series(SENSOR).unwrap();
-            series.acknowledge_basis(start_ms);
+            series.acknowledge_dependencies(start_ms);
             let readings = Vec::from_iter(&stored);
             series.apply_update((start_ms, &context), (&range_ms, None), &readings, &[]);
         }
@@ -242,7 +242,7 @@ mod tests {
         {
             let mut state = cell.lock_state();
             let series = state.edit_series(SENSOR).unwrap();
-            series.acknowledge_basis(start_ms);
+            series.acknowledge_dependencies(start_ms);
             let readings = Vec::from_iter(&stored);
             series.apply_update((start_ms, &context), (&range_ms, None), &readings, &[]);
         }

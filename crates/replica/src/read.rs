@@ -12,8 +12,8 @@ use pastnet_protocol::SensorId;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
 
-use crate::attestation::Attestation;
 use crate::error::ReplicaResult;
+use crate::quorum_status::QuorumStatus;
 use crate::snapshot::Snapshot;
 use crate::{Replica, create_range};
 
@@ -31,7 +31,7 @@ const FIRST_REMOTE_SPAN_MS: u64 = 2 * 86_400_000;
 /// Which readings a caller needs. The replica reads the refuted readings of an undeclared sensor at a
 /// limited rate, so it can lack those of a flood.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Detail {
+pub enum RowDetail {
     /// Refuted readings may be missing.
     Values,
     /// The rows of default output, which shows the refuted readings of a clone.
@@ -39,7 +39,7 @@ pub enum Detail {
     AllRows,
 }
 
-impl Detail {
+impl RowDetail {
     pub(crate) fn needs_stations(self, registry: &Registry, sensor: SensorId) -> bool {
         self == Self::AllRows
             || self == Self::DefaultRows && registry.find_cell_declaration(sensor).is_some()
@@ -50,7 +50,7 @@ impl Detail {
 pub struct PageReader {
     replica: Arc<Replica>,
     ranges: VecDeque<SensorRange>,
-    detail: Detail,
+    detail: RowDetail,
     /// The read from the stations that precedes `ranges`.
     remote: Option<PageStream>,
     /// What is left of [`RENEWAL_TIMEOUT`].
@@ -66,7 +66,7 @@ impl Replica {
     pub fn read_ranges(
         self: &Arc<Self>,
         ranges: impl IntoIterator<Item = SensorRange>,
-        detail: Detail,
+        detail: RowDetail,
     ) -> PageReader {
         PageReader {
             replica: self.clone(),
@@ -86,13 +86,13 @@ impl Replica {
     pub(crate) async fn collect_uncertified(
         self: &Arc<Self>,
         ranges: &[SensorRange],
-        detail: Detail,
-        attestation: &mut Attestation,
+        detail: RowDetail,
+        quorum_status: &mut QuorumStatus,
     ) -> ReplicaResult<Vec<Reading>> {
         let (mut parts, mut readings) = (Vec::new(), Vec::new());
         for &range in ranges {
             let cell = self.get_cell(range.sensor.cell())?;
-            let snapshot = cell.take_snapshot(attestation).await;
+            let snapshot = cell.take_snapshot(quorum_status).await;
             let parts_ms = match detail.needs_stations(&snapshot.registry, range.sensor) {
                 true => Vec::from_iter(Some(range.from_ms..range.to_ms)),
                 false => snapshot.list_irregular_parts(range),
@@ -107,7 +107,7 @@ impl Replica {
             is_uncertified_only: true,
             ..self.read_ranges(parts, detail)
         };
-        while let Some(page) = pages.read_page(attestation).await? {
+        while let Some(page) = pages.read_page(quorum_status).await? {
             let all = page.series.into_iter().flat_map(|series| series.readings);
             readings.extend(all.filter(|reading| !reading.is_certified()));
         }
@@ -119,7 +119,7 @@ impl Replica {
         self: &Arc<Self>,
         sensors: &[SensorId],
         range_ms: &Range<u64>,
-        detail: Detail,
+        detail: RowDetail,
     ) -> PageReader {
         self.read_ranges(
             sensors.iter().map(|sensor| create_range(*sensor, range_ms)),
@@ -129,10 +129,10 @@ impl Replica {
 }
 
 impl PageReader {
-    /// Returns the next page, and adds it to `attestation`. Without a quorum, its readings are pending.
+    /// Returns the next page, and adds it to `quorum_status`. Without a quorum, its readings are pending.
     pub async fn read_page(
         &mut self,
-        attestation: &mut Attestation,
+        quorum_status: &mut QuorumStatus,
     ) -> ReplicaResult<Option<Page>> {
         loop {
             if let Some(remote) = &mut self.remote {
@@ -146,11 +146,11 @@ impl PageReader {
                             .get_cell(page.cell)?
                             .lock_state()
                             .received_count += count.sum::<u64>();
-                        attestation.add_page(&page);
+                        quorum_status.add_page(&page);
                         return Ok(Some(page));
                     }
                     Some(Err(ClientError::NoQuorum { cell, .. })) => {
-                        attestation.add_time(cell, None)
+                        quorum_status.add_time(cell, None)
                     }
                     Some(Err(error)) => return Err(error.into()),
                     None => self.remote = None,
@@ -164,12 +164,12 @@ impl PageReader {
             let (proof, mut status) = (cell.wait_for_proof().await, cell.status.subscribe());
             let page = block_in_place(|| {
                 self.read_local_page(&Snapshot {
-                    min_as_of_ms: attestation.get_min_as_of_ms(cell.id),
+                    min_as_of_ms: quorum_status.get_min_as_of_ms(cell.id),
                     ..cell.create_snapshot(proof)
                 })
             });
             if !page.series.is_empty() {
-                attestation.add_page(&page);
+                quorum_status.add_page(&page);
                 return Ok(Some(page));
             } else if self.remote.is_none() {
                 let deadline = Instant::now() + self.renewal_timeout;
@@ -360,7 +360,7 @@ pub mod tests {
         let context = VerdictContext::new(&cell.apply_records(), SENSOR, HEADER_MS);
         let mut state = cell.lock_state();
         let series = state.edit_series(SENSOR).unwrap();
-        series.acknowledge_basis(HEADER_MS);
+        series.acknowledge_dependencies(HEADER_MS);
         let open_ranges_ms = std::slice::from_ref(range_ms);
         series.apply_update((HEADER_MS, &context), (range_ms, None), &[], open_ranges_ms);
     }
@@ -376,15 +376,15 @@ pub mod tests {
         let lagging = vec![(range_ms.clone(), Some(create_proof(lagging_ms)))];
         cell.lock_state().lagging.insert(SENSOR, lagging);
         let replica = create_replica(cell, directory.path());
-        let mut attestation = Attestation::default();
-        attestation.add_time(CELL, Some(HEADER_MS));
+        let mut quorum_status = QuorumStatus::default();
+        quorum_status.add_time(CELL, Some(HEADER_MS));
         if is_sent {
-            attestation.mark_sent();
+            quorum_status.mark_sent();
         }
-        let mut reader = replica.read_sensors(&[SENSOR], &range_ms, Detail::DefaultRows);
+        let mut reader = replica.read_sensors(&[SENSOR], &range_ms, RowDetail::DefaultRows);
         reader.renewal_timeout = Duration::ZERO;
-        let page = reader.read_page(&mut attestation).await.unwrap();
-        assert_eq!(reader.remote.is_none(), attestation.has_quorum());
+        let page = reader.read_page(&mut quorum_status).await.unwrap();
+        assert_eq!(reader.remote.is_none(), quorum_status.has_quorum());
         page.filter(|page| page.has_quorum)
             .map(|page| page.as_of_ms)
     }
@@ -408,7 +408,7 @@ pub mod tests {
                 ..cell.create_snapshot(Some(create_proof(HEADER_MS)))
             };
             snapshot.set_latest(SENSOR, None);
-            let latest = snapshot.get_latest(SENSOR, &mut Attestation::default());
+            let latest = snapshot.get_latest(SENSOR, &mut QuorumStatus::default());
             assert_eq!(latest, expected, "{range_ms:?}");
         }
     }
@@ -426,12 +426,12 @@ pub mod tests {
             &[],
         );
         let replica = create_replica(cell.clone(), directory.path());
-        let mut pages = replica.read_sensors(&[SENSOR], &(START_MS..end_ms), Detail::Values);
+        let mut pages = replica.read_sensors(&[SENSOR], &(START_MS..end_ms), RowDetail::Values);
         pages.renewal_timeout = Duration::ZERO;
         let snapshot = cell.create_snapshot(Some(create_proof(end_ms)));
         assert!(pages.read_local_page(&snapshot).series.is_empty());
         assert!(pages.remote.take().is_some());
-        (cell.lock_state().edit_series(SENSOR).unwrap()).acknowledge_basis(end_ms);
+        (cell.lock_state().edit_series(SENSOR).unwrap()).acknowledge_dependencies(end_ms);
         let page = pages.read_local_page(&snapshot);
         let parts = Vec::from_iter(page.series.iter().map(|it| (it.from_ms, it.readings.len())));
         assert_eq!(parts, [(START_MS + FIRST_REMOTE_SPAN_MS, 1)]);

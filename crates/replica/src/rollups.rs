@@ -10,8 +10,8 @@ use pastnet_protocol::{CellId, SensorId};
 use rangemap::RangeSet;
 use tokio::task::block_in_place;
 
-use crate::attestation::Attestation;
 use crate::error::ReplicaResult;
+use crate::quorum_status::QuorumStatus;
 use crate::table::collect_ranges;
 use crate::{Replica, Snapshot, create_range};
 
@@ -71,7 +71,7 @@ impl CurrentReadings for Snapshots<'_> {
         let Snapshot { cell, registry, .. } = self.get_snapshot(sensor);
         let state = cell.lock_state();
         let Some(series) =
-            (state.series.get(sensor)).filter(|series| series.is_basis_acknowledged())
+            (state.series.get(sensor)).filter(|series| series.is_dependencies_acknowledged())
         else {
             return collect_ranges(Some(0..u64::MAX));
         };
@@ -115,7 +115,7 @@ impl Replica {
         &self,
         sites: &[String],
         request: &TotalsRequest,
-        attestation: &mut Attestation,
+        quorum_status: &mut QuorumStatus,
     ) -> ReplicaResult<(Arc<Registry>, Vec<Vec<PartTotal>>)> {
         loop {
             let ids = list_site_cells(&self.client.get_registry(), sites);
@@ -140,7 +140,8 @@ impl Replica {
                 continue;
             }
             for snapshot in &snapshots {
-                attestation.add_time(snapshot.cell.id, snapshot.proof.map(|proof| proof.as_of_ms));
+                quorum_status
+                    .add_time(snapshot.cell.id, snapshot.proof.map(|proof| proof.as_of_ms));
             }
             let days = block_in_place(|| {
                 Snapshots(&snapshots).read_table(|reader, inputs| {

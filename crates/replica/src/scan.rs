@@ -8,9 +8,9 @@ use pastnet_evidence::{Reading, Sensor, Verdict, hash_leaf};
 use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 
-use crate::attestation::Attestation;
 use crate::error::ReplicaResult;
-use crate::{Detail, Replica};
+use crate::quorum_status::QuorumStatus;
+use crate::{Replica, RowDetail};
 
 const WINDOW_GROWTH_FACTOR: u64 = 8;
 
@@ -82,7 +82,7 @@ pub struct LimitedScan<'a> {
     pub range_ms: Range<u64>,
     pub is_descending: bool,
     pub count: usize,
-    pub detail: Detail,
+    pub detail: RowDetail,
 }
 
 impl LimitedScan<'_> {
@@ -91,7 +91,7 @@ impl LimitedScan<'_> {
     pub async fn collect_readings(
         &self,
         replica: &Arc<Replica>,
-        attestation: &mut Attestation,
+        quorum_status: &mut QuorumStatus,
         mut is_selected: impl FnMut(&Reading) -> bool,
     ) -> ReplicaResult<Vec<Reading>> {
         let mut readings: Vec<Reading> = Vec::new();
@@ -110,13 +110,13 @@ impl LimitedScan<'_> {
         .into_iter();
         while let Some(mut window) = windows.next() {
             // Without a quorum each read can take a full timeout, so the rest is read at once.
-            if !attestation.has_quorum() {
+            if !quorum_status.has_quorum() {
                 window = windows.by_ref().fold(window, |merged, next| {
                     merged.start.min(next.start)..merged.end.max(next.end)
                 });
             }
             let mut pages = replica.read_sensors(&[self.sensor], &window, self.detail);
-            while let Some(page) = pages.read_page(attestation).await? {
+            while let Some(page) = pages.read_page(quorum_status).await? {
                 readings.extend(
                     page.series
                         .into_iter()

@@ -14,11 +14,11 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use crate::basis::{Basis, UNCERTIFIED_MS, get_latest_time_ms};
 use crate::captures::Captures;
 use crate::change_history::{ChangeHistory, ChangedRange};
 use crate::database::StoredValue;
 use crate::delays::Delays;
+use crate::dependencies::{RecordDependencies, UNCERTIFIED_MS, get_latest_time_ms};
 use crate::history::{EntryVersions, HOUR_MS};
 use crate::run::Run;
 use crate::series_changes::{RecordChanges, RecordEffects, limit_range_count};
@@ -52,7 +52,7 @@ pub struct OpenRange {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Series {
     /// The records whose effects are in `changes`.
-    pub basis: Basis,
+    pub dependencies: RecordDependencies,
     /// Until `q` slots have named the records of a new series, or of release 0.5, the earliest time of their terms.
     pub(crate) unacknowledged_from_ms: Option<u64>,
     /// The recoveries of the cell, before which nothing that is closed was read.
@@ -151,9 +151,9 @@ impl OpenRange {
 }
 
 impl Series {
-    pub fn new(basis: Basis, recovery_count: usize) -> Self {
+    pub fn new(dependencies: RecordDependencies, recovery_count: usize) -> Self {
         Self {
-            basis,
+            dependencies,
             unacknowledged_from_ms: Some(0),
             recovery_count,
             unused: 0,
@@ -613,7 +613,7 @@ pub mod tests {
                 .map(invent_facts)
                 .chain([create_facts(0, START_MS, 2)]),
         );
-        let mut series = Series::new(Basis::default(), 0);
+        let mut series = Series::new(RecordDependencies::default(), 0);
         series.apply_update(
             (START_MS, &context),
             (&(START_MS..START_MS + 1), None),
@@ -640,7 +640,7 @@ pub mod tests {
         );
         let holes_ms =
             Vec::from_iter((0..25).map(|hole| get_time_ms(4 * hole)..get_time_ms(4 * hole + 2)));
-        let mut series = Series::new(Basis::default(), 0);
+        let mut series = Series::new(RecordDependencies::default(), 0);
         series.apply_update(
             (START_MS, &context),
             (&(0..u64::MAX), None),
@@ -662,7 +662,10 @@ pub mod tests {
     #[test]
     fn a_declaration_logs_a_taint_and_few_rows_and_again_when_it_is_acknowledged() {
         const DECLARED_MS: u64 = START_MS + 10 * HOUR_MS;
-        let (mut cell, mut series) = (TestCell::new(1), Series::new(Basis::default(), 0));
+        let (mut cell, mut series) = (
+            TestCell::new(1),
+            Series::new(RecordDependencies::default(), 0),
+        );
         let context = VerdictContext::new(&cell.registry, SENSOR, START_MS);
         let create_hourly = |index: u32| {
             let state = if index == 15 { 1 } else { 2 };
@@ -671,9 +674,9 @@ pub mod tests {
         let facts = Vec::from_iter((0..20).map(create_hourly));
         let range = (&(0..START_MS + 20 * HOUR_MS), None);
         series.apply_update((START_MS, &context), range, &Vec::from_iter(&facts), &[]);
-        series.acknowledge_basis(START_MS);
+        series.acknowledge_dependencies(START_MS);
         cell.declare_sensor(DECLARED_MS);
-        let shared = (&Basis::default(), &Captures::default());
+        let shared = (&RecordDependencies::default(), &Captures::default());
         series.set_records(
             START_MS + 1,
             SensorRecords::new(&cell.registry, shared, SENSOR),
@@ -681,8 +684,8 @@ pub mod tests {
         // The state survives a restart.
         let mut series: Series =
             postcard::from_bytes(&postcard::to_stdvec(&series).unwrap()).unwrap();
-        assert!(!series.is_basis_acknowledged());
-        series.acknowledge_basis(START_MS + 22 * HOUR_MS);
+        assert!(!series.is_dependencies_acknowledged());
+        series.acknowledge_dependencies(START_MS + 22 * HOUR_MS);
         let (after_ms, uncertified_ms) = (START_MS + 21 * HOUR_MS, facts[15].timestamp_ms);
         let expected = [
             DECLARED_MS - series.max_delay_ms..DECLARED_MS,
@@ -706,7 +709,7 @@ pub mod tests {
             let times_ms = Vec::from_iter(steps_ms.iter().scan(START_MS, |time_ms, step_ms| Some(std::mem::replace(time_ms, *time_ms + step_ms))));
             static CONTEXT: LazyLock<VerdictContext> = LazyLock::new(|| VerdictContext::new(&TestCell::new(1).registry, SENSOR, START_MS));
             let context = CONTEXT.clone();
-            let (mut series, mut expected) = (Series::new(Basis::default(), 0), Vec::<Reading>::new());
+            let (mut series, mut expected) = (Series::new(RecordDependencies::default(), 0), Vec::<Reading>::new());
             let (mut copy, mut copied_ms) = (Vec::<Reading>::new(), 0);
             for (now_ms, (states, mut limits, is_polled)) in (START_MS..).zip(updates) {
                 limits.sort_unstable();

@@ -7,15 +7,15 @@ use pastnet_protocol::SensorId;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::basis::{Basis, UNCERTIFIED_MS};
 use crate::captures::Captures;
 use crate::change_history::{ChangeHistory, ChangedRange};
+use crate::dependencies::{RecordDependencies, UNCERTIFIED_MS};
 use crate::series::Series;
 
 /// The records that apply to one sensor.
 pub struct SensorRecords<'a> {
-    pub basis: Basis,
-    pub declarations: Basis,
+    pub dependencies: RecordDependencies,
+    pub declarations: RecordDependencies,
     pub compromise_ms: Option<u64>,
     pub captures: &'a Captures,
 }
@@ -23,12 +23,12 @@ pub struct SensorRecords<'a> {
 impl<'a> SensorRecords<'a> {
     pub fn new(
         registry: &Registry,
-        (cell_basis, captures): (&Basis, &'a Captures),
+        (cell_dependencies, captures): (&RecordDependencies, &'a Captures),
         sensor: SensorId,
     ) -> Self {
         Self {
-            basis: cell_basis.extend_to_sensor(registry, sensor),
-            declarations: Basis::from_declarations(registry, sensor),
+            dependencies: cell_dependencies.extend_to_sensor(registry, sensor),
+            declarations: RecordDependencies::from_declarations(registry, sensor),
             compromise_ms: registry.get_compromise_time_ms(sensor),
             captures,
         }
@@ -60,10 +60,12 @@ impl Series {
     ) -> Option<RecordEffects> {
         let captured_ms = (records.captures).list_changes(&self.captures, self.max_delay_ms, false);
         self.captures.clone_from(records.captures);
-        let difference_ms = (self.basis.find_first_difference_ms(&records.basis))
-            .or((!captured_ms.is_empty()).then_some(UNCERTIFIED_MS))?;
-        let [old, new] = [&self.basis, &records.basis]
-            .map(|basis| basis.remove_declarations(&records.declarations));
+        let difference_ms = (self
+            .dependencies
+            .find_first_difference_ms(&records.dependencies))
+        .or((!captured_ms.is_empty()).then_some(UNCERTIFIED_MS))?;
+        let [old, new] = [&self.dependencies, &records.dependencies]
+            .map(|dependencies| dependencies.remove_declarations(&records.declarations));
         let other_ms = old.find_first_difference_ms(&new).unwrap_or(UNCERTIFIED_MS);
         let compromise_ms = records.compromise_ms.unwrap_or(u64::MAX);
         let mut effects = RecordEffects {
@@ -77,7 +79,7 @@ impl Series {
                 effects.changed_ms.insert(from_ms..to_ms);
             }
         }
-        self.basis = records.basis;
+        self.dependencies = records.dependencies;
         self.log_record_effects(now_ms, &effects);
         let unacknowledged = self.unacknowledged_effects.get_or_insert_default();
         (unacknowledged.changed_ms).extend(effects.changed_ms.iter().cloned());
@@ -86,13 +88,13 @@ impl Series {
         Some(effects)
     }
 
-    pub fn is_basis_acknowledged(&self) -> bool {
+    pub fn is_dependencies_acknowledged(&self) -> bool {
         self.unacknowledged_from_ms.is_none() && self.unacknowledged_effects.is_none()
     }
 
     /// Logs the effects of the new records again, now that `q` slots name them. Until now, another
     /// gateway could have had a proof without them.
-    pub fn acknowledge_basis(&mut self, now_ms: u64) {
+    pub fn acknowledge_dependencies(&mut self, now_ms: u64) {
         if let Some(from_ms) = self.unacknowledged_from_ms.take() {
             self.log_change(
                 now_ms,

@@ -13,8 +13,8 @@ use rangemap::RangeSet;
 use tokio::time::Instant;
 
 use crate::Statistics;
-use crate::attestation::Attestation;
 use crate::history::{CellTerms, Coverage, History, load_hours};
+use crate::quorum_status::QuorumStatus;
 use crate::series::{Content, has_verified_row, is_overlapping, needs_reopening};
 use crate::table::{TableParts, collect_ranges};
 use crate::{Cell, Proof};
@@ -62,10 +62,10 @@ fn evaluate_facts(context: &VerdictContext, facts: ReadingFacts) -> Reading {
 }
 
 impl Cell {
-    /// Waits for a proof, adds it to `attestation`, and returns the cell as it then is.
-    pub async fn take_snapshot(&self, attestation: &mut Attestation) -> Snapshot<'_> {
+    /// Waits for a proof, adds it to `quorum_status`, and returns the cell as it then is.
+    pub async fn take_snapshot(&self, quorum_status: &mut QuorumStatus) -> Snapshot<'_> {
         let proof = self.wait_for_proof().await;
-        attestation.add_time(self.id, proof.map(|proof| proof.as_of_ms));
+        quorum_status.add_time(self.id, proof.map(|proof| proof.as_of_ms));
         self.create_snapshot(proof)
     }
 
@@ -121,7 +121,7 @@ impl Snapshot<'_> {
         let released_ms =
             RangeSet::from_iter(series.gaps_ms.overlapping(&coverage.range_ms).cloned());
         // A read from the stations writes the records back before it relies on them.
-        if !series.is_basis_acknowledged() {
+        if !series.is_dependencies_acknowledged() {
             overdue_ms.push(coverage.range_ms.clone());
         }
         for open in (series.open_ranges.iter())
@@ -242,7 +242,7 @@ impl Snapshot<'_> {
     pub(crate) fn list_irregular_parts(&self, range: SensorRange) -> Vec<Range<u64>> {
         let (state, range_ms) = (self.cell.lock_state(), range.from_ms..range.to_ms);
         let series = state.series.get(range.sensor);
-        let Some(series) = series.filter(|series| series.is_basis_acknowledged()) else {
+        let Some(series) = series.filter(|series| series.is_dependencies_acknowledged()) else {
             return vec![range_ms];
         };
         let mut parts_ms = series.irregular_ms.clone();
@@ -254,14 +254,15 @@ impl Snapshot<'_> {
     }
 
     /// Returns the latest verified reading of `sensor` that has values, or `None` if the caller must
-    /// search. If that part of the sensor lags, `attestation` gets its earlier as-of time.
+    /// search. If that part of the sensor lags, `quorum_status` gets its earlier as-of time.
     pub fn get_latest(
         &self,
         sensor: SensorId,
-        attestation: &mut Attestation,
+        quorum_status: &mut QuorumStatus,
     ) -> Option<Option<Reading>> {
         let (context, state) = (self.create_context(sensor), self.cell.lock_state());
-        let series = (state.series.get(sensor)).filter(|series| series.is_basis_acknowledged())?;
+        let series =
+            (state.series.get(sensor)).filter(|series| series.is_dependencies_acknowledged())?;
         let tail = match (series.open_ranges.last()).filter(|open| open.range_ms.end == u64::MAX) {
             Some(open) => Some(open.get_run()?),
             None => None,
@@ -282,7 +283,7 @@ impl Snapshot<'_> {
         for (_, proof) in (state.lagging.get(&sensor).into_iter().flatten())
             .filter(|(range_ms, _)| range_ms.end > from_ms)
         {
-            attestation.add_time(self.cell.id, Some((*proof)?.as_of_ms));
+            quorum_status.add_time(self.cell.id, Some((*proof)?.as_of_ms));
         }
         if let Some(reading) = latest.as_mut().filter(|_| self.proof.is_none()) {
             reading.verdict = Verdict::NoQuorum;
@@ -311,7 +312,7 @@ impl Snapshot<'_> {
         // A rebuilt rollup has the series' version, which must not change meanwhile.
         let (mut database, state) = (self.cell.lock_database(), self.cell.lock_state());
         let Some(series) = (state.series.get(sensor))
-            .filter(|series| self.proof.is_some() && series.is_basis_acknowledged())
+            .filter(|series| self.proof.is_some() && series.is_dependencies_acknowledged())
         else {
             return;
         };

@@ -7,10 +7,10 @@ use pastnet_evidence::{Record, RecordBody, Registry, Subject};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::attestation::create_attested_response;
 use crate::catalog::Catalog;
 use crate::error::ApiResult;
 use crate::parameters::Parameters;
+use crate::quorum_status::create_attested_response;
 use crate::view::View;
 
 const WITHHELD_REASON: &str = "(not shown to this token)";
@@ -49,7 +49,7 @@ struct DeclarationList {
 #[utoipa::path(get, path = "/api/v1/declarations", responses((status = OK, description = "The complete log of the served cells.", body = DeclarationList)))]
 pub async fn list_declarations(view: View, parameters: Parameters) -> ApiResult {
     parameters.reject_unknown()?;
-    let (catalog, attestation) = view.refresh_catalog().await?;
+    let (catalog, quorum_status) = view.refresh_catalog().await?;
     // The gateway does not learn of another cell's declarations and withdrawals.
     let is_served = |record: &&Record| {
         let cells = catalog.registry.list_affected_cells(record);
@@ -66,9 +66,9 @@ pub async fn list_declarations(view: View, parameters: Parameters) -> ApiResult 
         .filter(|record| !catalog.registry.is_record_effective(record))
         .filter_map(|record| describe_declaration(&catalog, record))
         .collect();
-    let has_quorum = attestation.has_quorum();
+    let has_quorum = quorum_status.has_quorum();
     Ok(create_attested_response(
-        &attestation,
+        &quorum_status,
         Json(DeclarationList {
             has_quorum,
             items,

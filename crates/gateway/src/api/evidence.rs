@@ -6,15 +6,15 @@ use pastnet_client::rows::{ChannelLabels, SensorSeries, format_timestamp};
 use pastnet_client::{ClientError, Page};
 use pastnet_evidence::{Reading, Registry, StatementKind, Verdict, get_period_start_ms};
 use pastnet_protocol::{Payload, SensorId};
-use pastnet_replica::{Attestation, RowValues, SpanEvaluator, split_claimed_value};
+use pastnet_replica::{QuorumStatus, RowValues, SpanEvaluator, split_claimed_value};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::selection::{SensorParameter, resolve_one_sensor};
-use crate::attestation::create_attested_response;
 use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, Parsed, Time, VerdictName};
+use crate::quorum_status::create_attested_response;
 use crate::view::View;
 
 #[derive(Deserialize, IntoParams)]
@@ -106,16 +106,16 @@ pub async fn get_evidence(view: View, mut parameters: Parameters) -> ApiResult {
     parameters.reject_unknown()?;
     let _permit = view.acquire_permit(false).await?;
     let mut pages = view.read_evidence(sensor, timestamp_ms);
-    let (mut items, mut attestation) = (Vec::new(), Attestation::default());
+    let (mut items, mut quorum_status) = (Vec::new(), QuorumStatus::default());
     while let Some(pages) = &mut pages
         && let Some(result) = pages.next().await
     {
         if let Err(ClientError::NoQuorum { .. }) = result {
-            attestation.add_time(sensor.cell(), None);
+            quorum_status.add_time(sensor.cell(), None);
             break;
         }
         let page = result?;
-        attestation.add_page(&page);
+        quorum_status.add_page(&page);
         for reading in page
             .series
             .iter()
@@ -132,7 +132,7 @@ pub async fn get_evidence(view: View, mut parameters: Parameters) -> ApiResult {
             "no reading has index {index} and timestamp {}",
             format_timestamp(timestamp_ms)
         );
-        return Err(if attestation.has_quorum() {
+        return Err(if quorum_status.has_quorum() {
             ApiError::not_found(message)
         } else {
             ApiError::no_quorum("the sensor's cell has no quorum")
@@ -140,7 +140,7 @@ pub async fn get_evidence(view: View, mut parameters: Parameters) -> ApiResult {
     }
     let quorum = catalog.registry.parameters().quorum;
     Ok(create_attested_response(
-        &attestation,
+        &quorum_status,
         Json(Evidence {
             quorum_size: quorum.size(),
             slot_count: quorum.slot_count(),

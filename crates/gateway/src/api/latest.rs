@@ -8,16 +8,16 @@ use pastnet_client::rows::SeriesFilter;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, Registry};
 use pastnet_protocol::SensorId;
-use pastnet_replica::{Attestation, Detail, LimitedScan, VerdictSet, has_verified_row};
+use pastnet_replica::{LimitedScan, QuorumStatus, RowDetail, VerdictSet, has_verified_row};
 use tokio::task::block_in_place;
 
 use super::documentation::RowFiles;
 use super::readings::{FormatParameter, RowOptions, finish_rows, get_content_type};
 use super::selection::{RowSelection, SensorFilter};
-use crate::attestation::create_attested_response;
 use crate::catalog::Catalog;
 use crate::error::ApiResult;
 use crate::parameters::Parameters;
+use crate::quorum_status::create_attested_response;
 use crate::view::View;
 
 /// The sensors of one cell whose latest reading is searched for at one time.
@@ -36,7 +36,7 @@ struct LatestReading {
 struct CellReadings {
     readings: Vec<LatestReading>,
     registry: Arc<Registry>,
-    attestation: Attestation,
+    quorum_status: QuorumStatus,
     has_searched: bool,
 }
 
@@ -75,12 +75,12 @@ pub async fn get_latest(view: View, mut parameters: Parameters) -> ApiResult {
         }
     }
     block_in_place(|| {
-        let (mut writer, mut attestation) = (
+        let (mut writer, mut quorum_status) = (
             options.create_writer(&view, &selection, Vec::new())?,
-            selection.attestation,
+            selection.quorum_status,
         );
         for cell in cells {
-            attestation.merge(&cell.attestation);
+            quorum_status.merge(&cell.quorum_status);
             for LatestReading {
                 sensor,
                 variables,
@@ -96,9 +96,9 @@ pub async fn get_latest(view: View, mut parameters: Parameters) -> ApiResult {
                 writer.write_readings(&cell.registry, sensor, &[reading])?;
             }
         }
-        let (fields, body) = finish_rows(&view, writer, &attestation)?;
+        let (fields, body) = finish_rows(&view, writer, &quorum_status)?;
         Ok(create_attested_response(
-            &attestation,
+            &quorum_status,
             (get_content_type(options.format), fields, body),
         ))
     })
@@ -148,8 +148,8 @@ async fn find_latest_readings(
     selection: &RowSelection,
     sensors: &[SensorId],
 ) -> ApiResult<CellReadings> {
-    let (cell, mut attestation) = (view.get_cell(sensors[0].cell())?, Attestation::default());
-    let snapshot = &cell.take_snapshot(&mut attestation).await;
+    let (cell, mut quorum_status) = (view.get_cell(sensors[0].cell())?, QuorumStatus::default());
+    let snapshot = &cell.take_snapshot(&mut quorum_status).await;
     let (mut readings, mut searches) = (Vec::new(), Vec::new());
     // It has at least the records of the snapshot.
     let catalog = view.get_catalog();
@@ -167,7 +167,7 @@ async fn find_latest_readings(
                 .any(|range| range.contains(reading.timestamp_ms))
         };
         match snapshot
-            .get_latest(sensor, &mut attestation)
+            .get_latest(sensor, &mut quorum_status)
             .filter(|reading| reading.iter().all(is_selected))
         {
             Some(reading) => readings.extend(reading.map(|reading| LatestReading {
@@ -178,7 +178,7 @@ async fn find_latest_readings(
             })),
             None => searches.push(async move {
                 let compromise_ms = snapshot.registry.get_compromise_time_ms(sensor);
-                let (mut reading, mut attestation) = (None, Attestation::default());
+                let (mut reading, mut quorum_status) = (None, QuorumStatus::default());
                 for range in ranges.iter().rev() {
                     let scan = LimitedScan {
                         sensor,
@@ -189,16 +189,16 @@ async fn find_latest_readings(
                                 .clamp(range.from_ms, range.to_ms),
                         is_descending: true,
                         count: 1,
-                        detail: Detail::Values,
+                        detail: RowDetail::Values,
                     };
                     if reading.is_none() {
                         reading = (view
-                            .collect_readings(&scan, &mut attestation, has_verified_row)
+                            .collect_readings(&scan, &mut quorum_status, has_verified_row)
                             .await?)
                             .pop();
                     }
                 }
-                if is_whole && attestation.has_quorum() {
+                if is_whole && quorum_status.has_quorum() {
                     snapshot.set_latest(sensor, reading.as_ref());
                 }
                 let latest = reading.map(|reading| LatestReading {
@@ -207,7 +207,7 @@ async fn find_latest_readings(
                     ranges,
                     reading,
                 });
-                ApiResult::Ok((latest, attestation))
+                ApiResult::Ok((latest, quorum_status))
             }),
         }
     }
@@ -216,8 +216,8 @@ async fn find_latest_readings(
         .try_collect())
     .await?;
     let has_searched = !found.is_empty();
-    for (latest, search_attestation) in found {
-        attestation.merge(&search_attestation);
+    for (latest, search_quorum_status) in found {
+        quorum_status.merge(&search_quorum_status);
         readings.extend(latest);
     }
     let get_key = |latest: &LatestReading| (latest.sensor, latest.reading.index);
@@ -235,7 +235,7 @@ async fn find_latest_readings(
     Ok(CellReadings {
         readings,
         registry: snapshot.registry.clone(),
-        attestation,
+        quorum_status,
         has_searched,
     })
 }

@@ -7,7 +7,7 @@ use jiff::tz::TimeZone;
 use pastnet_client::rows::{Interval, ParquetPart, RowWriter};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::read::SensorRange;
-use pastnet_replica::{Attestation, count_expected_readings, create_range};
+use pastnet_replica::{QuorumStatus, count_expected_readings, create_range};
 
 use super::readings::RowOptions;
 use super::selection::RowSelection;
@@ -28,7 +28,7 @@ pub async fn plan_parts(
     view: &View,
     selection: &RowSelection,
     options: &RowOptions,
-    attestation: &mut Attestation,
+    quorum_status: &mut QuorumStatus,
 ) -> ApiResult<Option<Vec<Vec<SensorRange>>>> {
     let (mut parts, mut part_count, now_ms) = (vec![Vec::new()], 0, get_wall_time_ms());
     for &sensor in &selection.sensors {
@@ -41,7 +41,7 @@ pub async fn plan_parts(
         let mut pieces = Vec::new();
         if ranges.iter().map(count_readings).sum::<u64>() > 2 * PART_READING_COUNT {
             let until_ms = view
-                .find_divisible_end_ms(&ranges, options.get_detail(), attestation)
+                .find_divisible_end_ms(&ranges, options.get_detail(), quorum_status)
                 .await?;
             // A month of a sensor is one row group of the history table.
             while let Some(range) = ranges.first_mut() {
@@ -77,33 +77,34 @@ pub async fn plan_parts(
     Ok((parts.len() > 1).then_some(parts))
 }
 
-/// Appends the rows of `parts` to `writer`, and adds their proofs to `attestation`.
+/// Appends the rows of `parts` to `writer`, and adds their proofs to `quorum_status`.
 pub fn write_parts<W: Write + Send>(
     (view, body): (&View, &BodyWriter),
     (selection, options): (&Arc<RowSelection>, RowOptions),
     parts: Vec<Vec<SensorRange>>,
-    (writer, attestation): (&mut ScopedWriter<W>, &mut Attestation),
+    (writer, quorum_status): (&mut ScopedWriter<W>, &mut QuorumStatus),
 ) -> ApiResult<()> {
     // The headers can be sent while any part is being read.
-    let mut initial = attestation.clone();
+    let mut initial = quorum_status.clone();
     initial.mark_sent();
     let jobs = parts.into_iter().map(|ranges| {
-        let (view, selection, mut attestation) = (view.clone(), selection.clone(), initial.clone());
+        let (view, selection, mut quorum_status) =
+            (view.clone(), selection.clone(), initial.clone());
         async move {
             let chunks = view.read_chunks(ranges, options.get_detail());
             let mut chunks = chunks.with_chunk_size(CHUNK_READING_COUNT);
             let mut writer =
                 options.configure_writer(&view, &selection, RowWriter::new_parquet_part()?);
-            while let Some(mut chunk) = chunks.read_chunk(&mut attestation).await? {
+            while let Some(mut chunk) = chunks.read_chunk(&mut quorum_status).await? {
                 (chunk.readings).retain(|reading| options.verdicts.contains(reading.verdict));
                 writer.write_readings(&chunk.registry, chunk.sensor, &chunk.readings)?;
             }
-            ApiResult::<(ParquetPart, _)>::Ok((writer.finish_part()?, attestation))
+            ApiResult::<(ParquetPart, _)>::Ok((writer.finish_part()?, quorum_status))
         }
     });
-    run_jobs(body, jobs, |(part, part_attestation)| {
-        attestation.merge(&part_attestation);
-        body.report_attestation(attestation)?;
+    run_jobs(body, jobs, |(part, part_quorum_status)| {
+        quorum_status.merge(&part_quorum_status);
+        body.report_quorum_status(quorum_status)?;
         Ok(writer.append_part(part)?)
     })
 }

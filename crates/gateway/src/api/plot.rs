@@ -13,7 +13,7 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Hash, Reading, Verdict};
 use pastnet_protocol::Decimal;
 use pastnet_replica::{
-    Attestation, DailyStatistics, Detail, HOUR_MS, SpanEvaluator, count_expected_readings,
+    DailyStatistics, HOUR_MS, QuorumStatus, RowDetail, SpanEvaluator, count_expected_readings,
     create_range, get_verdict_index,
 };
 use pastnet_verify::totals::get_max_hold_ms;
@@ -27,10 +27,10 @@ use super::listings::Variable;
 use super::selection::{SensorParameter, resolve_one_sensor};
 use super::series_records::{SeriesRecord, describe_series_records};
 use super::summaries::find_day_span;
-use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
 use crate::parameters::{Parameters, RangeParameters, VerdictName};
+use crate::quorum_status::create_attested_response;
 use crate::view::View;
 use crate::workers::get_worker_count;
 
@@ -233,20 +233,20 @@ fn select_days(
 fn prefetch_ranges(
     view: &View,
     ranges: Vec<SensorRange>,
-    attestation: &Attestation,
-) -> impl Stream<Item = ApiResult<(Vec<Reading>, Attestation)>> + use<> {
-    let (view, attestation) = (view.clone(), attestation.clone());
+    quorum_status: &QuorumStatus,
+) -> impl Stream<Item = ApiResult<(Vec<Reading>, QuorumStatus)>> + use<> {
+    let (view, quorum_status) = (view.clone(), quorum_status.clone());
     let read_range = move |range| {
-        let (mut pages, mut attestation) = (
-            view.read_ranges([range], Detail::Values),
-            attestation.clone(),
+        let (mut pages, mut quorum_status) = (
+            view.read_ranges([range], RowDetail::Values),
+            quorum_status.clone(),
         );
         let task = tokio::spawn(async move {
             let mut readings = Vec::new();
-            while let Some(page) = pages.read_page(&mut attestation).await? {
+            while let Some(page) = pages.read_page(&mut quorum_status).await? {
                 readings.extend(page.series.into_iter().flat_map(|series| series.readings));
             }
-            Ok((readings, attestation))
+            Ok((readings, quorum_status))
         });
         async { task.await.map_err(ApiError::internal)? }
     };
@@ -319,7 +319,7 @@ pub async fn get_plot(view: View, mut parameters: Parameters) -> ApiResult {
     let (_, sensor) = resolve_one_sensor(&view, &mut parameters).await?;
     take_time_zone(&mut parameters, &view.get_registry())?;
     parameters.reject_unknown()?;
-    let mut attestation = view.attest_cells([sensor.cell()]).await?;
+    let mut quorum_status = view.attest_cells([sensor.cell()]).await?;
     let catalog = view.get_catalog();
     let series = SeriesFilter {
         sites: site.iter().cloned().collect(),
@@ -366,7 +366,7 @@ pub async fn get_plot(view: View, mut parameters: Parameters) -> ApiResult {
     let mut days = Vec::new();
     if is_bulk {
         let cell = view.get_cell(sensor.cell())?;
-        let snapshot = cell.take_snapshot(&mut attestation).await;
+        let snapshot = cell.take_snapshot(&mut quorum_status).await;
         if catalog.has_same_records(&snapshot.registry, &[sensor]) {
             let rows = block_in_place(|| snapshot.read_daily_statistics(&[sensor], &range_ms));
             days = select_days(&sensor_series, &spans, rows);
@@ -388,21 +388,21 @@ pub async fn get_plot(view: View, mut parameters: Parameters) -> ApiResult {
                 <= MAX_PREFETCHED_READINGS
     };
     let short_ranges = Vec::from_iter(ranges.iter().copied().filter(is_short));
-    let mut prefetched = pin!(prefetch_ranges(&view, short_ranges, &attestation));
+    let mut prefetched = pin!(prefetch_ranges(&view, short_ranges, &quorum_status));
     let mut days = days.iter().peekable();
     for range in ranges {
         while let Some(day) = days.next_if(|day| day.range_ms.start < range.from_ms) {
             plot.add_day(day);
         }
         if is_short(&range)
-            && let Some((readings, range_attestation)) = prefetched.try_next().await?
+            && let Some((readings, range_quorum_status)) = prefetched.try_next().await?
         {
-            attestation.merge(&range_attestation);
+            quorum_status.merge(&range_quorum_status);
             block_in_place(|| plot.add_readings(&readings));
             continue;
         }
-        let mut pages = view.read_ranges([range], Detail::Values);
-        while let Some(page) = pages.read_page(&mut attestation).await? {
+        let mut pages = view.read_ranges([range], RowDetail::Values);
+        while let Some(page) = pages.read_page(&mut quorum_status).await? {
             block_in_place(|| {
                 page.series
                     .iter()
@@ -429,9 +429,9 @@ pub async fn get_plot(view: View, mut parameters: Parameters) -> ApiResult {
     };
     let (points, gaps) = plot.list_points_and_gaps(get_max_hold_ms(definition));
     Ok(create_attested_response(
-        &attestation,
+        &quorum_status,
         Json(PlotBody {
-            has_quorum: attestation.has_quorum(),
+            has_quorum: quorum_status.has_quorum(),
             variable: last_variable.as_ref().into(),
             compromised_at_ms: (view.get_registry().get_compromise_time_ms(sensor))
                 .filter(|at_ms| catalog.has_rows_from(sensor, *at_ms)),

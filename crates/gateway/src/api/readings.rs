@@ -10,7 +10,7 @@ use pastnet_client::rows::{Format, RowWriter};
 use pastnet_evidence::Reading;
 use pastnet_protocol::SensorId;
 use pastnet_replica::{
-    Attestation, Detail, LimitedScan, ReadingKey, VerdictSet, get_channel_value,
+    LimitedScan, QuorumStatus, ReadingKey, RowDetail, VerdictSet, get_channel_value,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -19,12 +19,12 @@ use super::documentation::{FormatName, ParquetFile, RowFiles};
 use super::exhibit::{TimeZoneParameter, take_time_zone};
 use super::parquet_export::{plan_parts, write_parts};
 use super::selection::{RowSelection, SensorFilter};
-use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
 use crate::key_cursor::{check_cursor_matches, decode_key_cursor};
 use crate::parameters::{
     PageSize, Parameters, Parsed, RangeParameters, VerdictParameters, encode_cursor,
 };
+use crate::quorum_status::create_attested_response;
 use crate::state::ReadPermit;
 use crate::streaming::{CHUNK_BYTES, OMITTED_ROWS_HEADER, send_buffered_body, stream_body};
 use crate::view::{ScopedWriter, View};
@@ -98,11 +98,11 @@ impl RowOptions {
         view.limit_writer(writer.with_series(selection.series.clone()))
     }
 
-    pub fn get_detail(&self) -> Detail {
+    pub fn get_detail(&self) -> RowDetail {
         match self.verdicts {
-            VerdictSet::VERIFIED => Detail::Values,
-            _ if self.has_all_rows => Detail::AllRows,
-            _ => Detail::DefaultRows,
+            VerdictSet::VERIFIED => RowDetail::Values,
+            _ if self.has_all_rows => RowDetail::AllRows,
+            _ => RowDetail::DefaultRows,
         }
     }
 }
@@ -111,11 +111,11 @@ impl RowOptions {
 pub fn finish_rows<W: Write + Send>(
     view: &View,
     mut writer: ScopedWriter<W>,
-    attestation: &Attestation,
+    quorum_status: &QuorumStatus,
 ) -> ApiResult<(HeaderMap, W)> {
-    if let Some(as_of) = attestation
+    if let Some(as_of) = quorum_status
         .format_as_of()
-        .filter(|_| attestation.has_quorum())
+        .filter(|_| quorum_status.has_quorum())
     {
         writer = writer.with_metadata("pastnet.as_of", as_of);
     }
@@ -253,7 +253,7 @@ async fn stream_rows(
     request: &Parts,
 ) -> ApiResult {
     stream_body(request, move |body| {
-        let (_permit, mut attestation) = (permit, selection.attestation.clone());
+        let (_permit, mut quorum_status) = (permit, selection.quorum_status.clone());
         // Each write wakes the connection's task, and the Parquet library writes 8 KiB at a time.
         let output = match options.format {
             Format::Parquet => BufWriter::with_capacity(CHUNK_BYTES, body.clone()),
@@ -262,7 +262,7 @@ async fn stream_rows(
         let mut writer = options.create_writer(&view, &selection, output)?;
         let parts = match options.format {
             Format::Parquet => {
-                body.wait_for(plan_parts(&view, &selection, &options, &mut attestation))??
+                body.wait_for(plan_parts(&view, &selection, &options, &mut quorum_status))??
             }
             _ => None,
         };
@@ -276,22 +276,22 @@ async fn stream_rows(
                 (&view, &body),
                 (&Arc::new(selection), options),
                 parts,
-                (&mut writer, &mut attestation),
+                (&mut writer, &mut quorum_status),
             )?;
         }
-        while let Some(mut chunk) = body.wait_for(chunks.read_chunk(&mut attestation))?? {
+        while let Some(mut chunk) = body.wait_for(chunks.read_chunk(&mut quorum_status))?? {
             if chunk.starts_page {
-                body.report_attestation(&attestation)?;
+                body.report_quorum_status(&quorum_status)?;
             }
             (chunk.readings).retain(|reading| options.verdicts.contains(reading.verdict));
             writer.write_readings(&chunk.registry, chunk.sensor, &chunk.readings)?;
             if chunk.ends_page {
                 writer.flush()?;
             }
-            body.mark_if_sent(&mut attestation);
+            body.mark_if_sent(&mut quorum_status);
         }
-        body.report_attestation(&attestation)?;
-        let (fields, mut output) = finish_rows(&view, writer, &attestation)?;
+        body.report_quorum_status(&quorum_status)?;
+        let (fields, mut output) = finish_rows(&view, writer, &quorum_status)?;
         Ok(output.flush().map(|()| fields)?)
     })
     .await
@@ -306,9 +306,9 @@ async fn read_limited_rows(
     parameters: &Parameters,
     permit: ReadPermit,
 ) -> ApiResult {
-    let (mut writer, mut attestation) = (
+    let (mut writer, mut quorum_status) = (
         options.create_writer(view, selection, Vec::new())?,
-        selection.attestation.clone(),
+        selection.quorum_status.clone(),
     );
     let (mut has_more, mut remaining_count, mut last_key) = (false, limit, None);
     let ranges = Vec::from_iter(
@@ -343,7 +343,7 @@ async fn read_limited_rows(
             count: remaining_count + 1,
             detail: options.get_detail(),
         };
-        let mut readings = (view.collect_readings(&scan, &mut attestation, is_selected)).await?;
+        let mut readings = (view.collect_readings(&scan, &mut quorum_status, is_selected)).await?;
         check_cursor_matches(match_count)?;
         has_more = readings.len() > remaining_count;
         readings.truncate(remaining_count);
@@ -353,12 +353,12 @@ async fn read_limited_rows(
             .map(|reading| (sensor, ReadingKey::new(reading))))
         .or(last_key);
         writer.write_readings(&view.get_registry(), sensor, &readings)?;
-        if has_more || !attestation.has_quorum() {
+        if has_more || !quorum_status.has_quorum() {
             break;
         }
     }
-    let (mut fields, body) = finish_rows(view, writer, &attestation)?;
-    if let Some(key) = last_key.filter(|_| has_more && attestation.has_quorum()) {
+    let (mut fields, body) = finish_rows(view, writer, &quorum_status)?;
+    if let Some(key) = last_key.filter(|_| has_more && quorum_status.has_quorum()) {
         let query = parameters.encode_with("cursor", &encode_cursor(&key));
         let link = format!("</api/v1/readings?{query}>; rel=\"next\"");
         fields.insert(
@@ -367,7 +367,7 @@ async fn read_limited_rows(
         );
     }
     Ok(create_attested_response(
-        &attestation,
+        &quorum_status,
         (fields, send_buffered_body(vec![body], permit)),
     ))
 }

@@ -9,7 +9,7 @@ use pastnet_client::rows::SeriesFilter;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Coordinates, Sensor};
 use pastnet_protocol::{CellId, SensorId};
-use pastnet_replica::{Attestation, count_expected_readings};
+use pastnet_replica::{QuorumStatus, count_expected_readings};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -209,30 +209,30 @@ impl SensorFilter {
     pub async fn resolve(
         &self,
         view: &View,
-    ) -> ApiResult<(Arc<Catalog>, Vec<SensorId>, Attestation)> {
+    ) -> ApiResult<(Arc<Catalog>, Vec<SensorId>, QuorumStatus)> {
         let find_sensors = || view.find_in_catalog(|catalog| self.find_sensors(catalog));
-        let mut attestation = match self.cell {
+        let mut quorum_status = match self.cell {
             _ if self.has_names() => self.attest_named_sensors(view).await?,
             Some(Parsed(cell)) => {
                 find_sensors().await?;
                 view.attest_cells([CellId(cell)]).await?
             }
             None => {
-                let (_, attestation) = view.refresh_catalog().await?;
+                let (_, quorum_status) = view.refresh_catalog().await?;
                 let (catalog, mut sensors) = find_sensors().await?;
                 sensors.retain(|sensor| view.is_served(sensor.cell()));
-                return Ok((catalog, sensors, attestation));
+                return Ok((catalog, sensors, quorum_status));
             }
         };
-        attestation.merge(&attest_sites(view, &self.site).await?);
+        quorum_status.merge(&attest_sites(view, &self.site).await?);
         let (catalog, sensors) = find_sensors().await?;
-        Ok((catalog, sensors, attestation))
+        Ok((catalog, sensors, quorum_status))
     }
 
     /// Obtains a fresh proof of the cell of each named sensor, also of one that the other filters
     /// exclude: only its own cell knows its present variables, attributes and location.
-    async fn attest_named_sensors(&self, view: &View) -> ApiResult<Attestation> {
-        let (mut attestation, mut attested_cells) = (Attestation::default(), BTreeSet::new());
+    async fn attest_named_sensors(&self, view: &View) -> ApiResult<QuorumStatus> {
+        let (mut quorum_status, mut attested_cells) = (QuorumStatus::default(), BTreeSet::new());
         let find_named_sensors = |catalog: &Catalog| {
             self.find_sensors(catalog)?;
             Ok(self.create_series_filter(catalog).sensors)
@@ -243,17 +243,17 @@ impl SensorFilter {
                 .filter(|cell| self.cell.is_none_or(|selected| selected.0 == cell.0));
             let cells = Vec::from_iter(cells.filter(|cell| attested_cells.insert(*cell)));
             if cells.is_empty() {
-                return Ok(attestation);
+                return Ok(quorum_status);
             }
-            attestation.merge(&view.attest_cells(cells).await?);
+            quorum_status.merge(&view.attest_cells(cells).await?);
         }
     }
 }
 
 /// Obtains a fresh proof of every cell that has a device or a record of one of `sites`. Such a cell lists all
 /// devices of the site, but only a device's own cell knows when it was there.
-pub async fn attest_sites(view: &View, sites: &[impl AsRef<str>]) -> ApiResult<Attestation> {
-    let (mut attestation, mut attested_cells) = (Attestation::default(), BTreeSet::new());
+pub async fn attest_sites(view: &View, sites: &[impl AsRef<str>]) -> ApiResult<QuorumStatus> {
+    let (mut quorum_status, mut attested_cells) = (QuorumStatus::default(), BTreeSet::new());
     loop {
         let catalog = view.get_catalog();
         let devices = (sites.iter()).flat_map(|site| catalog.list_site_devices(site.as_ref()));
@@ -267,9 +267,9 @@ pub async fn attest_sites(view: &View, sites: &[impl AsRef<str>]) -> ApiResult<A
         let cells = sensors.map(|id| id.cell());
         let cells = Vec::from_iter(cells.filter(|cell| attested_cells.insert(*cell)));
         if cells.is_empty() {
-            return Ok(attestation);
+            return Ok(quorum_status);
         }
-        attestation.merge(&view.attest_cells(cells).await?);
+        quorum_status.merge(&view.attest_cells(cells).await?);
     }
 }
 
@@ -282,7 +282,7 @@ pub struct RowSelection {
     pub series: SeriesFilter,
     pub range_ms: Range<u64>,
     /// Whether quorums attest that no further sensor is selected.
-    pub attestation: Attestation,
+    pub quorum_status: QuorumStatus,
 }
 
 impl RowSelection {
@@ -292,13 +292,13 @@ impl RowSelection {
         filter: SensorFilter,
         range_ms: Range<u64>,
     ) -> ApiResult<Self> {
-        let (catalog, sensors, attestation) = filter.resolve(view).await?;
+        let (catalog, sensors, quorum_status) = filter.resolve(view).await?;
         Ok(Self {
             series: filter.create_series_filter(&catalog),
             catalog,
             sensors,
             range_ms,
-            attestation,
+            quorum_status,
         })
     }
 

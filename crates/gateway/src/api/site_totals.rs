@@ -7,7 +7,7 @@ use pastnet_client::Series;
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Registry;
 use pastnet_exhibit::MAX_TOTAL_ATTEMPTS;
-use pastnet_replica::{Attestation, Detail};
+use pastnet_replica::{QuorumStatus, RowDetail};
 use pastnet_verify::totals::{
     ExtraMargins, PartTotal, SiteIntegrator, SiteTotals, Total, TotalsRequest,
 };
@@ -24,7 +24,7 @@ const MAX_REPLICA_LAG_MS: u64 = 5000;
 pub struct SiteReader<'a> {
     pub view: &'a View,
     pub site: &'a String,
-    pub attestation: &'a mut Attestation,
+    pub quorum_status: &'a mut QuorumStatus,
 }
 
 impl SiteReader<'_> {
@@ -40,7 +40,7 @@ impl SiteReader<'_> {
             }
             let sites = std::slice::from_ref(self.site);
             let (newer, site_days) = (self.view)
-                .read_daily_volumes(sites, request, self.attestation)
+                .read_daily_volumes(sites, request, self.quorum_status)
                 .await?;
             (registry, days) = (newer, site_days.concat());
         }
@@ -71,7 +71,7 @@ impl SiteReader<'_> {
     fn require_quorum(&self) -> ApiResult<()> {
         let describe_failure =
             || ApiError::no_quorum(format!("a cell of site {:?} has no quorum", self.site));
-        self.attestation
+        self.quorum_status
             .has_quorum()
             .then_some(())
             .ok_or_else(describe_failure)
@@ -115,7 +115,7 @@ impl SiteReader<'_> {
         registry: &Arc<Registry>,
         request: &TotalsRequest,
     ) -> ApiResult<Option<SiteTotals>> {
-        let (mut margins, mut detail) = (ExtraMargins::default(), Detail::Values);
+        let (mut margins, mut detail) = (ExtraMargins::default(), RowDetail::Values);
         'integration: loop {
             let mut integrator = SiteIntegrator::new_checked(registry, self.site, request)
                 .map_err(reject_request)?;
@@ -125,7 +125,7 @@ impl SiteReader<'_> {
                 .map(|it| margins.widen_range(it));
             let mut pages =
                 (self.view).read_site_ranges(registry, self.site, ranges.collect(), detail)?;
-            while let Some(page) = pages.read_page(self.attestation).await? {
+            while let Some(page) = pages.read_page(self.quorum_status).await? {
                 if !page.has_same_records(registry) {
                     return Ok(None);
                 }
@@ -134,11 +134,11 @@ impl SiteReader<'_> {
                 let expected_ms = get_wall_time_ms().saturating_sub(
                     MAX_REPLICA_LAG_MS + 2 * registry.parameters().clock_tolerance_ms,
                 );
-                if detail == Detail::Values
+                if detail == RowDetail::Values
                     && page.has_quorum
                     && Some(page.as_of_ms) < end_ms.min(Some(expected_ms))
                 {
-                    detail = Detail::AllRows;
+                    detail = RowDetail::AllRows;
                     continue 'integration;
                 }
                 page.check_as_of_time().map_err(ApiError::no_quorum)?;

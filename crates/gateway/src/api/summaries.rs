@@ -17,7 +17,7 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Reading, SeriesEffect};
 use pastnet_protocol::SensorId;
 use pastnet_replica::{
-    Attestation, DailyStatistics, Detail, HOUR_MS, ROLLUP_LENGTHS_MS, Snapshot, SpanEvaluator,
+    DailyStatistics, HOUR_MS, QuorumStatus, ROLLUP_LENGTHS_MS, RowDetail, Snapshot, SpanEvaluator,
     Statistics, VerdictSet,
 };
 use rangemap::RangeSet;
@@ -194,11 +194,11 @@ impl Summarizer {
     async fn summarize_cell(
         mut self,
         sensors: Vec<SensorId>,
-        mut attestation: Attestation,
-    ) -> ApiResult<(Parts, Attestation)> {
+        mut quorum_status: QuorumStatus,
+    ) -> ApiResult<(Parts, QuorumStatus)> {
         let cell = self.view.get_cell(sensors[0].cell())?;
         let range_ms = self.selection.range_ms.clone();
-        let snapshot = cell.take_snapshot(&mut attestation).await;
+        let snapshot = cell.take_snapshot(&mut quorum_status).await;
         let (mut parts, mut ranges) = (Parts::new(), Vec::new());
         let lengths_ms: Vec<u64> = (ROLLUP_LENGTHS_MS.into_iter())
             .filter(|length_ms| {
@@ -262,9 +262,9 @@ impl Summarizer {
                 }));
             }
         });
-        let mut pages = self.view.read_ranges(ranges, Detail::Values);
+        let mut pages = self.view.read_ranges(ranges, RowDetail::Values);
         let mut part_count = 0;
-        while let Some(page) = pages.read_page(&mut attestation).await? {
+        while let Some(page) = pages.read_page(&mut quorum_status).await? {
             for mut series in page.series {
                 series.readings.sort_by_key(|reading| reading.timestamp_ms);
                 let mut remaining = series.readings.as_slice();
@@ -290,7 +290,7 @@ impl Summarizer {
         for ((sensor, _), parts) in &mut parts {
             *parts = self.combine_parts(*sensor, std::mem::take(parts));
         }
-        Ok((parts, attestation))
+        Ok((parts, quorum_status))
     }
 
     /// Adds the table's current days of `sensors` that each lie in one bucket, and returns their times.
@@ -388,7 +388,7 @@ impl Summarizer {
     async fn summarize_batch(
         &self,
         groups: &[Group],
-        attestation: &mut Attestation,
+        quorum_status: &mut QuorumStatus,
     ) -> ApiResult<Parts> {
         let mut sensors = Vec::from_iter(
             groups
@@ -402,13 +402,13 @@ impl Summarizer {
         let tasks: JoinSet<_> = cells
             .map(|sensors| {
                 self.clone()
-                    .summarize_cell(sensors.to_vec(), attestation.clone())
+                    .summarize_cell(sensors.to_vec(), quorum_status.clone())
             })
             .collect();
         let mut parts = BTreeMap::new();
         for result in tasks.join_all().await {
-            let (mut cell_parts, cell_attestation) = result?;
-            attestation.merge(&cell_attestation);
+            let (mut cell_parts, cell_quorum_status) = result?;
+            quorum_status.merge(&cell_quorum_status);
             parts.append(&mut cell_parts);
         }
         Ok(parts)
@@ -591,9 +591,9 @@ pub async fn get_summaries(
     let selection = Arc::new(RowSelection::from_filter(&view, filter, range_ms).await?);
     let permit = selection.acquire_permit(&view).await?;
     let response = stream_body(&request, move |body| {
-        let (_permit, mut attestation, mut output) = (
+        let (_permit, mut quorum_status, mut output) = (
             permit,
-            selection.attestation.clone(),
+            selection.quorum_status.clone(),
             BufWriter::with_capacity(1 << 16, body.clone()),
         );
         let groups = group_sensors(&selection, grouping);
@@ -608,11 +608,11 @@ pub async fn get_summaries(
         if format == Format::Csv {
             writeln!(output, "{}", COLUMN_NAMES.join(","))?;
         }
-        body.report_attestation(&attestation)?;
+        body.report_quorum_status(&quorum_status)?;
         for groups in groups.chunks(summarizer.get_batch_size()) {
-            body.mark_if_sent(&mut attestation);
-            let parts = body.wait_for(summarizer.summarize_batch(groups, &mut attestation))??;
-            body.report_attestation(&attestation)?;
+            body.mark_if_sent(&mut quorum_status);
+            let parts = body.wait_for(summarizer.summarize_batch(groups, &mut quorum_status))??;
+            body.report_quorum_status(&quorum_status)?;
             for group in groups {
                 summarizer.write_group(&mut output, format, group, &parts)?;
             }

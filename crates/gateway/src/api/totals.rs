@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use jiff::tz::TimeZone;
 use pastnet_client::rows::{DAY_MS, intersect_ranges};
 use pastnet_evidence::Registry;
-use pastnet_replica::Attestation;
+use pastnet_replica::QuorumStatus;
 use pastnet_verify::UtcOffsets;
 use pastnet_verify::totals::{
     PartTotal, SitePeriods, TotalsRequest, format_csv, format_exceptions_csv,
@@ -126,33 +126,34 @@ pub async fn get_totals(view: View, mut parameters: Parameters, http_request: Pa
         format,
     });
     let response = stream_body(&http_request, move |mut body| {
-        let (_permit, mut attestation) = (permit, selection.attestation);
+        let (_permit, mut quorum_status) = (permit, selection.quorum_status);
         // The headers of a large response are sent while later sites are being read.
         if sites.len() > 1
             && (table.has_exceptions
                 || sites.len() * table.request.boundaries_ms.len() > MAX_BUFFERED_ROW_COUNT)
         {
-            attestation.mark_sent();
+            quorum_status.mark_sent();
         }
         body.write_all(table.format_header().as_bytes())?;
         for sites in sites.chunks((BATCH_DAY_COUNT / day_count).max(1) as usize) {
-            body.mark_if_sent(&mut attestation);
+            body.mark_if_sent(&mut quorum_status);
             let (registry, site_days) = body.wait_for(table.view.read_daily_volumes(
                 sites,
                 &table.request,
-                &mut attestation,
+                &mut quorum_status,
             ))??;
             let job_size = (sites.len() / get_worker_count()).clamp(1, MAX_JOB_SITE_COUNT);
-            let (mut inputs, initial) = (sites.iter().cloned().zip(site_days), attestation.clone());
+            let (mut inputs, initial) =
+                (sites.iter().cloned().zip(site_days), quorum_status.clone());
             let jobs = (0..sites.len().div_ceil(job_size)).map(|_| {
                 let inputs = Vec::from_iter(inputs.by_ref().take(job_size));
                 table
                     .clone()
                     .format_sites(registry.clone(), inputs, initial.clone())
             });
-            run_jobs(&body.clone(), jobs, |(text, job_attestation)| {
-                attestation.merge(&job_attestation);
-                body.report_attestation(&attestation)?;
+            run_jobs(&body.clone(), jobs, |(text, job_quorum_status)| {
+                quorum_status.merge(&job_quorum_status);
+                body.report_quorum_status(&quorum_status)?;
                 Ok(body.write_all(text.as_bytes())?)
             })?;
         }
@@ -184,14 +185,14 @@ impl TotalsTable {
         self: Arc<Self>,
         registry: Arc<Registry>,
         sites: Vec<(String, Vec<PartTotal>)>,
-        mut attestation: Attestation,
-    ) -> ApiResult<(String, Attestation)> {
+        mut quorum_status: QuorumStatus,
+    ) -> ApiResult<(String, QuorumStatus)> {
         let (mut text, request) = (String::new(), &self.request);
         for (site, days) in sites {
             let mut reader = SiteReader {
                 view: &self.view,
                 site: &site,
-                attestation: &mut attestation,
+                quorum_status: &mut quorum_status,
             };
             if self.has_exceptions {
                 let totals = [reader.compute_from_rows(request).await?];
@@ -216,6 +217,6 @@ impl TotalsTable {
                 TextFormat::Jsonl => periods.format_json_lines(&self.zone),
             };
         }
-        Ok((text, attestation))
+        Ok((text, quorum_status))
     }
 }

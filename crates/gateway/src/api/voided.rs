@@ -8,9 +8,9 @@ use utoipa::ToSchema;
 use super::exhibit::{TimeZoneParameter, TotalsParameters};
 use super::selection::SensorFilter;
 use super::totals::take_request;
-use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, RangeParameters};
+use crate::quorum_status::create_attested_response;
 use crate::view::View;
 
 #[derive(Serialize, ToSchema)]
@@ -69,5 +69,8 @@ pub async fn get_voided(view: View, mut parameters: Parameters) -> ApiResult {
         devices: devices.collect(),
         records: records.collect(),
     };
-    Ok(create_attested_response(&selection.attestation, Json(body)))
+    Ok(create_attested_response(
+        &selection.quorum_status,
+        Json(body),
+    ))
 }

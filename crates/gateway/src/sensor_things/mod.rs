@@ -21,9 +21,9 @@ use self::model::Kind;
 use self::options::parse_resource_path;
 use self::resolver::{Resolver, Resource};
 use crate::access::get_authority;
-use crate::attestation::create_attested_response;
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::Parameters;
+use crate::quorum_status::create_attested_response;
 use crate::view::View;
 
 const ROOT_PATH: &str = "/sta/v1.1";
@@ -81,22 +81,22 @@ async fn handle_request(view: View, parameters: Parameters, request: Parts) -> A
     // A path within one datastream must not wait for other cells.
     let is_within_datastream = segments[0].id.is_some()
         && ["Datastreams", "Observations"].contains(&segments[0].name.as_str());
-    let (catalog, catalog_attestation) = match is_within_datastream {
+    let (catalog, catalog_quorum_status) = match is_within_datastream {
         true => {
             let (_, sensor) =
                 (view.find_in_catalog(|catalog| model::find_sensor(catalog, &segments[0]))).await?;
-            let attestation = view.attest_cells([sensor.cell()]).await?;
-            (view.get_catalog(), attestation)
+            let quorum_status = view.attest_cells([sensor.cell()]).await?;
+            (view.get_catalog(), quorum_status)
         }
         false => view.refresh_catalog().await?,
     };
-    let mut resolver = Resolver::new(&view, &catalog, catalog_attestation, &root_url);
+    let mut resolver = Resolver::new(&view, &catalog, catalog_quorum_status, &root_url);
     let resource = resolver
         .resolve_path(&segments, parameters, &format!("{root_url}/{encoded_path}"))
         .await?;
     let is_null = matches!(resource, Resource::NullProperty);
     let mut response = create_attested_response(
-        &resolver.attestation,
+        &resolver.quorum_status,
         match resource {
             Resource::Json(value) => Json(value).into_response(),
             Resource::NullProperty => ().into_response(),
@@ -104,7 +104,7 @@ async fn handle_request(view: View, parameters: Parameters, request: Parts) -> A
             Resource::RawValue(value) => value.to_string().into_response(),
         },
     );
-    if is_null && resolver.attestation.has_quorum() {
+    if is_null && resolver.quorum_status.has_quorum() {
         *response.status_mut() = StatusCode::NO_CONTENT;
     }
     Ok(response)

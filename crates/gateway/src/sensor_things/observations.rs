@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use pastnet_client::rows::format_timestamp;
 use pastnet_evidence::{Reading, Verdict};
 use pastnet_replica::{
-    Detail, LimitedScan, ReadingKey, RowValues, SpanEvaluator, count_expected_readings,
+    LimitedScan, ReadingKey, RowDetail, RowValues, SpanEvaluator, count_expected_readings,
     create_range, get_proof_rank,
 };
 use serde_json::Value;
@@ -49,7 +49,7 @@ impl Resolver<'_> {
             let names = sites.map(|site| &catalog.sites[site].name);
             let shared =
                 Vec::from_iter(names.filter(|name| catalog.list_site_devices(name).len() > 1));
-            self.attestation
+            self.quorum_status
                 .merge(&attest_sites(self.view, &shared).await?);
         }
         let get_direction = |is_key: fn(&PropertyPath) -> bool| {
@@ -138,7 +138,7 @@ impl Resolver<'_> {
             let _permit = self.view.acquire_permit(false).await?;
             let readings = self
                 .view
-                .collect_readings(&scan, &mut self.attestation, is_selected)
+                .collect_readings(&scan, &mut self.quorum_status, is_selected)
                 .await?;
             check_cursor_matches(match_count)?;
             observations.extend(readings.into_iter().filter_map(|reading| {
@@ -154,13 +154,13 @@ impl Resolver<'_> {
                 }
             }
             observations.truncate(needed_count);
-            if !self.attestation.has_quorum()
+            if !self.quorum_status.has_quorum()
                 || (!is_time_ordered && observations.len() == needed_count)
             {
                 break;
             }
         }
-        let has_more = observations.len() == needed_count && self.attestation.has_quorum();
+        let has_more = observations.len() == needed_count && self.quorum_status.has_quorum();
         Ok(ObservationPage {
             observations: observations
                 .into_iter()
@@ -219,7 +219,7 @@ impl Resolver<'_> {
             get_detail(filter),
         );
         let mut count = 0;
-        while let Some(page) = pages.read_page(&mut self.attestation).await? {
+        while let Some(page) = pages.read_page(&mut self.quorum_status).await? {
             for series in &page.series {
                 for datastream in datastreams
                     .iter()
@@ -256,7 +256,7 @@ impl Resolver<'_> {
             range_ms,
             is_descending: false,
             count: 1,
-            detail: Detail::DefaultRows,
+            detail: RowDetail::DefaultRows,
         };
         let mut best: Option<Reading> = None;
         let visit_reading = |reading: &Reading| {
@@ -269,7 +269,7 @@ impl Resolver<'_> {
         };
         let _permit = self.view.acquire_permit(false).await?;
         self.view
-            .collect_readings(&scan, &mut self.attestation, visit_reading)
+            .collect_readings(&scan, &mut self.quorum_status, visit_reading)
             .await?;
         Ok(best.and_then(|reading| {
             let row = (datastream.create_evaluator(self.catalog)).evaluate_row(&reading)?;
@@ -278,11 +278,11 @@ impl Resolver<'_> {
     }
 }
 
-fn get_detail(filter: &Filter) -> Detail {
+fn get_detail(filter: &Filter) -> RowDetail {
     if filter.has_verdict_term() {
-        Detail::DefaultRows
+        RowDetail::DefaultRows
     } else {
-        Detail::Values
+        RowDetail::Values
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use pastnet_evidence::Reading;
-use pastnet_replica::{Attestation, ReadingKey, RowValues};
+use pastnet_replica::{QuorumStatus, ReadingKey, RowValues};
 use serde_json::{Map, Value, json};
 
 use super::model::{Datastream, Entity, Kind, encode_url_text, parse_observation_id};
@@ -35,8 +35,8 @@ pub struct Resolver<'a> {
     pub view: &'a View,
     pub catalog: &'a Catalog,
     /// The cells whose records `catalog` was brought up to date with.
-    catalog_attestation: Attestation,
-    pub attestation: Attestation,
+    catalog_quorum_status: QuorumStatus,
+    pub quorum_status: QuorumStatus,
     /// The entities built and the datastreams read so far.
     pub work_count: usize,
     root_url: &'a str,
@@ -66,14 +66,14 @@ impl<'a> Resolver<'a> {
     pub fn new(
         view: &'a View,
         catalog: &'a Catalog,
-        catalog_attestation: Attestation,
+        catalog_quorum_status: QuorumStatus,
         root_url: &'a str,
     ) -> Self {
         Self {
             view,
             catalog,
-            catalog_attestation,
-            attestation: Attestation::default(),
+            catalog_quorum_status,
+            quorum_status: QuorumStatus::default(),
             root_url,
             work_count: 0,
             visited_count: 0,
@@ -207,7 +207,7 @@ impl<'a> Resolver<'a> {
             }
             .map(OwnedEntity::Listed)
         };
-        entity.ok_or_else(|| match self.attestation.has_quorum() {
+        entity.ok_or_else(|| match self.quorum_status.has_quorum() {
             true => ApiError::not_found(format!(
                 "{} has no entity with id {id:?}",
                 kind.get_set_name()
@@ -239,10 +239,10 @@ impl<'a> Resolver<'a> {
                 .read_observations(datastreams, options, is_of_sites)
                 .await?;
             // A cell without a quorum can have a selected datastream that the catalog lacks.
-            for (cell, as_of_ms) in self.catalog_attestation.list_times() {
+            for (cell, as_of_ms) in self.catalog_quorum_status.list_times() {
                 if is_of_sites && as_of_ms.is_none() && (parent.is_none() || cells.contains(&cell))
                 {
-                    self.attestation.add_time(cell, None);
+                    self.quorum_status.add_time(cell, None);
                 }
             }
             let entities = page.observations.into_iter();

@@ -11,7 +11,7 @@ use pastnet_client::{CellFollower, CellUpdate, FollowerStart, Page, Proof, Readi
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Deadlines, Registry, Verdict};
 use pastnet_protocol::{CellId, SensorId};
-use pastnet_replica::{ChangedRange, DetachedCell, Mark, create_range};
+use pastnet_replica::{CellCursor, ChangedRange, DetachedCell, create_range};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -46,7 +46,7 @@ pub struct ReplicaCheck {
     replica: DetachedCell,
     sensors: Vec<SensorId>,
     rows: BTreeMap<SensorId, BTreeMap<RowKey, Reading>>,
-    mark: Option<Mark>,
+    mark: Option<CellCursor>,
     answers: Vec<Answer>,
     random: ChaCha8Rng,
     /// Whether no station lies, so that every row of a read is in an honest station's log.

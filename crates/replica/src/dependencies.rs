@@ -11,9 +11,9 @@ pub const UNCERTIFIED_MS: u64 = u64::MAX;
 /// received or signed at or after its time, and those without a certificate.
 ///
 /// Besides what is in force, the terms name records that no longer are. Two records that cancel each
-/// other therefore do not restore the earlier basis, whose successor a client may have seen.
+/// other therefore do not restore the earlier dependencies, whose successor a client may have seen.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Basis(Vec<(u64, Digest)>);
+pub struct RecordDependencies(Vec<(u64, Digest)>);
 
 pub type Digest = [u8; 8];
 
@@ -26,7 +26,7 @@ pub fn digest_value(value: impl Serialize) -> Digest {
     std::array::from_fn(|index| digest.as_bytes()[index])
 }
 
-impl Basis {
+impl RecordDependencies {
     pub fn add_term(&mut self, time_ms: u64, value: impl Serialize) {
         self.0.push((time_ms, digest_value(value)));
     }
@@ -44,41 +44,41 @@ impl Basis {
     /// Returns the terms that all sensors of `cell` share. [`crate::captures`] has the effect of declared
     /// stations on certified readings.
     pub fn from_cell(registry: &Registry, cell: CellId) -> Self {
-        let mut basis = Self::default();
+        let mut dependencies = Self::default();
         for station in registry.list_tenures(cell).iter().map(|own| own.station) {
             for record in registry.list_station_declarations(station) {
-                basis.add_record(registry, UNCERTIFIED_MS, record);
+                dependencies.add_record(registry, UNCERTIFIED_MS, record);
             }
             if registry.get_capture_period(station).is_some() {
-                basis.add_term(UNCERTIFIED_MS, ("captured", station.0));
+                dependencies.add_term(UNCERTIFIED_MS, ("captured", station.0));
             }
         }
         for (record, _) in registry.list_delivery_limits() {
             if let Some(stored_ms) = registry.get_stored_time_ms(record, cell) {
-                basis.add_term(stored_ms, record.id());
+                dependencies.add_term(stored_ms, record.id());
             }
         }
         for recovery in registry.list_recoveries(cell) {
-            basis.add_term(UNCERTIFIED_MS, ("recovery", recovery.at_ms));
+            dependencies.add_term(UNCERTIFIED_MS, ("recovery", recovery.at_ms));
         }
-        basis
+        dependencies
     }
 
     /// Returns the terms of the declarations of `sensor`.
     pub fn from_declarations(registry: &Registry, sensor: SensorId) -> Self {
-        let mut basis = Self::default();
+        let mut dependencies = Self::default();
         for record in registry.list_sensor_declarations(sensor) {
             if let RecordBody::Declaration(declaration) = record.get_body() {
-                basis.add_record(registry, declaration.at_ms, record);
+                dependencies.add_record(registry, declaration.at_ms, record);
             }
         }
         if let Some(time_ms) = registry.get_compromise_time_ms(sensor) {
-            basis.add_term(time_ms, COMPROMISE_TERM);
+            dependencies.add_term(time_ms, COMPROMISE_TERM);
         }
-        basis
+        dependencies
     }
 
-    /// Returns this basis without `declarations` and without its compromise time.
+    /// Returns these dependencies without `declarations` and without their compromise time.
     pub fn remove_declarations(&self, declarations: &Self) -> Self {
         let compromise = digest_value(COMPROMISE_TERM);
         let is_kept =
@@ -86,17 +86,17 @@ impl Basis {
         Self(self.0.iter().filter(is_kept).copied().collect())
     }
 
-    /// Returns the basis of `sensor`, if `self` is that of its cell.
+    /// Returns the dependencies of `sensor`, if `self` has those of its cell.
     pub fn extend_to_sensor(&self, registry: &Registry, sensor: SensorId) -> Self {
-        let mut basis = Self::from_declarations(registry, sensor);
-        basis.0.extend(&self.0);
+        let mut dependencies = Self::from_declarations(registry, sensor);
+        dependencies.0.extend(&self.0);
         for record in registry.list_service_end_records(Device::Sensor(sensor)) {
             if let RecordBody::EndOfService(end) = record.get_body() {
-                basis.add_record(registry, end.at_ms, record);
+                dependencies.add_record(registry, end.at_ms, record);
             }
         }
         for (record, end) in registry.list_service_ends(sensor) {
-            basis.add_term(
+            dependencies.add_term(
                 end.at_ms,
                 registry.get_stored_time_ms(record, sensor.cell()),
             );
@@ -107,13 +107,13 @@ impl Basis {
                 FieldValue::Coordinates(_) | FieldValue::Attribute(..) => UNCERTIFIED_MS,
                 _ => change.from_ms,
             };
-            basis.add_term(time_ms, change.record.id());
+            dependencies.add_term(time_ms, change.record.id());
         }
         for stored in registry.list_series_records(sensor) {
             // `stored_ms` orders the records, and a later attestation can change it.
             let withdrawal = stored.withdrawal.map(|(record, _)| record.id());
             let term = (stored.record.id(), stored.stored_ms, withdrawal);
-            basis.add_term(stored.entry.from_ms, term);
+            dependencies.add_term(stored.entry.from_ms, term);
         }
         let series_records = registry.list_series_history(sensor);
         for record in registry
@@ -122,11 +122,11 @@ impl Basis {
             .chain(series_records)
         {
             if !registry.is_record_effective(record) {
-                basis.add_term(0, record.id());
+                dependencies.add_term(0, record.id());
             }
         }
-        basis.0.sort_unstable();
-        basis
+        dependencies.0.sort_unstable();
+        dependencies
     }
 
     /// Returns the terms that affect readings which were dated, received and signed by `latest_ms`.
@@ -150,7 +150,7 @@ impl Basis {
         let index = shared.count();
         [self, other]
             .iter()
-            .filter_map(|basis| Some(basis.0.get(index)?.0))
+            .filter_map(|dependencies| Some(dependencies.0.get(index)?.0))
             .min()
     }
 }

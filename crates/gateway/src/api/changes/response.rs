@@ -1,208 +1,25 @@
-//! A resumable feed of new and changed rows, and of declarations.
-//!
-//! The cursor has a state of its own for each cell, and a response has only what the replica holds. No
-//! cell therefore holds up another, and no request reads from the stations.
+//! Collects the changes of one response.
 
+use super::body::{Changes, RemovedRange, UpdatedRange};
+use super::cursor::{CURSOR_PREFIX, CopyState, Cursor, Version, digest_selection};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::http::header;
-use axum::response::IntoResponse;
-use futures::future::{join_all, select_ok};
-use pastnet_client::rows::{Format, format_timestamp};
+use pastnet_client::rows::format_timestamp;
 use pastnet_evidence::{Reading, Record, SeriesEffect, Verdict};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_replica::{
-    Attestation, Cell, ChangedRange, Mark, SensorChanges, Snapshot, VerdictSet, create_range,
-    get_proof_rank,
+    Cell, ChangedRange, SensorChanges, Snapshot, VerdictSet, create_range, get_proof_rank,
 };
-use serde::{Deserialize, Serialize};
-use tokio::task::block_in_place;
-use tokio::time::sleep;
-use utoipa::{IntoParams, ToSchema};
 
-use super::declarations::{Declaration, describe_declarations};
-use super::documentation::Row;
-use super::exhibit::{TimeZoneParameter, take_time_zone};
-use super::readings::{AllRowsParameter, RowOptions};
-use super::selection::{RowSelection, SensorFilter};
-use crate::attestation::format_attestation_headers;
+use crate::api::declarations::describe_declarations;
+use crate::api::selection::RowSelection;
 use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
-use crate::parameters::{
-    Parameters, Parsed, Time, VerdictParameters, decode_cursor, encode_cursor,
-};
-use crate::streaming::send_buffered_body;
+use crate::parameters::encode_cursor;
 use crate::view::{ScopedWriter, View};
-
-/// A response has about this many readings and ranges, shared among the cells.
-const TARGET_READING_COUNT: usize = 100_000;
-const MIN_CELL_READING_COUNT: usize = 2000;
-/// Paces a client whose response has `has_more` and no row, because the replica is still reading.
-const EMPTY_RESPONSE_DELAY: Duration = Duration::from_millis(250);
-/// Cursors of earlier releases start with one or two `~`, with `.` or with a letter.
-const CURSOR_PREFIX: &str = "~~~";
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-struct FeedParameters {
-    /// Only readings from this time on. The cursor keeps it. `now` starts a feed of live data.
-    #[param(value_type = Option<String>, example = "now")]
-    from: Option<Parsed<Time>>,
-    /// From the previous response of any gateway, which had the same other parameters.
-    cursor: Option<String>,
-    /// Lets `updated` name the rows that a declaration taints, instead of sending each of them again.
-    #[param(value_type = Option<bool>)]
-    #[serde(default)]
-    changed_ranges: Parsed<bool>,
-}
-
-#[derive(Default, Serialize, ToSchema)]
-struct Changes {
-    cursor: String,
-    /// Whether to ask again at once.
-    has_more: bool,
-    /// The earliest time in `cells`.
-    #[schema(format = DateTime)]
-    as_of: Option<String>,
-    /// By cell that has a quorum, the time as of which the copy is complete once `has_more` is false.
-    cells: BTreeMap<String, String>,
-    /// The cells whose changes follow once they have a quorum again.
-    cells_without_quorum: Vec<String>,
-    /// All declarations that concern the selection, in the first response and whenever they change.
-    declarations: Vec<Declaration>,
-    /// Whether `declarations` replaces the earlier list, even if it is empty.
-    has_new_declarations: bool,
-    /// The rows that `all_rows` would add.
-    omitted_row_count: u64,
-    /// Delete the rows in these ranges before you apply `rows`. Those that still exist are sent again,
-    /// unlike the derived rows of a withdrawn rating.
-    removed: Vec<RemovedRange>,
-    /// Give the rows in these ranges their new verdict, after `removed` and before `rows`. It is empty
-    /// without `changed_ranges=true`.
-    updated: Vec<UpdatedRange>,
-    /// Rows may repeat. Apply them in order, as upserts on (sensor, index, timestamp, variable, value
-    /// or else claimed_value). Of several rows with one key, the best proven is the last.
-    #[schema(value_type = Vec<Row>)]
-    rows: [(); 0],
-}
-
-#[derive(Serialize, ToSchema)]
-struct RemovedRange {
-    sensor: String,
-    /// The first timestamp.
-    #[schema(format = DateTime)]
-    from: String,
-    /// The timestamp after the last, or `null` for no end.
-    #[schema(format = DateTime)]
-    to: Option<String>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct UpdatedRange {
-    sensor: String,
-    /// The first timestamp. The range has no end.
-    #[schema(format = DateTime)]
-    from: String,
-    verdict: &'static str,
-    reason: Option<&'static str>,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Cursor {
-    from_ms: u64,
-    /// Of the declarations that the client has.
-    declarations_digest: Option<[u8; 8]>,
-    /// Of the former names whose rows the client has removed, if there are any.
-    former_names_digest: Option<[u8; 8]>,
-    cells: BTreeMap<CellId, CellCursor>,
-    /// The ranges that the client lacks because it has applied the removal of another sensor with the same name.
-    lost_ranges_ms: BTreeMap<SensorId, Range<u64>>,
-    /// The cells whose copy was complete after the previous response.
-    complete_cells: BTreeSet<CellId>,
-}
-
-/// The client has the rows of `copied`, and of `batch` those before its sensor and time.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct CellCursor {
-    copied: Option<Version>,
-    batch: Option<(Version, (SensorId, u64))>,
-}
-
-/// A state of the selected rows of one cell.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Version {
-    mark: Mark,
-    /// The sensors from this number on did not exist.
-    next_sensor_number: u32,
-    /// Of the selected sensors, or `None` if those that may have entered or left the selection must be sent again.
-    selection_digest: Option<[u8; 6]>,
-}
-
-impl Cursor {
-    /// The copy behind a cursor of an earlier release may be wrong, so all its rows are replaced.
-    fn parse(text: &str) -> Result<Self, &'static str> {
-        if let Some(text) = text.strip_prefix(CURSOR_PREFIX) {
-            return decode_cursor(text);
-        }
-        type Batch = (Option<u64>, SensorId, u64);
-        type Release2 = (u64, Option<[u8; 8]>, BTreeMap<CellId, (u64, Option<Batch>)>);
-        type Release1 = (
-            SensorId,
-            u64,
-            Option<[u8; 8]>,
-            Vec<(u64, u64, Option<[u8; 8]>)>,
-        );
-        type Release3 = (u64, Option<[u8; 8]>, BTreeMap<CellId, CellCursor>);
-        let (from_ms, cells) = if let Some(text) = text.strip_prefix("~~") {
-            let Self { from_ms, cells, .. } = decode_cursor(text)?;
-            (from_ms, Vec::from_iter(cells.into_keys()))
-        } else if let Some(text) = text.strip_prefix('~') {
-            let (from_ms, _, cells): Release3 = decode_cursor(text)?;
-            (from_ms, Vec::from_iter(cells.into_keys()))
-        } else if let Some(text) = text.strip_prefix('.') {
-            let (from_ms, _, cells): Release2 = decode_cursor(text)?;
-            (from_ms, Vec::from_iter(cells.into_keys()))
-        } else {
-            (decode_cursor::<Release1>(text)?.1, Vec::new())
-        };
-        let copied = Some(Version {
-            mark: Mark::UNKNOWN,
-            next_sensor_number: u32::MAX,
-            selection_digest: None,
-        });
-        let unknown = CellCursor {
-            copied,
-            batch: None,
-        };
-        Ok(Self {
-            from_ms,
-            cells: cells.into_iter().map(|cell| (cell, unknown)).collect(),
-            ..Self::default()
-        })
-    }
-}
-
-/// Returns the digest of those of `sensors` whose number is below `next_number`, and of the times at which
-/// they are outside the catalog's scope.
-fn digest_selection(catalog: &Catalog, sensors: &[SensorId], next_number: u32) -> Option<[u8; 6]> {
-    let sensors = &sensors[..sensors.partition_point(|sensor| sensor.number() < next_number)];
-    let mut bytes = Vec::new();
-    for sensor in sensors {
-        bytes.extend(sensor.0.to_be_bytes());
-        for hidden_ms in catalog.list_hidden_ranges(*sensor) {
-            bytes.extend(
-                [hidden_ms.start, hidden_ms.end]
-                    .map(u64::to_be_bytes)
-                    .as_flattened(),
-            );
-        }
-    }
-    blake3::hash(&bytes).as_bytes().first_chunk().copied()
-}
 
 /// Returns the name of `sensor`, which may have left the catalog's scope.
 fn get_sensor_name(catalog: &Catalog, sensor: SensorId) -> &String {
@@ -229,7 +46,7 @@ fn sort_for_upsert(readings: &mut [Reading], verdicts: VerdictSet) {
 /// Turns JSON Lines into the elements of a JSON array, each followed by a comma. It keeps the chunks
 /// apart, because growing and copying one buffer of many megabytes causes page faults.
 #[derive(Default)]
-struct ElementChunks(Vec<Vec<u8>>);
+pub struct ElementChunks(Vec<Vec<u8>>);
 
 impl Write for ElementChunks {
     fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
@@ -245,16 +62,16 @@ impl Write for ElementChunks {
 }
 
 /// A response in the making.
-struct Feed<'a> {
-    selection: &'a RowSelection,
-    verdicts: VerdictSet,
-    has_all_rows: bool,
+pub struct Feed<'a> {
+    pub selection: &'a RowSelection,
+    pub verdicts: VerdictSet,
+    pub has_all_rows: bool,
     /// Whether the client applies [`Changes::updated`], and has every row that it selects after that.
-    accepts_updates: bool,
-    writer: ScopedWriter<ElementChunks>,
-    changes: Changes,
+    pub accepts_updates: bool,
+    pub writer: ScopedWriter<ElementChunks>,
+    pub changes: Changes,
     /// See [`Cursor::lost_ranges_ms`].
-    lost_ranges_ms: BTreeMap<SensorId, Range<u64>>,
+    pub lost_ranges_ms: BTreeMap<SensorId, Range<u64>>,
 }
 
 impl Feed<'_> {
@@ -288,7 +105,11 @@ impl Feed<'_> {
     }
 
     /// Removes the rows of the sensors whose definitions no longer apply, unless `cursor` has done so.
-    fn remove_former_names(&mut self, cells: &[Arc<Cell>], cursor: &mut Cursor) -> ApiResult<()> {
+    pub fn remove_former_names(
+        &mut self,
+        cells: &[Arc<Cell>],
+        cursor: &mut Cursor,
+    ) -> ApiResult<()> {
         let former_names = &self.selection.catalog.former_names;
         let digest = match former_names.is_empty() {
             true => None,
@@ -318,7 +139,7 @@ impl Feed<'_> {
             });
         }
         // A sensor of any cell can have one of the names now.
-        for CellCursor { copied, batch } in cursor.cells.values_mut() {
+        for CopyState { copied, batch } in cursor.cells.values_mut() {
             for version in copied
                 .iter_mut()
                 .chain(batch.iter_mut().map(|(version, _)| version))
@@ -332,11 +153,11 @@ impl Feed<'_> {
     /// Adds about `max_count` of the rows that `cursor` lacks of `sensors`, which are the selected ones
     /// of a cell. Returns the time as of which the copy is then complete, or `None` if more follow.
     /// With `may_pause`, it adds nothing to a copy that another process has completed.
-    fn add_cell_rows(
+    pub fn add_cell_rows(
         &mut self,
         (snapshot, cell): (&Snapshot<'_>, CellId),
         sensors: &[SensorId],
-        cursor: &mut CellCursor,
+        cursor: &mut CopyState,
         (max_count, may_pause): (usize, bool),
     ) -> ApiResult<Option<u64>> {
         let (catalog, from_ms) = (&*self.selection.catalog, self.selection.range_ms.start);
@@ -513,7 +334,7 @@ impl Feed<'_> {
     }
 
     /// Adds about `max_count` of the rows in the lost ranges of `sensors`, which are the selected ones of a cell.
-    fn add_lost_rows(
+    pub fn add_lost_rows(
         &mut self,
         snapshot: &Snapshot<'_>,
         sensors: &[SensorId],
@@ -567,7 +388,7 @@ impl Feed<'_> {
     }
 
     /// Adds the declarations of the selected sensors and of the members of `cells`, unless `cursor` has them.
-    fn add_declarations(
+    pub fn add_declarations(
         &mut self,
         view: &View,
         cells: &[Arc<Cell>],
@@ -594,7 +415,7 @@ impl Feed<'_> {
     }
 
     /// Returns the JSON of the response, in chunks.
-    fn finish(mut self, cursor: &Cursor) -> ApiResult<Vec<Vec<u8>>> {
+    pub fn finish(mut self, cursor: &Cursor) -> ApiResult<Vec<Vec<u8>>> {
         self.changes.cursor = format!("{CURSOR_PREFIX}{}", encode_cursor(cursor));
         self.changes.omitted_row_count = self.writer.omitted_row_count();
         let mut head = serde_json::to_vec(&self.changes).map_err(ApiError::internal)?;
@@ -608,183 +429,4 @@ impl Feed<'_> {
         chunks.insert(0, head);
         Ok(chunks)
     }
-}
-
-/// Applies `filter` to the records known so far, without waiting for a cell unless a name is unknown.
-/// Returns the served cells that have selected sensors, or have had them for `cursor`.
-async fn select_sensors(
-    view: &View,
-    filter: &SensorFilter,
-    cursor: &Cursor,
-) -> ApiResult<(RowSelection, Vec<Arc<Cell>>)> {
-    // A copy must lose its rows when a record ends the last use of a name in the selection.
-    let find_sensors = |catalog: &Catalog| filter.select_sensors(catalog, cursor.cells.is_empty());
-    let (catalog, mut sensors) = view.find_in_catalog(find_sensors).await?;
-    if !filter.has_names() && filter.cell.is_none() {
-        sensors.retain(|sensor| view.is_served(sensor.cell()));
-    }
-    // Only its own cell knows a sensor's present variables, attributes and location.
-    let series = filter.create_series_filter(&catalog);
-    // A name that no sensor has any more can return in any cell.
-    let mut cells = match filter.has_names() && filter.find_sensors(&catalog).is_ok() {
-        true => Vec::from_iter(series.sensors.iter().map(|sensor| sensor.cell())),
-        false => view.list_cell_ids(),
-    };
-    cells.retain(|cell| filter.cell.is_none_or(|selected| selected.0 == cell.0));
-    cells.extend(sensors.iter().map(|sensor| sensor.cell()));
-    let site_devices = (filter.site.iter()).flat_map(|site| catalog.list_site_devices(site));
-    let known_cells = view.list_cell_ids().into_iter();
-    let ids = BTreeSet::from_iter(
-        (cells
-            .into_iter()
-            .chain(site_devices.map(|sensor| sensor.cell())))
-        .chain(known_cells.filter(|id| cursor.cells.contains_key(id))),
-    );
-    let cells = ids
-        .into_iter()
-        .map(|id| view.get_cell(id))
-        .collect::<Result<_, _>>()?;
-    let selection = RowSelection {
-        series,
-        catalog,
-        sensors,
-        range_ms: cursor.from_ms..u64::MAX,
-        attestation: Attestation::default(),
-    };
-    Ok((selection, cells))
-}
-
-/// New and changed rows and declarations since a cursor
-///
-/// Without a cursor the feed starts with all rows from `from` on. Without a condition on the sensors it
-/// covers the whole basin.
-#[utoipa::path(
-    get, path = "/api/v1/changes",
-    params(SensorFilter, FeedParameters, TimeZoneParameter, VerdictParameters, AllRowsParameter),
-    responses((status = OK, description = "The changes of the cells that have a quorum.", body = Changes)),
-)]
-pub async fn get_changes(view: View, mut parameters: Parameters) -> ApiResult {
-    let (
-        filter,
-        FeedParameters {
-            from,
-            cursor,
-            changed_ranges,
-        },
-    ): (SensorFilter, _) = (parameters.take_fields()?, parameters.take_fields()?);
-    let options = RowOptions {
-        format: Format::JsonLines,
-        verdicts: (parameters
-            .take_fields::<VerdictParameters>()?
-            .get_verdicts())
-        .unwrap_or(VerdictSet::ALL),
-        has_all_rows: parameters.take_fields::<AllRowsParameter>()?.all_rows.0,
-    };
-    take_time_zone(&mut parameters, &view.get_registry())?;
-    parameters.reject_unknown()?;
-    let mut cursor = match cursor {
-        Some(text) => Cursor::parse(&text)
-            .map_err(|error| ApiError::invalid(format!("cursor is invalid: {error}")))?,
-        None => Cursor {
-            from_ms: from.map_or(0, |time| time.0.0),
-            ..Cursor::default()
-        },
-    };
-    let (mut selection, mut cells) = select_sensors(&view, &filter, &cursor).await?;
-    join_all(cells.iter().map(|cell| cell.request_extra_poll())).await;
-    let proofs =
-        (cells.iter()).map(|cell| Box::pin(async { cell.wait_for_proof().await.ok_or(()) }));
-    if !cells.is_empty() && select_ok(proofs).await.is_err() {
-        return Err(ApiError::no_quorum(
-            "no selected cell has a quorum; retry with the same cursor",
-        ));
-    }
-    let permit = view.acquire_permit(false).await?;
-    if selection.catalog.registry.len() < view.get_registry().len() {
-        (selection, cells) = select_sensors(&view, &filter, &cursor).await?;
-    }
-    let mut feed = Feed {
-        selection: &selection,
-        verdicts: options.verdicts,
-        has_all_rows: options.has_all_rows,
-        accepts_updates: changed_ranges.0
-            && (options.verdicts == VerdictSet::ALL
-                || !options.verdicts.contains(Verdict::AfterCompromise)),
-        writer: options.create_writer(&view, &selection, ElementChunks::default())?,
-        changes: Changes::default(),
-        lost_ranges_ms: std::mem::take(&mut cursor.lost_ranges_ms),
-    };
-    let (mut attestation, max_count) = (
-        Attestation::default(),
-        (TARGET_READING_COUNT / cells.len().max(1)).max(MIN_CELL_READING_COUNT),
-    );
-    let (chunks, needs_delay) = block_in_place(|| {
-        feed.remove_former_names(&cells, &mut cursor)?;
-        let (mut has_batch, mut remaining) = (false, &selection.sensors[..]);
-        // Behind a load balancer every batch repeats a minute of changes, and can take several responses.
-        // If each cell began its next one at once, their ends might never coincide.
-        let has_mixed_batch = cells.iter().any(|cell| {
-            let batch = cursor.cells.get(&cell.id).and_then(|cursor| cursor.batch);
-            cell.get_fresh_proof().is_some()
-                && batch.is_some_and(|(version, _)| version.mark.is_foreign())
-        });
-        let complete_cells = std::mem::take(&mut cursor.complete_cells);
-        for cell in &cells {
-            let count = remaining.partition_point(|sensor| sensor.cell() == cell.id);
-            let (sensors, name) = (
-                remaining.split_off(..count).unwrap_or_default(),
-                cell.id.0.to_string(),
-            );
-            let Some(proof) = cell.get_fresh_proof() else {
-                feed.changes.cells_without_quorum.push(name);
-                feed.changes.has_more |= cell.get_proof_deadline().is_some();
-                attestation.add_time(cell.id, None);
-                continue;
-            };
-            let (snapshot, cell_cursor) = (
-                cell.create_snapshot(Some(proof)),
-                cursor.cells.entry(cell.id).or_default(),
-            );
-            let get_resume = |cursor: &CellCursor| cursor.batch.map(|(_, resume)| resume);
-            let previous_resume = get_resume(cell_cursor);
-            let limits = (
-                max_count,
-                has_mixed_batch && complete_cells.contains(&cell.id),
-            );
-            let as_of_ms =
-                feed.add_cell_rows((&snapshot, cell.id), sensors, cell_cursor, limits)?;
-            cursor.complete_cells.extend(as_of_ms.map(|_| cell.id));
-            feed.add_lost_rows(&snapshot, sensors, max_count)?;
-            has_batch |= get_resume(cell_cursor) != previous_resume;
-            // A record that arrived meanwhile may have changed the selection.
-            feed.changes.has_more |=
-                as_of_ms.is_none() || selection.catalog.registry.len() < snapshot.registry.len();
-            let as_of_ms = as_of_ms.unwrap_or(proof.as_of_ms);
-            feed.changes.cells.insert(name, format_timestamp(as_of_ms));
-            attestation.add_time(cell.id, Some(as_of_ms));
-        }
-        feed.changes.as_of = attestation.format_as_of();
-        cursor.lost_ranges_ms = std::mem::take(&mut feed.lost_ranges_ms);
-        (cursor.lost_ranges_ms).retain(|sensor, range_ms| {
-            !range_ms.is_empty() && selection.sensors.binary_search(sensor).is_ok()
-        });
-        feed.changes.has_more |= (cursor.lost_ranges_ms.keys()).any(|sensor| {
-            feed.changes
-                .cells
-                .contains_key(&sensor.cell().0.to_string())
-        });
-        feed.add_declarations(&view, &cells, &mut cursor)?;
-        let needs_delay = feed.changes.has_more && !has_batch && feed.writer.row_count() == 0;
-        ApiResult::Ok((feed.finish(&cursor)?, needs_delay))
-    })?;
-    let body = send_buffered_body(chunks, permit);
-    if needs_delay {
-        sleep(EMPTY_RESPONSE_DELAY).await;
-    }
-    Ok((
-        format_attestation_headers(&attestation),
-        [(header::CONTENT_TYPE, "application/json")],
-        body,
-    )
-        .into_response())
 }

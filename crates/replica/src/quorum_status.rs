@@ -8,13 +8,13 @@ use pastnet_protocol::CellId;
 
 /// The as-of time of each cell of an answer, or `None` if some part of it had no quorum.
 #[derive(Clone, Debug, Default)]
-pub struct Attestation {
+pub struct QuorumStatus {
     times_ms: BTreeMap<CellId, Option<u64>>,
     /// Whether a header has stated the times, so that each further part must be complete as of them.
     is_sent: bool,
 }
 
-impl Attestation {
+impl QuorumStatus {
     /// Adds a part of the answer with its as-of time, or with `None` if it has no quorum.
     pub fn add_time(&mut self, cell: CellId, as_of_ms: Option<u64>) {
         let earliest_ms = self.times_ms.entry(cell).or_insert(as_of_ms);
