@@ -122,6 +122,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The last floors on slow links](slow-link-floors.md)
 - [What users see, against the goals of release 0.3.0](seen-within-30-s.md)
 - [What the corrections of 0.5.0 cost](cost-of-the-corrections.md)
+- [Release 0.6.0 against 0.5.0](release-comparison.md)
 - [Capacity from 4 to 32 machines](scaling.md)
 - [Comparing with PostgreSQL and etcd](peer-comparison.md)
 - [The time of the checks](ci-time.md)

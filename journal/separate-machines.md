@@ -114,3 +114,13 @@ The times of the outside faults were chosen anew, so the 88.3% is not comparable
 Its scripts were rehearsed on one machine at `ab580dc`: seven `--stations-on` processes on loopback addresses, and `basin-everything.toml` on the three link profiles without
 its `replace` fault. One host was killed for 15 s, and all were killed 5 s before the scenario's own blackout. There was no partition, and SIGKILL keeps unsynced writes. That run failed
 on `liveness` alone; see [promise-check.md](promise-check.md#repeat-after-the-last-fixes). Its history had 1.5 GB, or 64 MB after `zstd -9 --long=28`.
+
+## Release 0.6.0: the questions
+
+| Question | Why one machine cannot answer it | The smallest cluster that can |
+|---|---|---|
+| Does every acked reading survive a real power loss under load, with this release's spool, logs and split blocks? Does a partition of a region cause an ack or an answer without a quorum? | A killed process keeps its unsynced writes | Seven hosts, so that one or all of a cell's members can lose power, and one client. Earlier runs saturated hosts with 2 cores, so they get 4, and the client 8 |
+| How soon do 300 stations and their gateway show a reading over a real network with an MTU of 1,500? | Loopback has no such MTU, and shares its processors with the readers | The same machines, afterwards |
+| Do 1,000 stations carry a million sensors? | Release 0.4.0 saturated 80 cores, and 0.3.0 needed 96 | 14 hosts with 8 cores, and 3 more for eight gateways |
+
+All three were rehearsed on one machine with 21 stations.
