@@ -31,6 +31,11 @@ def print_step(text: str) -> None:
     print(f"{datetime.now(UTC):%T} {text}", flush=True)
 
 
+def format_time(time_s: float) -> str:
+    text = datetime.fromtimestamp(time_s, UTC).isoformat(timespec="milliseconds")
+    return text.replace("+00:00", "Z")
+
+
 def wait_until(description: str, condition: Callable[[], object]) -> None:
     deadline_s = time.monotonic() + TIMEOUT_S
     while not condition():
@@ -95,9 +100,8 @@ class MixedDeployment:
         return "id,host,radio address,metrics address\n" + "".join(rows)
 
     def get_time(self) -> str:
-        """Returns the time that the processes see, in the form of a row's timestamp."""
-        now = datetime.fromtimestamp(time.time() + self.clock_offset_s, UTC)
-        return now.isoformat(timespec="milliseconds").replace("+00:00", "Z")
+        """Returns the time that the processes see."""
+        return format_time(time.time() + self.clock_offset_s)
 
     def get_environment(self, machine: Machine) -> dict[str, str]:
         environment = {**os.environ, "PASTNET_DEPLOYMENT": str(machine.directory)}
@@ -191,6 +195,10 @@ class MixedDeployment:
     def set_backhaul(self, hosts: Iterable[int], is_offline: bool) -> None:
         for host in hosts:
             self.network.is_offline[host] = is_offline
+
+    def set_link_limits(self, is_limited: bool) -> None:
+        """With the limits, each read of the whole history takes minutes."""
+        self.network.is_unlimited.value = not is_limited
 
     def read_metric(self, host: int, name: str) -> float:
         """Returns the metric's sum over its labels, or 0 while the station does not listen."""

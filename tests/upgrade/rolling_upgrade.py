@@ -17,7 +17,15 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
-from mixed_deployment import Machine, MixedDeployment, Row, parse_rows, print_step, wait_until
+from mixed_deployment import (
+    Machine,
+    MixedDeployment,
+    Row,
+    format_time,
+    parse_rows,
+    print_step,
+    wait_until,
+)
 
 CELLS = range(3)
 # Seven members for each cell, and two stations that only relay.
@@ -48,6 +56,8 @@ class RollingUpgrade:
         self.sensor_cells: dict[str, int] = {}
         self.audible_hosts: dict[str, list[int]] = {}
         self.compromise_times: dict[str, str] = {}
+        # The sensor and the index of each reading that a query has shown with a certificate.
+        self.certified: set[tuple[str, str]] = set()
         self.total_arguments: dict[str, list[str]] = {}
         self.root = self.start_time = ""
 
@@ -76,16 +86,22 @@ class RollingUpgrade:
     def wait_for_certificates(self, machine: Machine, sensors: list[str]) -> str:
         """Returns the present time, once each reading of `sensors` so far has a certificate."""
         end_time = self.deployment.get_time()
-        taken: set[tuple[str, str]] = set()
+        selected, missing = set(sensors), {}
         for path in self.record.glob("history-*.jsonl"):
-            events = map(json.loads, path.read_text().split("\n")[:-1])
-            taken |= {(it["sensor"], str(it["index"])) for it in events if it["event"] == "taken"}
-        missing = {key for key in taken if key[0] in set(sensors)}
+            for event in map(json.loads, path.read_text().split("\n")[:-1]):
+                key = event["sensor"], str(event["index"])
+                if event["event"] == "taken" and key[0] in selected and key not in self.certified:
+                    missing[key] = event["timestamp_ms"]
 
         def is_complete() -> bool:
-            selection = (f"--sensor={name}" for name in sorted({name for name, _ in missing}))
+            if not missing:
+                return True
+            selection = [f"--sensor={name}" for name in sorted({name for name, _ in missing})]
+            selection.append(f"--from={format_time(min(missing.values()) // 1000)}")
             rows = parse_rows(self.deployment.try_command(machine, "query", *selection).stdout)
-            missing.difference_update((row["sensor"], row["index"]) for row in rows if row["value"])
+            self.certified |= {(row["sensor"], row["index"]) for row in rows if row["value"]}
+            for key in missing.keys() & self.certified:
+                del missing[key]
             (self.directory / "logs/uncertified.txt").write_text(f"{sorted(missing)}\n")
             return not missing
 
@@ -262,6 +278,7 @@ class RollingUpgrade:
         """The first cell has full spools, and the second is upgraded one station at a time."""
         deployment, hosts = self.deployment, self.members[cell]
         print_step(f"upgrading cell {cell}")
+        deployment.set_link_limits(is_limited=True)
         if cell == 0:
             deployment.set_backhaul(hosts, is_offline=True)
             self.wait_for_spools(hosts)
@@ -375,6 +392,7 @@ class RollingUpgrade:
         self.run(main, "publish")
         end_time = self.run_outage()
         phase = len(self.upgraded_cells)
+        deployment.set_link_limits(is_limited=False)
         self.check_gateway(copy, self.list_previous_cells(), f"copy-{phase}")
         self.check_gateway(main, self.upgraded_cells, f"main-{phase}")
         self.update_feed_copy("feed-polled", main)
@@ -398,6 +416,7 @@ class RollingUpgrade:
     def record_final_state(self) -> None:
         deployment, main = self.deployment, self.main
         print_step("final reads")
+        deployment.set_link_limits(is_limited=False)
         sensors = [row["id"] for row in parse_rows(self.run(main, "list", "sensors"))]
         end_time = self.wait_for_certificates(main, sensors)
         rows = self.run(main, "query", "--all")
@@ -427,6 +446,7 @@ class RollingUpgrade:
 
     def run_steps(self) -> None:
         print_step("provisioning with the previous release")
+        self.deployment.set_link_limits(is_limited=False)
         self.create_history()
         self.record_previous_release()
         self.run(self.main, "publish")
