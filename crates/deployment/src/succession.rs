@@ -77,20 +77,20 @@ pub fn get_settled_time_ms(registry: &Registry, cell: CellId) -> u64 {
 }
 
 /// Returns the terms on which the successor of `retired` gets its secret, unless that is declared captured.
-/// There are none during an upgrade, because relays of release 0.5.0 must be able to read the change.
 fn create_inheritance(
     registry: &Registry,
     retired: StationId,
     since_ms: u64,
 ) -> Option<Inheritance> {
     let max_delay_ms = registry.get_max_delay_ms();
-    (registry.get_capture_period(retired).is_none() && !is_upgrade_unfinished(registry)).then(
-        || Inheritance {
+    registry
+        .get_capture_period(retired)
+        .is_none()
+        .then(|| Inheritance {
             from_ms: since_ms.saturating_sub(max_delay_ms),
             until_ms: since_ms.saturating_add(max_delay_ms),
             delay_ms: INHERITANCE_DELAY_INTERVALS * registry.parameters().testimony_interval_ms,
-        },
-    )
+        })
 }
 
 /// Returns a record that revokes the transport key of `station`.
@@ -165,7 +165,11 @@ impl ChangeBuilder {
         let successor = self.add_successor(succession, reason, rng)?;
         for cell in list_station_cells(self.get_registry(), succession.retired) {
             // A quorum knows no signature of the station, so none of its keys has been erased.
-            let change = self.create_slot_change(cell, succession, successor, 0)?;
+            let mut change = self.create_slot_change(cell, succession, successor, 0)?;
+            // Relays of release 0.5.0 cannot read an inheritance. Only a recovery loses readings without one.
+            if is_upgrade_unfinished(self.get_registry()) {
+                change.inheritance = None;
+            }
             let body = RecordBody::Replacement(Replacement {
                 cell,
                 change,

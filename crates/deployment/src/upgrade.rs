@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pastnet_evidence::{Record, Registry, Scope};
+use pastnet_evidence::{Record, Registry};
 use pastnet_protocol::CellId;
 
 /// The newest version of a record that release 0.5.0 can read.
@@ -19,9 +19,6 @@ pub fn is_upgrade_unfinished(registry: &Registry) -> bool {
 /// Returns the cells that must store one of `records` which release 0.5.0 cannot read.
 pub fn list_cells_needing_upgrade(registry: &Registry, records: &[Record]) -> Vec<CellId> {
     let new_records = (records.iter()).filter(|it| it.get_version() > PREVIOUS_RECORD_VERSION);
-    let cells = new_records.flat_map(|record| match record.scope() {
-        Scope::Global => registry.list_cells(),
-        Scope::Cell(cell) => vec![cell],
-    });
+    let cells = new_records.flat_map(|record| registry.list_affected_cells(record));
     Vec::from_iter(BTreeSet::from_iter(cells))
 }

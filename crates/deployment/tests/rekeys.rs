@@ -2,7 +2,7 @@
 
 use pastnet_deployment::{
     ChangeBuilder, DeploymentSpec, SensorClass, SensorSpec, SigningHistory, Succession,
-    list_sensors_without_rekeys, provision,
+    list_cells_needing_upgrade, list_sensors_without_rekeys, provision,
 };
 use pastnet_evidence::{RecordBody, Registry, Scope};
 use pastnet_protocol::{CellId, StationId};
@@ -197,4 +197,24 @@ fn sensor_that_a_recovery_did_not_know_is_listed_until_it_has_its_messages() {
     let mut builder = start_change(&registry, START_MS + 120_000);
     (builder.add_missing_rekeys(&provisioned.issuer, CELL)).unwrap();
     assert!(list_sensors_without_rekeys(&builder.finish().registry, CELL).is_empty());
+}
+
+#[test]
+fn recovery_during_an_upgrade_passes_on_the_secrets_and_needs_only_its_own_cell() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let provisioned = provision(&DeploymentSpec::generate(14, 2), &mut random, START_MS).unwrap();
+    let records = (provisioned.registry.list_records()).filter(|it| it.get_version() < 7);
+    let fingerprint = provisioned.registry.fingerprint();
+    let registry = Registry::from_records(fingerprint, Vec::from_iter(records.cloned())).unwrap();
+    let successions = Vec::from_iter(registry.get_members(CELL).unwrap()[..3].iter().map(|it| {
+        let lost = registry.get_station(it.station).unwrap();
+        Succession::new(lost, &format!("{}b", lost.name), SigningHistory::default())
+    }));
+    let (coverage, key) = (provisioned.coverage, provisioned.root_key);
+    let mut builder = ChangeBuilder::new(registry.clone(), coverage, key, START_MS);
+    (builder.recover_cell(&provisioned.issuer, CELL, &successions, "test", &mut random)).unwrap();
+    let records = builder.finish().records;
+    let changes = (records.iter()).flat_map(|record| record.get_body().get_slot_changes());
+    assert_eq!(changes.filter(|it| it.inheritance.is_some()).count(), 3);
+    assert_eq!(list_cells_needing_upgrade(&registry, &records), [CELL]);
 }
