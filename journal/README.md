@@ -135,6 +135,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The gateway's copy, the archive and logger files on real processes](gateway-copy-under-faults.md)
 - [The manual, and a trial as a new user](new-user-trial.md)
 - [The independent promise check](promise-check.md)
+- [The independent record of release 0.6.0](release-record.md)
 - [Conflicts between the brief and the documents](promise-conflicts.md)
 - [An independent test of runs](retained-runs-test.md)
 - [A season of stages and counters](season.md)

@@ -2,18 +2,16 @@
 
 import itertools
 import json
-import secrets
 import shutil
-import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
 import requests
 
-from cluster import Cluster, create_cluster, find_free_ports, wait_until
+from cluster import Cluster, create_cluster, wait_until
+from s3_server import run_s3_server
 from timestamp_authority import TimestampAuthority
 
 LOCATION = "s3://basin/archive"
@@ -21,52 +19,8 @@ LOCATION = "s3://basin/archive"
 
 @pytest.fixture
 def s3_environment(tmp_path: Path) -> Iterator[dict[str, str]]:
-    """Starts SeaweedFS on loopback with the bucket `basin`, and yields its `AWS_*` variables."""
-    credentials = {"accessKey": "gateway", "secretKey": secrets.token_hex(16)}
-    identity = {
-        "name": "gateway",
-        "credentials": [credentials],
-        "actions": ["Admin", "Read", "Write", "List"],
-    }
-    (tmp_path / "s3.json").write_text(json.dumps({"identities": [identity]}))
-    names = [
-        f"{service}.port{suffix}"
-        for service in ["master", "volume", "filer", "s3"]
-        for suffix in ["", ".grpc"]
-    ]
-    ports = dict(zip(names, find_free_ports(len(names)), strict=True))
-    options = (
-        "-dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false"
-        " -master.volumeSizeLimitMB=16 -volume.max=32"
-    )
-    options += " -s3 -s3.config=s3.json -s3.port.iceberg=0"
-    command = [
-        "weed",
-        "server",
-        *options.split(),
-        *(f"-{name}={port}" for name, port in ports.items()),
-    ]
-
-    def create_bucket() -> bool:
-        with suppress(requests.ConnectionError):
-            requests.get(f"http://127.0.0.1:{ports['s3.port']}/")
-            return requests.post(f"http://127.0.0.1:{ports['filer.port']}/buckets/basin/").ok
-        return False
-
-    with (
-        (tmp_path / "weed.log").open("w") as log,
-        subprocess.Popen(command, cwd=tmp_path, stdout=log, stderr=log) as server,
-    ):
-        try:
-            wait_until("SeaweedFS serves", create_bucket)
-            yield {
-                "AWS_ENDPOINT": f"http://127.0.0.1:{ports['s3.port']}",
-                "AWS_ALLOW_HTTP": "true",
-                "AWS_ACCESS_KEY_ID": credentials["accessKey"],
-                "AWS_SECRET_ACCESS_KEY": credentials["secretKey"],
-            }
-        finally:
-            server.kill()
+    with run_s3_server(tmp_path) as server:
+        yield server.environment
 
 
 def configure_gateway(cluster: Cluster, location: str, url: str, root_certificate: Path) -> None:

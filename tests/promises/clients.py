@@ -26,13 +26,15 @@ def update_checksum(exhibit: Path, name: str) -> None:
 
 
 class Clients:
-    def __init__(self, cluster: Cluster, gateway_url: str, root_fingerprint: str) -> None:
+    def __init__(self, cluster: Cluster, gateway_urls: list[str], root_fingerprint: str) -> None:
         self.cluster = cluster
-        self.gateway = GatewayClient(cluster, gateway_url)
+        self.gateways = [GatewayClient(cluster, url) for url in gateway_urls]
         self.root_fingerprint = root_fingerprint
         self.sensors_by_exhibit: dict[Path, list[str]] = {}
         # The subjects of the declarations, retirements and series records that were attempted.
         self.declared_names: set[str] = set()
+        # The sensors of recovered cells, whose exhibits cannot prove that they are complete.
+        self.recovered_sensors: set[str] = set()
         self.retirement_ids: dict[str, str] = {}
         # `retire` and `replace-station` refuse to run at the same time.
         self.change_lock = threading.Lock()
@@ -61,7 +63,7 @@ class Clients:
         fields["is_default_output"] = interface not in ("query", "gateway")
         if interface in ("gateway", "replica"):
             parameters += [("all_rows", "true")] * (interface == "gateway")
-            return self.gateway.read_rows("readings", parameters, **fields)
+            return random.choice(self.gateways).read_rows("readings", parameters, **fields)
         flags = [f"--{key}={value}" for key, value in parameters] + ([] if sensors else ["--all"])
         path = self.cluster.create_response_path(interface)
         directory = path.with_suffix("")
@@ -82,7 +84,9 @@ class Clients:
         elif interface == "exhibit" and is_complete:
             shutil.copyfile(directory / "readings.csv", path)
             self.sensors_by_exhibit[directory] = sensors
-            self.verify_exhibit(directory, {0})
+            self.verify_exhibit(
+                directory, {0} if self.recovered_sensors.isdisjoint(sensors) else {0, 3}
+            )
             self.check_disclosure(directory, sensors)
         return is_complete
 
@@ -105,7 +109,8 @@ class Clients:
         sensors = self.sensors_by_exhibit[directory]
         start_ms, records_path = get_time_ms(), directory.with_suffix(".records")
         self.cluster.run_command("records", directory, "--output", records_path)
-        exit_codes = {0} if self.declared_names.isdisjoint(sensors) else {0, 3}
+        is_unchanged = (self.declared_names | self.recovered_sensors).isdisjoint(sensors)
+        exit_codes = {0} if is_unchanged else {0, 3}
         header, *lines = (directory / "readings.csv").read_text().splitlines(keepends=True)
         verified_lines = [line for line in lines if ",verified," in line]
         if self.verify_exhibit(directory, exit_codes, f"--records={records_path}") == 0:
@@ -141,10 +146,14 @@ class Clients:
                 self.declared_names.add(sensor)
                 self.cluster.record_event("declared_by_cell", sensor=sensor, compromise_ms=at_ms)
             elif record["kind"] == "end_of_service":
+                name = record["description"].split('"')[1]
+                # An aged deployment has further ones.
+                if name not in self.retirement_ids:
+                    continue
                 times = (item["at"] for item in attestations if record["id"] in item["records"])
                 self.cluster.record_event(
                     "activated",
-                    id=self.retirement_ids[record["description"].split('"')[1]],
+                    id=self.retirement_ids[name],
                     end_ms=parse_time_ms(record["at"]),
                     stored_ms=max(map(parse_time_ms, times), default=NEVER_MS),
                 )

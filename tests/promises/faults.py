@@ -50,6 +50,9 @@ def corrupt_file(data_directory: Path, generator: random.Random) -> str:
     """Inverts a byte of, truncates or deletes one file with content. Returns a description."""
     paths = [path for path in data_directory.rglob("*") if path.is_file() and path.stat().st_size]
     path = generator.choice(sorted(paths))
+    # The members of an aged deployment share their seals by hard links.
+    shutil.copy(path, path.with_suffix(".copy"))
+    path.with_suffix(".copy").replace(path)
     content = bytearray(path.read_bytes())
     # Logs are preallocated with zeros.
     offset = generator.randrange(len(content.rstrip(b"\0")) or 1)
@@ -72,6 +75,7 @@ class FaultInjector:
         self.seed = seed
         self.sensors_by_cell = sensors_by_cell
         self.round_count = 0
+        self.fault_kinds = FAULT_KINDS
         self.replica_faults = itertools.cycle(["corrupt", "restore", "corrupt", "delete"])
         self.refresh_status()
 
@@ -165,14 +169,19 @@ class FaultInjector:
         self.cluster.record_event("fault", kind=f"{kind}_replica", details=details)
         self.start_stations()
 
+    def start_temporary_station(
+        self, name: str, clock_offset_s: int = 0
+    ) -> subprocess.Popen[bytes]:
+        """Starts a process of the station `name`, which the caller must kill."""
+        log_path = self.cluster.deployment / "run" / f"{name}-temporary.log"
+        flag = f"--directory={self.get_station_directory(name)}"
+        return self.cluster.start_process(log_path, "station", flag, clock_offset_s=clock_offset_s)
+
     def interrupt_recovery(self, name: str) -> None:
         """Starts the station, and kills it again at about the time of its catch-up."""
-        directory = self.get_station_directory(name)
-        with (self.cluster.deployment / "run" / f"{name}-interrupted.log").open("ab") as log:
-            command = [str(self.cluster.binary), "station", f"--directory={directory}"]
-            with subprocess.Popen(command, stdout=log, stderr=log) as process:
-                time.sleep(0.02 * 50 ** self.create_generator(f"recovery {name}").random())
-                process.kill()
+        with self.start_temporary_station(name) as process:
+            time.sleep(0.02 * 50 ** self.create_generator(f"recovery {name}").random())
+            process.kill()
 
     def run_with_wrong_clocks(self, cell: int, duration_s: float) -> None:
         """Restarts all members of `cell` with clocks that are a year ahead, then kills them."""
@@ -180,11 +189,7 @@ class FaultInjector:
         self.signal_stations(names, signal.SIGKILL)
         start_ms = get_time_ms()
         self.cluster.record_event("fault", kind="clock_jump", cell=cell, stations=names)
-        log_path = self.cluster.deployment / "run" / f"cell-{cell}-clock-jump.log"
-        processes = [
-            self.cluster.start_process(log_path, "station", flag, clock_offset_s=YEAR_S)
-            for flag in (f"--directory={self.get_station_directory(name)}" for name in names)
-        ]
+        processes = [self.start_temporary_station(name, YEAR_S) for name in names]
         time.sleep(duration_s)
         for process in processes:
             process.kill()
@@ -192,8 +197,11 @@ class FaultInjector:
         sensors = self.sensors_by_cell.get(cell, [])
         self.cluster.record_event("outage", sensors=sensors, start_ms=start_ms)
 
+    def get_fault_kind(self, cell: int) -> str:
+        return self.fault_kinds[(cell + self.round_count) % len(self.fault_kinds)]
+
     def inject_fault(self, cell: int, duration_s: float) -> None:
-        kind = FAULT_KINDS[(cell + self.round_count) % len(FAULT_KINDS)]
+        kind = self.get_fault_kind(cell)
         if kind == "clock_jump":
             self.run_with_wrong_clocks(cell, duration_s)
             return

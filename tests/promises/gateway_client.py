@@ -3,23 +3,18 @@
 import csv
 import http.client
 import json
-import math
 import time
 import urllib.error
 import urllib.parse
-import urllib.request
 from collections import Counter
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+from feed_copy import HTTP_CLIENT, FeedCopy
 from history import DERIVED_VARIABLE, PROOF_AGE_MS, parse_time_ms
 from recorded_cluster import COMMAND_TIMEOUT_S, Cluster, get_time_ms
 
-HTTP_CLIENT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-COLUMNS = (
-    "site,sensor,index,timestamp,variable,value,unit,verdict,reason,received_at,clock_error_ms,"
-    "claimed_value,qualifier,corrected_value,rating"
-)
+FEED_TIMEOUT_MS = 60_000
 Parameters = Sequence[tuple[str, object]]
 
 
@@ -34,7 +29,7 @@ class GatewayClient:
         self.cluster = cluster
         self.url = url
         self.feed_cursor: str | None = None
-        self.feed_rows: dict[tuple[str, int, str, str, str], dict[str, Any]] = {}
+        self.feed_copy = FeedCopy()
 
     def fetch_response(self, endpoint: str, parameters: Parameters) -> Response:
         """A failed response has a body only if that holds CSV rows."""
@@ -76,39 +71,25 @@ class GatewayClient:
         )
         return is_complete
 
-    def remove_rows(self, removal: dict[str, Any]) -> None:
-        from_ms = parse_time_ms(removal["from"])
-        to_ms = parse_time_ms(removal["to"]) if removal["to"] else math.inf
-        self.feed_rows = {
-            key: row
-            for key, row in self.feed_rows.items()
-            if key[0] != removal["sensor"] or not from_ms <= parse_time_ms(key[2]) < to_ms
-        }
-
     def update_copy(self, sensors: list[str]) -> bool:
         """Applies the change feed of `sensors`. Records the copy and returns True if current."""
         page: dict[str, Any] = {"has_more": True}
+        deadline_ms = get_time_ms() + FEED_TIMEOUT_MS
         while page["has_more"]:
             start_ms = get_time_ms()
+            if start_ms > deadline_ms:
+                return False
             cursor = [("cursor", self.feed_cursor)] if self.feed_cursor else []
             response = self.fetch_response("changes", [("sensor", s) for s in sensors] + cursor)
             if not response.is_complete:
                 return False
             page = json.loads(response.body, parse_float=str)
             self.feed_cursor = page["cursor"]
-            for removal in page["removed"]:
-                self.remove_rows(removal)
-            for row in page["rows"]:
-                value = str(row["claimed_value"] if row["value"] is None else row["value"])
-                key = (row["sensor"], row["index"], row["timestamp"], row["variable"], value)
-                self.feed_rows[key] = row
+            self.feed_copy.apply_page(page)
         if page["cells_without_quorum"]:
             return False
         path = self.cluster.create_response_path("changes")
-        with path.open("w", newline="") as output:
-            writer = csv.DictWriter(output, COLUMNS.split(","), lineterminator="\n")
-            writer.writeheader()
-            writer.writerows(self.feed_rows[k] for k in sorted(self.feed_rows, key=lambda k: k[:3]))
+        self.feed_copy.write_rows(path)
         self.cluster.record_response(
             path,
             start_ms,

@@ -7,6 +7,7 @@ It is loaded from a directory that `record.py` wrote, or from the history file o
 import csv
 import json
 import math
+import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -27,6 +28,7 @@ CELL_DECLARATION_LEAD_MS = 15_000
 CELL_DECLARATION_DELAY_MS = 60_000
 # The recorder's ratings are straight lines from this stage, which is below every synthetic value.
 ZERO_FLOW_STAGE = -1000
+RATING_STAGE_SPAN = 100_000
 STAGE_VARIABLE = "stage"
 DERIVED_VARIABLE = "flow"
 Event = dict[str, Any]
@@ -119,6 +121,33 @@ class SeriesRecord(NamedTuple):
     lifetime: Declaration
 
 
+class Total(NamedTuple):
+    """A volume of the sensor's site, in the variable's unit times seconds.
+
+    `channel` is the index of a measured value, or None for the derived variable. `is_settled`
+    means that no verdict or record has changed between the request and the final answer.
+    """
+
+    source: str
+    channel: int | None
+    sample_period_ms: int
+    from_ms: int
+    to_ms: int
+    volume: Decimal
+    covered_ms: int
+    is_settled: bool
+
+
+class Shard(NamedTuple):
+    """The `number`th of `total_count` sets of sensors, each of which can be checked alone."""
+
+    number: int = 0
+    total_count: int = 1
+
+    def has_sensor(self, name: str) -> bool:
+        return zlib.crc32(name.encode()) % self.total_count == self.number
+
+
 @dataclass
 class SensorHistory:
     """`taken`, `forged` and `acked` map a reading to the time of that event."""
@@ -141,9 +170,12 @@ class SensorHistory:
     series_records: list[SeriesRecord] = field(default_factory=list)
     # The names of the stations of the sensor's cell, if known.
     stations: list[str] = field(default_factory=list)
-    # After a recovery of the cell, windows that began until then lack a quorum of notaries: the
-    # time of the first ack after a rekey.
+    # After a recovery of the cell, windows that began until then need inherited secrets: the time
+    # of the first ack after a rekey.
     rekeyed_ms: float = -math.inf
+    # The time of the cell's first recovery, and those at which the sensor applied a rekey message.
+    recovered_ms: float = math.inf
+    rekey_times_ms: list[int] = field(default_factory=list)
     # Intervals during which no origin, or no reader, could reach a quorum of the sensor's cell.
     ack_outages: list[tuple[int, int]] = field(default_factory=list)
     read_outages: list[tuple[int, int]] = field(default_factory=list)
@@ -161,6 +193,7 @@ class SensorHistory:
     certificate_loss_from_ms: float = 0
     # The number of verified readings in the gateway's summaries, after the final query.
     summarized_count: int | None = None
+    totals: list[Total] = field(default_factory=list)
 
     def add_cell_declaration(self, at_ms: int) -> None:
         start_ms, applied_ms = at_ms - CELL_DECLARATION_LEAD_MS, at_ms + CELL_DECLARATION_DELAY_MS
@@ -224,6 +257,7 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
                 sensor.rekeyed_ms = min(sensor.rekeyed_ms, at_ms)
         elif kind == "rekeyed":
             rekeyed_sensors.add(event["sensor"])
+            history.sensors[event["sensor"]].rekey_times_ms.append(at_ms)
         elif kind == "stolen":
             sensor = history.sensors[event["sensor"]]
             sensor.theft = sensor.theft or (at_ms, event["last_sample_ms"])
@@ -278,6 +312,14 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
         elif kind == "summarized":
             for name, count in event["verified_counts"].items():
                 history.sensors[name].summarized_count = count
+        elif kind == "total":
+            fields = {key: event[key] for key in Total._fields}
+            total = Total(**fields)._replace(volume=Decimal(event["volume"]))
+            history.sensors[event["sensor"]].totals.append(total)
+        elif kind == "captured":
+            for name in event["sensors"]:
+                sensor = history.sensors[name]
+                sensor.copies_from_ms = min(sensor.copies_from_ms, at_ms)
         elif kind == "setup":
             cells = event.get("cells", [])
             parameters = {"max_delivery_delay_ms", "witness_retention_ms", "k", "seal_interval_ms"}
@@ -295,6 +337,7 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
             for name, sensor in history.sensors.items():
                 if sensor.stations == cells[event["cell"]]:
                     sensor.rekeyed_ms = math.inf
+                    sensor.recovered_ms = min(sensor.recovered_ms, at_ms)
                     rekeyed_sensors.discard(name)
 
 
@@ -308,48 +351,61 @@ def parse_corrections(line: list[str]) -> tuple[Correction, ...]:
     return (Correction(line[4], number, frozenset(filter(None, line[12].split(";"))), corrected),)
 
 
-def read_rows(path: Path, is_default_output: bool) -> Iterator[tuple[str, list[Row]]]:
-    """Yields each sensor's rows from a CSV response, with a reading's variables merged."""
+def read_lines(path: Path, is_selected: Callable[[str], bool]) -> Iterator[list[str]]:
+    """Yields the fields of the selected sensors' lines in a CSV response."""
     with path.open(newline="") as lines:
+        next(lines, None)
         # An interrupted response can end inside a line.
-        reader = csv.reader(line for line in lines if line.endswith("\n"))
-        next(reader, None)
-        for sensor, sensor_lines in groupby(reader, key=lambda line: line[1]):
-            rows: list[Row] = []
-            first_variable = None
-            measured_line: list[str] = []
-            for line in sensor_lines:
-                corrections = parse_corrections(line)
-                # A derived line that differs from its reading in these columns counts as a
-                # further measured value, which no sensor took.
-                is_derived = any(line[14:]) and line[2:4] == measured_line[2:4]
-                if is_derived and line[7:11] == measured_line[7:11]:
-                    rows[-1] = rows[-1]._replace(corrections=rows[-1].corrections + corrections)
-                    continue
-                measured_line = line
-                index, timestamp, variable, value, _, verdict, reason, received, error = line[2:11]
-                # A version 1 exhibit has no `claimed_value`.
-                has_value = bool(value and line[11:12])
-                value = value or "".join(line[11:12])
-                first_variable = first_variable or variable
-                if variable != first_variable:
-                    corrections = rows[-1].corrections + corrections
-                previous_values = () if variable == first_variable else rows.pop().reading.values
-                reading = Reading(int(index), parse_time_ms(timestamp), (*previous_values, value))
-                received_at_ms = parse_time_ms(received) if received else None
-                clock_error_ms = int(error) if error else None
-                row = Row(reading, verdict, reason, received_at_ms, clock_error_ms, has_value)
-                row = row._replace(corrections=corrections) if corrections else row
-                rows.append(row._replace(is_in_default_output=True) if is_default_output else row)
-            yield sensor, rows
+        yield from csv.reader(
+            line for line in lines if line.endswith("\n") and is_selected(line.split(",", 2)[1])
+        )
 
 
-def load_record(directory: Path) -> History:
-    """Loads the `record` directory of a run of `record.py`."""
+def read_rows(
+    path: Path, is_default_output: bool, is_selected: Callable[[str], bool]
+) -> Iterator[tuple[str, list[Row]]]:
+    """Yields each sensor's rows from a CSV response, with a reading's variables merged."""
+    for sensor, sensor_lines in groupby(read_lines(path, is_selected), lambda line: line[1]):
+        rows: list[Row] = []
+        first_variable = None
+        measured_line: list[str] = []
+        for line in sensor_lines:
+            corrections = parse_corrections(line)
+            # A derived line that differs from its reading in these columns counts as a
+            # further measured value, which no sensor took.
+            is_derived = any(line[14:]) and line[2:4] == measured_line[2:4]
+            if is_derived and line[7:11] == measured_line[7:11]:
+                rows[-1] = rows[-1]._replace(corrections=rows[-1].corrections + corrections)
+                continue
+            measured_line = line
+            index, timestamp, variable, value, _, verdict, reason, received, error = line[2:11]
+            # A version 1 exhibit has no `claimed_value`.
+            has_value = bool(value and line[11:12])
+            value = value or "".join(line[11:12])
+            first_variable = first_variable or variable
+            if variable != first_variable:
+                corrections = rows[-1].corrections + corrections
+            previous_values = () if variable == first_variable else rows.pop().reading.values
+            reading = Reading(int(index), parse_time_ms(timestamp), (*previous_values, value))
+            received_at_ms = parse_time_ms(received) if received else None
+            clock_error_ms = int(error) if error else None
+            row = Row(reading, verdict, reason, received_at_ms, clock_error_ms, has_value)
+            row = row._replace(corrections=corrections) if corrections else row
+            rows.append(row._replace(is_in_default_output=True) if is_default_output else row)
+        yield sensor, rows
+
+
+def load_record(directory: Path, shard: Shard) -> History:
+    """Loads the sensors of `shard` from the `record` directory of a run, except the aged ones."""
     events = list(read_events(directory / "events.jsonl"))
     if events[0]["version"] != RECORD_VERSION:
         raise ValueError(f"record version is {events[0]['version']}, expected {RECORD_VERSION}")
     responses = sorted((e for e in events if e["event"] == "response"), key=lambda e: e["at_ms"])
+    aged_sensors = {name for e in events if e["event"] == "aged" for name in e["sensors"]}
+
+    @cache
+    def is_selected(name: str) -> bool:
+        return name not in aged_sensors and shard.has_sensor(name)
 
     def create_answer(response: Event, sensor: str, rows: list[Row]) -> Answer:
         start_ms = min(response["start_ms"], response["as_of_ms"] or response["start_ms"])
@@ -370,9 +426,9 @@ def load_record(directory: Path) -> History:
 
     def read_answers() -> Iterator[Answer]:
         for response in responses:
-            sensors_without_rows = set(response["sensors"] or history.sensors)
+            sensors_without_rows = set(filter(is_selected, response["sensors"] or history.sensors))
             path = directory / response["file"]
-            for sensor, rows in read_rows(path, response["is_default_output"]):
+            for sensor, rows in read_rows(path, response["is_default_output"], is_selected):
                 sensors_without_rows.remove(sensor)
                 yield create_answer(response, sensor, rows)
             yield from (create_answer(response, sensor, []) for sensor in sensors_without_rows)
@@ -384,6 +440,7 @@ def load_record(directory: Path) -> History:
             (
                 {**event, "at_ms": event["at_ms"] - run["clock_offset_ms"]}
                 for event in read_events(directory / run["file"])
+                if is_selected(event["sensor"])
             ),
             history,
         )
@@ -394,6 +451,8 @@ def load_record(directory: Path) -> History:
         if sensor.forged:
             last_index = max(sensor.forged).sensor_index
             sensor.forged_closing_indices = range(last_index + 1, last_index + STOLEN_WINDOW_LENGTH)
+    for name in [name for name in history.sensors if not is_selected(name)]:
+        del history.sensors[name]
     return history
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from decimal import Decimal
 from functools import partial
 
 from history import (
@@ -14,6 +15,7 @@ from history import (
     Row,
     SensorHistory,
     SeriesRecord,
+    Total,
 )
 from rules import KEY_PERIOD_MS, check_history
 from series_rule import compute_corrections
@@ -163,7 +165,22 @@ def invent_offset(sensor: SensorHistory, answer: Answer) -> None:
     sensor.series_records.clear()
 
 
+def alter_total(
+    sensor: SensorHistory, answer: Answer, error: str, extra_ms: int, is_settled: bool
+) -> None:
+    """Adds a total of the first second of the first reading, which is wrong by the arguments."""
+    _, from_ms, values = answer.rows[0].reading
+    volume, covered_ms = Decimal(values[0]) + Decimal(error), 1000 + extra_ms
+    bounds_ms = from_ms, from_ms + 1000
+    sensor.totals.append(Total("mutation", 0, 1000, *bounds_ms, volume, covered_ms, is_settled))
+
+
 MUTATIONS: list[tuple[str, str, Mutation]] = [
+    ("total", "change a total", lambda s, a: alter_total(s, a, "0.000001", 0, True)),
+    ("total", "leave a gap in a total", lambda s, a: alter_total(s, a, "0", -1, True)),
+    ("total", "change an early total", lambda s, a: alter_total(s, a, "0.000001", 0, False)),
+    ("total", "overstate an early coverage", lambda s, a: alter_total(s, a, "0", 1, False)),
+    ("total", "inflate a partial total", lambda s, a: alter_total(s, a, "1000000", -1, False)),
     ("series", "ignore a rating", partial(ignore_series_record, kind="rating")),
     ("series", "ignore an offset", partial(ignore_series_record, kind="offset")),
     ("series", "ignore an exclusion", partial(ignore_series_record, kind="exclude")),

@@ -102,12 +102,16 @@ def provision_deployment(arguments: argparse.Namespace) -> None:
 class Workload:
     """Each `run_*` method is one concurrent activity."""
 
-    def __init__(self, cluster: Cluster, arguments: argparse.Namespace) -> None:
-        self.cluster = cluster
+    radio_loss = 0.02
+
+    def __init__(
+        self, clients: Clients, injector: FaultInjector, arguments: argparse.Namespace
+    ) -> None:
+        self.cluster = clients.cluster
+        self.clients = clients
+        self.injector = injector
         self.arguments = arguments
-        status = cluster.get_status()
-        self.clients = Clients(cluster, status["gateway_url"], status["root_fingerprint"])
-        self.sensors_by_cell = self.clients.gateway.fetch_sensors_by_cell()
+        self.sensors_by_cell = injector.sensors_by_cell
         self.sensors = [name for names in self.sensors_by_cell.values() for name in names]
         fast_sensors = [
             name
@@ -129,8 +133,9 @@ class Workload:
         self.series_operators = [
             SeriesOperator(self.clients, sensor) for sensor in rated_sensors[:SERIES_OPERATOR_COUNT]
         ]
-        self.injector = FaultInjector(cluster, self.sensors_by_cell, arguments.seed)
-        cluster.record_event("cells", stations=self.injector.cells, sensors=self.sensors_by_cell)
+        self.cluster.record_event(
+            "cells", stations=self.injector.cells, sensors=self.sensors_by_cell
+        )
         self.start_s = time.monotonic()
         self.start_ms = get_time_ms()
         self.is_stopping = threading.Event()
@@ -146,7 +151,7 @@ class Workload:
         self.cluster.record_event(
             "fleet", file=f"{name}.jsonl", clock_offset_ms=1000 * clock_offset_s
         )
-        flags += "--radio-loss=0.02", "--drain-timeout=180s", "--json"
+        flags += f"--radio-loss={self.radio_loss}", "--drain-timeout=180s", "--json"
         return self.cluster.start_sensors(
             name, self.cluster.deployment, "fleet", *flags, clock_offset_s=clock_offset_s
         )
@@ -163,11 +168,14 @@ class Workload:
         os.truncate(history_path, history_path.read_bytes().rfind(b"\n") + 1)
         clock_offset_s = YEAR_S if self.arguments.seed % 2 else -3600
         fleet = self.start_fleet("restarted-fleet", clock_offset_s, "--blocks-per-ack=4")
-        self.wait_for_progress(1)
+        self.wait_for_end_of_load()
         fleet.terminate()
         if fleet.wait():
             self.cluster.record_violation("liveness", f"`fleet` exited with {fleet.returncode}")
         self.is_stopping.set()
+
+    def wait_for_end_of_load(self) -> None:
+        self.wait_for_progress(1)
 
     def run_reader(self) -> None:
         while not self.is_stopping.wait(0.05):
@@ -189,10 +197,9 @@ class Workload:
     def run_feed_reader(self) -> None:
         sensors = self.frequently_read_sensors
         while not self.is_stopping.wait(3):
-            self.clients.gateway.update_copy(self.feed_sensors)
-            self.clients.gateway.read_rows(
-                "latest", [("sensor", s) for s in sensors], sensors=sensors
-            )
+            for gateway in self.clients.gateways:
+                gateway.update_copy(self.feed_sensors)
+                gateway.read_rows("latest", [("sensor", s) for s in sensors], sensors=sensors)
 
     def run_retirements(self) -> None:
         for sensor in self.retired_sensors:
@@ -231,13 +238,15 @@ class Workload:
             if self.wait_for_progress(progress):
                 self.injector.damage_replica()
 
+    def is_blackout_due(self) -> bool:
+        return self.get_progress() > 0.4
+
     def run_faults(self) -> None:
         replaced_cells = self.choose_replaced_cells()
-        blackout_progress = [0.4]
+        had_blackout = False
         while self.get_progress() < 0.95 and not self.is_stopping.is_set():
-            is_blackout = bool(blackout_progress) and self.get_progress() > blackout_progress[0]
-            if is_blackout:
-                blackout_progress.pop()
+            is_blackout = not had_blackout and self.is_blackout_due()
+            had_blackout |= is_blackout
             self.injector.run_round(self.arguments.fault_duration, is_blackout)
             if replaced_cells and self.injector.round_count % 2 == 0:
                 self.injector.replace_station(self.clients, replaced_cells.pop())
@@ -251,16 +260,17 @@ class Workload:
             self.is_stopping.set()
             raise
 
-    def record_run(self) -> None:
+    def list_activities(self) -> list[Callable[[], None]]:
         activities = [self.run_fleet, self.run_cell_reader, self.run_operator, self.run_thief]
         activities += [self.run_feed_reader, self.run_retirements]
         activities += [self.run_reader] * self.arguments.readers
         activities += [partial(self.run_series_operator, item) for item in self.series_operators]
-        is_external = bool(self.arguments.external)
-        if is_external:
-            activities += [self.run_remote_replacements, self.run_replica_faults]
-        else:
-            activities.append(self.run_faults)
+        if self.arguments.external:
+            return [*activities, self.run_remote_replacements, self.run_replica_faults]
+        return [*activities, self.run_faults]
+
+    def record_run(self) -> None:
+        activities = self.list_activities()
         with ThreadPoolExecutor(len(activities)) as executor:
             try:
                 list(executor.map(self.run_activity, activities))
@@ -269,20 +279,23 @@ class Workload:
         if not any(operator.acknowledged_count for operator in self.series_operators):
             self.cluster.record_violation("liveness", "no rating was acknowledged")
         self.injector.check_processes()
-        time.sleep(self.arguments.final_delay)
-        self.wait_for_verdicts()
-        if not is_external:
-            # The final answer then comes from what the stations recover from their disks.
-            self.injector.run_round(1, is_blackout=True)
-        self.clients.read_rows("query", [], is_final=True)
-        self.read_final_ranges()
-        self.clients.gateway.read_final_state(self.sensors_by_cell, self.feed_sensors)
+        self.read_final_state()
         self.clients.read_log()
         with ThreadPoolExecutor(self.arguments.readers) as executor:
             list(executor.map(self.clients.verify_exhibit_again, self.clients.sensors_by_exhibit))
         for path in (self.cluster.deployment / "run").rglob("*.log"):
             if "panicked" in path.read_text():
                 self.cluster.record_violation("crash", f"{path} has a panic")
+
+    def read_final_state(self) -> None:
+        time.sleep(self.arguments.final_delay)
+        self.wait_for_verdicts()
+        if not self.arguments.external:
+            # The final answer then comes from what the stations recover from their disks.
+            self.injector.run_round(1, is_blackout=True)
+        self.clients.read_rows("query", [], is_final=True)
+        self.read_final_ranges()
+        self.clients.gateways[0].read_final_state(self.sensors_by_cell, self.feed_sensors)
 
     def read_final_ranges(self) -> None:
         """After the faults, every short range can be read, wherever it cuts the seals."""
@@ -326,7 +339,11 @@ def main() -> None:
             if result.returncode:
                 raise RuntimeError(f"`{command[0]}` failed: {result.stderr}")
         cluster.record_event("setup", max_delivery_delay_ms=MAX_DELIVERY_DELAY_MS)
-        Workload(cluster, arguments).record_run()
+        status = cluster.get_status()
+        clients = Clients(cluster, [status["gateway_url"]], status["root_fingerprint"])
+        sensors_by_cell = clients.gateways[0].fetch_sensors_by_cell()
+        injector = FaultInjector(cluster, sensors_by_cell, arguments.seed)
+        Workload(clients, injector, arguments).record_run()
     finally:
         for child in cluster.children:
             child.kill()

@@ -6,6 +6,7 @@ import os
 import subprocess
 import threading
 import time
+from collections.abc import Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import IO, Any
@@ -110,13 +111,13 @@ class Cluster:
         return self.start_process(log_path, *arguments, *flags, clock_offset_s=clock_offset_s)
 
     def start_process(
-        self, log_path: Path, *arguments: str, clock_offset_s: int = 0
+        self, log_path: Path, *arguments: str, clock_offset_s: int = 0, prefix: Sequence[str] = ()
     ) -> subprocess.Popen[bytes]:
-        """Starts `pastnet ARGUMENTS`, which is killed at the end of the run."""
+        """Starts `PREFIX pastnet ARGUMENTS`, which is killed at the end of the run."""
         environment = get_wrong_clock_environment(clock_offset_s) if clock_offset_s else None
         with log_path.open("ab") as log:
             process = subprocess.Popen(
-                [self.binary, *arguments], env=environment, stdout=log, stderr=log
+                [*prefix, self.binary, *arguments], env=environment, stdout=log, stderr=log
             )
         self.children.append(process)
         return process

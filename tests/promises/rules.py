@@ -17,6 +17,7 @@ from history import (
     SensorHistory,
 )
 from series_rule import find_series_violation, list_required_records
+from total_rule import find_total_violation
 
 CLOCK_TOLERANCE_MS = 2_000
 KEY_PERIOD_MS = 10_000
@@ -170,6 +171,7 @@ class Checker:
         if answer.is_final:
             self.check_cell_declarations(answer, sensor)
             self.check_summary(answer, sensor)
+            self.check_totals(answer, sensor)
             self.check_liveness(answer, sensor)
         verified = self.verified[answer.sensor]
         for row in answer.rows:
@@ -207,6 +209,11 @@ class Checker:
             if not 0 <= sensor.summarized_count - counts["verified"] <= counts["pending"]:
                 detail = f"{sensor.summarized_count} verified readings, but the rows are {counts}"
                 self.add_violation("summary", answer, detail)
+
+    def check_totals(self, answer: Answer, sensor: SensorHistory) -> None:
+        for total in sensor.totals if answer.is_complete else []:
+            if detail := find_total_violation(total, answer, sensor, self.report.counts):
+                self.add_violation("total", answer, detail)
 
     def check_cell_declarations(self, answer: Answer, sensor: SensorHistory) -> None:
         """A cell declares a sensor whose fork it holds, and none before a thief used its keys."""
@@ -485,7 +492,7 @@ class Checker:
                 index = reading.sensor_index
                 is_delivered = reading in sensor.acked or index in sensor.evicted_indices
                 is_near_loss = not lost_indices.isdisjoint(list_window_indices(index, sensor))
-                is_near_loss = is_near_loss or self.has_unusable_window(reading, sensor)
+                is_near_loss = is_near_loss or self.has_unusable_window(reading, sensor, answer)
                 if not is_delivered or not (reading in decided or is_near_loss):
                     self.add_violation("liveness", answer, f"{reading} is pending or unacked")
                 elif reading in decided:
@@ -493,16 +500,35 @@ class Checker:
                 else:
                     self.report.counts["lost" if reading in lost else "pending beside a loss"] += 1
 
-    def has_unusable_window(self, reading: Reading, sensor: SensorHistory) -> bool:
-        """Returns whether a window of `reading` began before the first reading or a rekey after a
-        recovery, or stayed open for the whole retention."""
+    def has_unusable_window(self, reading: Reading, sensor: SensorHistory, answer: Answer) -> bool:
+        """Returns whether a window of `reading` began before the first reading, lost its notaries
+        in a recovery, or stayed open for the whole retention."""
         indices = list_window_indices(reading.sensor_index, sensor)
         times_ms = [ms for other, ms in sensor.taken.items() if other.sensor_index in indices]
         first_index = min(sensor.taken).sensor_index
         return (
             0 < first_index > reading.sensor_index - sensor.window_length + 1
-            or min(times_ms) <= sensor.rekeyed_ms
+            or self.has_lost_notaries(times_ms, sensor, answer.end_ms)
             or max(times_ms) - min(times_ms) >= self.history.witness_retention_ms
+        )
+
+    def has_lost_notaries(self, times_ms: list[int], sensor: SensorHistory, now_ms: int) -> bool:
+        """Returns whether the successors of a recovery may be unable to check a window whose
+        readings were taken at `times_ms`."""
+        history = self.history
+        if min(times_ms) > sensor.rekeyed_ms:
+            return False
+        inherited_ms = min(history.max_delivery_delay_ms, history.witness_retention_ms)
+        # Origins pace fewer than `n - k` rekey messages, unless a captured member prevents it.
+        is_paced = len(sensor.rekey_times_ms) < len(sensor.stations) - history.k
+        is_paced = is_paced and sensor.copies_from_ms == math.inf
+        is_rekeying = any(
+            sensor.recovered_ms <= ms <= max(times_ms) for ms in sensor.rekey_times_ms
+        )
+        return (
+            bool(history.station_declarations)
+            or now_ms - min(*times_ms, sensor.recovered_ms) >= inherited_ms
+            or (is_rekeying and not is_paced)
         )
 
     def check_sensor(self, name: str, sensor: SensorHistory) -> None:

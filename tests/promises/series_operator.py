@@ -5,12 +5,11 @@ import random
 import shutil
 
 from clients import READER_FILES, Clients
-from history import DERIVED_VARIABLE, STAGE_VARIABLE, ZERO_FLOW_STAGE
+from history import DERIVED_VARIABLE, RATING_STAGE_SPAN, STAGE_VARIABLE, ZERO_FLOW_STAGE
 from recorded_cluster import format_time, get_time_ms
 
 KINDS = ("rating", "shift", "offset", "exclude", "flag")
 INTERFACES = ("query", "gateway", "replica", "exhibit", "old_registry")
-RATING_STAGE_SPAN = 100_000
 
 
 class SeriesOperator:

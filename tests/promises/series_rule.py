@@ -5,6 +5,7 @@ from itertools import combinations
 
 from history import (
     DERIVED_VARIABLE,
+    RATING_STAGE_SPAN,
     STAGE_VARIABLE,
     ZERO_FLOW_STAGE,
     Answer,
@@ -40,7 +41,12 @@ def compute_corrections(row: Row, records: list[SeriesRecord]) -> tuple[Correcti
         number = slope * (stage + Decimal(shift.value if shift else 0) - ZERO_FLOW_STAGE)
         corrected = number + slope * offset if is_corrected else None
         qualifier = frozenset(words | {"shifted"} if shift else words)
-        corrections.append(Correction(DERIVED_VARIABLE, number, qualifier, corrected))
+        if 0 <= number <= slope * RATING_STAGE_SPAN:
+            corrections.append(Correction(DERIVED_VARIABLE, number, qualifier, corrected))
+        else:
+            # Only a captured station invents such a stage.
+            qualifier |= {"outside_rating"}
+            corrections.append(Correction(DERIVED_VARIABLE, None, qualifier, None))
     return tuple(corrections)
 
 

@@ -52,6 +52,32 @@ class DeclaredStationsTest(unittest.TestCase):
             self.assertEqual(rules, expected, (verified_s, compromise_s))
 
 
+class RecoveryTest(unittest.TestCase):
+    def test_pending_reading_needs_five_rekey_messages_before_it_or_a_declaration(self) -> None:
+        for rekey_count, rekeyed_s, is_declared, expected in [
+            (4, 90, False, {"liveness"}),
+            (5, 90, False, set()),
+            (5, 110, False, {"liveness"}),
+            (3, 110, True, set()),
+        ]:
+            later = Reading(1, 200_000, ("1",))
+            times_ms = {READING: 100_000, later: 200_000}
+            sensor = SensorHistory(times_ms, acked=times_ms.copy(), window_length=1)
+            sensor.stations = [f"station-{number}" for number in range(7)]
+            sensor.recovered_ms, sensor.rekeyed_ms = 80_000, 120_000
+            sensor.rekey_times_ms = [rekeyed_s * 1000] * rekey_count
+            rows = [
+                Row(READING, "pending", "awaiting_witnesses", None, 1000),
+                Row(later, "verified", "", 201_000, 1000),
+            ]
+            answer = Answer("test", "sensor", 0, 10**9, 300_000, 300_000, True, False, True, rows)
+            history = History({"sensor": sensor}, [answer].copy, [])
+            if is_declared:
+                history.station_declarations["station-0"] = [Declaration(250_000, 250_000)]
+            rules = set(check_history(history).violations)
+            self.assertEqual(rules, expected, (rekey_count, rekeyed_s, is_declared))
+
+
 class UnknownClockTest(unittest.TestCase):
     def test_verdict_needs_a_wide_interval_and_verified_needs_a_clock_error(self) -> None:
         for reason, received_at_ms, expected in [
