@@ -138,6 +138,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The independent record of release 0.6.0](release-record.md)
 - [Conflicts between the brief and the documents](promise-conflicts.md)
 - [An independent test of runs](retained-runs-test.md)
+- [The bug cases before release 0.6.0](release-cases.md)
 - [A season of stages and counters](season.md)
 - [A second reading of the admission of runs and of `unstable`](second-reading-of-runs-and-counters.md)
 - [Review of the cryptography and the protocol](security-review.md)
