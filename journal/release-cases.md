@@ -10,7 +10,7 @@ Of 54 cases of fixed bugs, 52 passed at first. A second run of all 54, after the
 | Case | What happened | Decision |
 |---|---|---|
 | `gateway-keeps-void-rows-verified` | In 2 of 10 runs, a running gateway called 3 to 6 readings `notaries_compromised` that `query` verified. The verdict of `query` itself depended on its range | [A bug](bugs/bug-kept-testimony-of-a-neighbor.md), now fixed. The case is as before |
-| `records-by-id-need-new-verifier` | The verifier of 0.4.0 cannot read a replacement's record of version 7, so it exits with 4 also under the records for an exhibit's path | Outdated. It must now exit with 4 under both files, and the present verifier must accept both |
+| `records-by-id-need-new-verifier` | The verifier of 0.4.0 could not read a replacement's record of version 7, so it exited with 4 also under the records for an exhibit's path | Wrongly taken for outdated, and adapted. Such a record also broke the upgrade cell by cell, and a replacement before `migrate` now has no inheritance. The case has its earlier expectations again |
 | `operator-clock-orders-records` | A command of 0.4.0 cannot read the present stations' responses | Its setup was outdated. The cell now runs 0.4.0 until the future-dated revocation is stored |
 | `first-reading-under-radio-loss` | At 25% loss, 1 of 900 sensors was still exchanging its five rekey messages when the fleet's 70 s ended, and `fleet` failed. That sensor had taken no reading | Its setup was wrong. It now waits until every sensor has taken 7 readings, as each did in 70 s, and checks twice as many |
 

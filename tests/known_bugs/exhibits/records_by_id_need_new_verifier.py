@@ -1,7 +1,7 @@
 """The upgrade step for an exhibit of release 0.4.0, after one station that signed nothing of it was replaced.
 
-The present verifier accepts it under the records for its id and for its path. Release 0.4.0, which cannot read the replacement's record,
-reports an unsupported version (exit code 4), and never that the exhibit is changed or rejected.
+The present verifier accepts it under the records for its id and for its path, and release 0.4.0 under those for its path. Under those
+for the id, release 0.4.0 accepts it or reports an unsupported version (exit code 4).
 """
 
 import re
@@ -29,8 +29,8 @@ def main():
     for selection, binary, expected_codes in (
         (exhibit_id, BINARY, [0]),
         ("exhibit", BINARY, [0]),
-        (exhibit_id, PREVIOUS_BINARY, [4]),
-        ("exhibit", PREVIOUS_BINARY, [4]),
+        (exhibit_id, PREVIOUS_BINARY, [0, 4]),
+        ("exhibit", PREVIOUS_BINARY, [0]),
     ):
         cluster.run_command("records", selection, "--output", "records.json")
         options = ["exhibit", "--root", cluster.fingerprint, "--records", "records.json"]
