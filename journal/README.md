@@ -39,6 +39,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [A spool for three days](spool.md)
 - [A backlog in stretches](stretches.md)
+- [Fresh readings beside a backlog](fresh-beside-backlog.md)
 - [Backlogs](backlog.md)
 - [An injecting member in an outage](injectors.md)
 - [Overload](overload.md)
