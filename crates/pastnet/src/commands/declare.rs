@@ -128,9 +128,14 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             .context("cannot check that the declaration names the present devices; repeat it")?;
         let current = input.resolve(&connection.client.get_registry());
         ensure!(
-            has_clocks && current.is_ok_and(|current| current == compromises),
+            current.is_ok_and(|current| current == compromises),
             "the stations do not confirm the devices or times that were declared; repeat the command, \
              and withdraw this declaration if it is wrong"
+        );
+        ensure!(
+            has_clocks,
+            "the declaration is in force, but no quorum told its time, so this machine's clock is unchecked; \
+             if that clock is wrong, repeat the command with the right time and withdraw this declaration"
         );
     }
     Ok(ExitCode::SUCCESS)
