@@ -141,6 +141,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [An independent test of runs](retained-runs-test.md)
 - [The bug cases before release 0.6.0](release-cases.md)
 - [A season of stages and counters](season.md)
+- [An independent test of counter totals](test-of-counters.md)
 - [A second reading of the admission of runs and of `unstable`](second-reading-of-runs-and-counters.md)
 - [Review of the cryptography and the protocol](security-review.md)
 - [100,100 simulator seeds](seed-runs.md)

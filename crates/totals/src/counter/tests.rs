@@ -424,6 +424,41 @@ fn new_register_that_idles_at_zero_has_no_flow_meanwhile() {
     );
 }
 
+/// Returns the least volume in litres of the steps that end by `end_ms`.
+fn add_steps_until(steps: &[Step], end_ms: u64) -> i64 {
+    let count = steps.partition_point(|step| step.to.timestamp_ms <= end_ms);
+    add_steps(&steps[..count]).0
+}
+
+#[test]
+#[should_panic(expected = "the day before the backflow")]
+fn backflow_after_midnight_leaves_the_previous_day_whole() {
+    let pumping = (0..=24).map(|hour| 500_000 + 1000 * hour);
+    let values = pumping.chain([523_500; 72]);
+    let readings = (START_MS..).step_by(HOUR_MS as usize).zip(values);
+    let steps = list_steps(&create_facts(HOUR_MS), readings);
+    assert_eq!(add_steps(&steps), create_exact(23_500));
+    let volume = add_steps_until(&steps, START_MS + DAY_MS);
+    assert_eq!(volume, 24_000, "the day before the backflow");
+}
+
+#[test]
+#[should_panic(expected = "flow is spread over readings of 0")]
+fn register_that_jitters_at_zero_has_no_flow_while_it_idles() {
+    let values = [1000, 0, 0, 1].into_iter().chain([0; 10]);
+    let readings = (START_MS..).step_by(HOUR_MS as usize);
+    let steps = list_steps(
+        &create_exchange_facts(),
+        readings.zip(values.chain([6000; 72])),
+    );
+    let first_run = steps.iter().find(|step| step.volume > UNIT).unwrap();
+    assert_eq!(
+        first_run.from.timestamp_ms,
+        START_MS + 13 * HOUR_MS,
+        "flow is spread over readings of 0"
+    );
+}
+
 /// Returns the facts of a register that is exchanged after its first reading, at 1000, for one at 0.
 fn create_exchange_facts() -> CounterFacts {
     CounterFacts {
