@@ -49,7 +49,7 @@ No member has kept the page's summaries, and the records `F` are requested for t
    retired disk can hold, and at most `k` captured members.
 4. A verifier sees `E'` and `F` in both. If it accepts every genuine exhibit, it accepts the forged one, whose total is too low.
 
-So one of three things must reach the verifier's inputs: the digests, through the members; the range, through the request for the records; or the refusal. The first is bounded, because a
+With today's records file, and without a third party's timestamp on the digests, one of three things must therefore reach the verifier's inputs: the digests, through the members; the range, through the request for the records; or the refusal. The first is bounded, because a
 replacement's record lists each digest and a member's disk is finite, and it needs a quorum with free space. Refusing the export instead would make every exhibit of over 4,096 pages impossible.
 What remains is exit code 3 with the true statement that the newer records void signatures, and the advice to request them for the exhibit's path or id.
 A signer's signature of one Merkle root over an exhibit's digests would lift the quota, but not the need for a quorum, and needs a new exhibit format.
