@@ -304,4 +304,41 @@ mod tests {
         };
         assert!(page_count >= 3 && rows == Vec::from_iter(facts.iter().map(get_row)));
     }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_reading_that_is_certified_between_its_page_and_the_first_pass_is_returned() {
+        let directory = tempfile::tempdir().unwrap();
+        let cell = create_cell(directory.path());
+        let get_time_ms = |index: u32| START_MS + 1000 * u64::from(index);
+        let (boundary_ms, end_ms) = (get_time_ms(2), get_time_ms(3));
+        (cell.status).send_modify(|status| status.proof = Some(create_proof(end_ms)));
+        let context = VerdictContext::new(&cell.apply_records(), SENSOR, end_ms);
+        let deliver_readings = |states: [u8; 3]| {
+            let facts = [0, 1, 2]
+                .map(|index| create_facts(index, get_time_ms(index), states[index as usize]));
+            let (mut state, range_ms) = (cell.lock_state(), 0..end_ms);
+            let series = state.edit_series(SENSOR).unwrap();
+            series.acknowledge_dependencies(end_ms);
+            series.apply_update(
+                (end_ms, &context),
+                (&range_ms, None),
+                &facts.each_ref(),
+                std::slice::from_ref(&range_ms),
+            );
+        };
+        let ranges = [(0, boundary_ms), (boundary_ms, end_ms)]
+            .map(|(from_ms, to_ms)| SensorRange::new(SENSOR, from_ms, to_ms));
+        let replica = create_replica(cell.clone(), directory.path());
+        let mut chunks = replica.read_chunks(ranges, RowDetail::DefaultRows);
+        let (mut quorum_status, mut indices) = (QuorumStatus::default(), Vec::new());
+        deliver_readings([2, 1, 2]);
+        let page = chunks.readers[0].read_page(&mut quorum_status).await;
+        let series = &mut chunks.page.insert(page.unwrap().unwrap()).series;
+        (chunks.remaining).extend(series.iter_mut().map(take_readings));
+        deliver_readings([2, 2, 2]);
+        while let Some(chunk) = chunks.read_chunk(&mut quorum_status).await.unwrap() {
+            indices.extend(chunk.readings.iter().map(|reading| reading.index));
+        }
+        assert_eq!(indices, [0, 1, 2]);
+    }
 }
