@@ -32,3 +32,41 @@ The rules are those of `tests/promises/`. "Recorder" means that the recorder its
 The record does not cover: the sensor's memory and radio limits, storage growth, tamper inputs, counters of live sensors, keys and tokens, amendments, RFC 3161 tokens,
 backups, the dashboard, SensorThings, the verifier page, SQL on the history table, or the loss of unsynced writes, which a killed process keeps.
 
+## The runs
+
+**No run at 300 stations has reached its final reads, so the release has no passing record.** All ran on one shared machine of 32 cores, with 2 or 4 days of history unless stated.
+
+| Commit | Stations; sensors | Load | Result |
+|---|---|---|---|
+| Before ef9ea41c | 29 to 37, and 300 | 50 to 210 | Several runs ended by faults of the recorder, below. They showed findings 1 and 2 |
+| ef9ea41c | 29; 800 | 120 to 420 | All final reads, totals, feeds, exhibits and audits ran. The recorder then failed on the aged records of `log`. The feeds differed from `query` only in the reason of 38 forged pending rows |
+| ef9ea41c | 300; 40,000 | 120 to 420 | Stopped: the stations waited for the one disk. 12 members did not serve within 120 s, and 3 requests got 504 |
+| ef9ea41c | 300; 40,000, on a tmpfs | 70 to 320 | Stopped after 10 minutes: the load ended before the recovery, and 1,426 sensors lacked acks. 6 members did not serve within 120 s, and 7 requests got 504 |
+| cf741f1f | 300; 40,000, on a tmpfs | 50 to 300 | Failed after 16 minutes, on a `query` that took over 300 s. All 1,240,629 readings but 11 were acked. 4 members did not serve within 120 s, and 8 requests got 504 |
+| cf741f1f | 58; 7,600 | 80 to 280 | Stopped, to free the machine for the run above |
+| cf741f1f | `tests/checks/promises.sh` | 90 | Seed 0 passed, and seed 1 failed with finding 5. Both had passed before ef9ea41c |
+
+The last run at 300 stations had 121 faults of cells, 6 hostile stations, 5 lost ones, a recovery and 3 further replacements, but no blackout. Its 45,833 rows, with 36,643 lookups of acked readings and 1,768 aged rows,
+violate no rule of safety, with one reservation: the run never read `log`, so the checker lacks the cells' own declarations, and calls 869 rows of stolen sensors unsound.
+The checker detected all 59 mutations of the record of 29 stations. The unfinished records have no final answer to mutate.
+
+## Findings
+
+None was traced.
+
+1. With remote hosts, `replace-region` prints no successor of a recovered cell, keeps `export-station` locked out, and fails. The other cells' steps fail with it. The recorder therefore recovers that cell alone first.
+2. A member that has lost its seal files, but not its log, votes only after it has fetched all of them: 185 and 251 s, and 7 times their bytes, for 240 seals.
+3. Reads stall at full load. Small gateway requests got 504 after 120 s. In the last run, 6 of those 8 selected a cell with a hostile member, and the other two selected many cells. In the cell with one member that
+   equivocates and confirms unsaved frames, the whole cell's `query` took over 300 s, and two sensors lacked acks 180 s after the load.
+4. `declare` exits with 1 after a quorum has acknowledged it ("the stations do not confirm the devices or times"): 8 times in a row for a hostile station. `replace-region` took 276 s to commit one recovery.
+5. **A wrong answer.** One second after a restart with a damaged replica, the gateway's complete answer lacked a reading that had been acked 2 s before its as-of time. The reading had no certificate yet, and both its neighbors had one.
+   `query` showed it, and so did the gateway a second later.
+
+## What failed in the recorder
+
+- Members of an aged deployment share their seals by hard links, so corrupting one file corrupted all seven copies.
+- Two SeaweedFS servers with the same seeded ports shared their sockets in `/tmp`, across network namespaces.
+- A member copies old seals in steps of 256 seal intervals, back to the first record. With the short interval that a run needs, ten years take 20,000 steps. The registry is therefore as old as the seals.
+- After the run whose load ended before the recovery, the load waits for it, the blackout follows it, the region has 5 stations instead of 8, and one captured station is replaced instead of two.
+  A slow command is now a violation after 300 s, and ends the run only after 900 s. No second reader has checked these changes.
+- `agreement` treats `witness_mismatch` and `awaiting_witnesses` as equal in an uncertified row, because the verdict function makes that depend on the reader's summaries.

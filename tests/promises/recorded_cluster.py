@@ -13,7 +13,9 @@ from typing import IO, Any
 
 from history import RECORD_VERSION
 
+# A slower command is a violation, and one that exceeds the second timeout ends the run.
 COMMAND_TIMEOUT_S = 300
+KILL_TIMEOUT_S = 900
 YEAR_S = 365 * 86_400
 # The dynamic linker expands `$LIB`.
 FAKETIME_LIBRARY = "/usr/$LIB/faketime/libfaketimeMT.so.1"
@@ -87,9 +89,11 @@ class Cluster:
             stdout=output or subprocess.PIPE,
             stderr=subprocess.PIPE,
             text=True,
-            timeout=COMMAND_TIMEOUT_S,
+            timeout=KILL_TIMEOUT_S,
         )
         summary = " ".join(map(str, arguments))[:200]
+        if get_time_ms() - start_ms > 1000 * COMMAND_TIMEOUT_S:
+            self.record_violation("liveness", f"{summary} took over {COMMAND_TIMEOUT_S} s")
         if "panicked" in result.stderr or result.returncode < 0:
             self.record_violation("crash", f"{summary}: {result.returncode}: {result.stderr}")
         self.record_event(
