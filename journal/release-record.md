@@ -47,7 +47,7 @@ backups, the dashboard, SensorThings, the verifier page, SQL on the history tabl
 | cf741f1f | `tests/checks/promises.sh` | 90 | Seed 0 passed, and seed 1 failed with finding 5. Both had passed before ef9ea41c |
 
 The last run at 300 stations had 121 faults of cells, 6 hostile stations, 5 lost ones, a recovery and 3 further replacements, but no blackout. Its 45,833 rows, with 36,643 lookups of acked readings and 1,768 aged rows,
-violate no rule of safety, with one reservation: the run never read `log`, so the checker lacks the cells' own declarations, and calls 869 rows of stolen sensors unsound.
+violate no rule of safety, with one reservation: the run never read `log`, so the checker lacks the cells' own declarations and the times of retirements, and calls 869 rows of five stolen sensors and a retired one unsound.
 The checker detected all 59 mutations of the record of 29 stations. The unfinished records have no final answer to mutate.
 
 ## Findings
