@@ -147,6 +147,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [100,100 simulator seeds](seed-runs.md)
 - [Fault runs on separate machines](separate-machines.md)
 - [The one-hour soak](soak.md)
+- [The upgrade cell by cell, under load](rolling-upgrade.md)
 - [Audit of weakened tests](test-audit.md)
 - [The load balancer test of the feed failed now and then](test-feed-load-balancer.md)
 - [The dashboard's test clicked before the map had refreshed](test-map-click-before-refresh.md)

@@ -75,8 +75,8 @@ def check_samples(record: Record) -> Iterator[str]:
         for name in "skipped_count", "unacked_block_count", "unsynchronized_sensor_count":
             if report[name] != 0:
                 yield f"the fleet's {name} is {report[name]}"
-    if not any(report["custody_receipt_count"] for report in record.fleet_reports):
-        yield "no relay has spooled"
+    if not any(report["evicted_count"] for report in record.fleet_reports):
+        yield "no sensor has evicted a reading, so no spool had the only copy of one"
 
 
 def check_readings(record: Record) -> Iterator[str]:
@@ -120,8 +120,9 @@ def check_earlier_rows(record: Record) -> Iterator[str]:
             # Further testimony may prove an earlier receipt.
             if final_row.get("received_at", "~") < row["received_at"]:
                 changed.remove("received_at")
-            # `check_verdicts` covers the rows that a declaration may have changed since.
-            if name != "rows-before" and row["sensor"] in record.compromise_times:
+            # `check_verdicts` covers the pending rows, and those that a later declaration concerns.
+            is_declared = name != "rows-before" and row["sensor"] in record.compromise_times
+            if is_declared or row["verdict"] == "pending":
                 changed -= {"verdict", "reason"}
             if changed:
                 yield f"{get_key(row)} of {name} has other final values of {sorted(changed)}"

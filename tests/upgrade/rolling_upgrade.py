@@ -14,7 +14,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from mixed_deployment import (
@@ -32,7 +32,11 @@ CELLS = range(3)
 HOST_COUNT = 23
 # The age of the first readings. Their month of 30 days has been closed for 7 days since.
 HISTORY_AGE_S = 40 * 86_400
-SAMPLE_PERIODS = ["1s", "2s", "10s", "10s", "10s"]
+SAMPLE_PERIODS = ["200ms", *["1s", "2s", "10s", "10s", "10s"] * 3]
+# A month with fewer seals gets no pack.
+MIN_PACKED_SEALS = 8
+# A sensor at 200 ms then evicts readings from its buffer, so that only the spools have them.
+OUTAGE_S = 120
 METER = ["--site=meter", "--variable=volume", "--kind=counter"]
 SPOOLED_FRAMES = "pastnet_relay_spooled_frames"
 
@@ -99,7 +103,8 @@ class RollingUpgrade:
             selection = [f"--sensor={name}" for name in sorted({name for name, _ in missing})]
             selection.append(f"--from={format_time(min(missing.values()) // 1000)}")
             rows = parse_rows(self.deployment.try_command(machine, "query", *selection).stdout)
-            self.certified |= {(row["sensor"], row["index"]) for row in rows if row["value"]}
+            decided = (row for row in rows if row["value"] and row["verdict"] != "pending")
+            self.certified |= {(row["sensor"], row["index"]) for row in decided}
             for key in missing.keys() & self.certified:
                 del missing[key]
             (self.directory / "logs/uncertified.txt").write_text(f"{sorted(missing)}\n")
@@ -116,7 +121,7 @@ class RollingUpgrade:
         rows = [f"sensor-{number},stage,m,{period}" for number, period in enumerate(periods)]
         sensors = self.write_table("sensors", "id,variable,unit,sample period", *rows)
         tables = ["--stations-file", stations, "--sensors-file", sensors]
-        self.run(main, "init", *tables, "--seal-interval=30s")
+        self.run(main, "init", *tables, "--seal-interval=15s")
         (self.directory / "hosts").mkdir()
         for host, name in deployment.station_names.items():
             output = deployment.get_station_directory(host)
@@ -146,13 +151,17 @@ class RollingUpgrade:
         self.deployment.start_process("fleet", self.field, "fleet", *options)
 
     def stop_fleet(self) -> None:
-        self.deployment.stop_processes(["fleet"])
+        # It exits with 1 if it has evicted a reading, so its report is checked instead.
+        fleet = self.deployment.processes.pop("fleet")
+        fleet.terminate()
+        fleet.wait()
         lines = (self.directory / "logs/fleet.log").read_text().splitlines()
         reports = [line for line in lines if line.startswith("{")]
         (self.record / "fleet-reports.jsonl").write_text("\n".join(reports))
 
-    def replay_meter(self, machine: Machine, *values: int) -> None:
-        table = self.write_table("values", "value", *map(str, values))
+    def replay_meter(self, machine: Machine, value: int) -> None:
+        """One `replay` would take all its values within milliseconds, above any maximum flow."""
+        table = self.write_table("values", "value", str(value))
         self.run(machine, "replay", table, "--column=value", "--sensor=meter", "--yes")
 
     def declare_sensor(self, machine: Machine, cell: int) -> None:
@@ -176,17 +185,25 @@ class RollingUpgrade:
             series = ["--site", site, "--variable=stage", "--from", self.start_time]
             self.run(main, "rating", "add", *series, *curve, "--reason=survey", "--yes")
         self.start_fleet()
-        self.replay_meter(main, 5000, 5010, 5020, 5030)
+        for value in 5000, 5010, 5020, 5030:
+            self.replay_meter(main, value)
         period = ["--from", self.start_time, "--to", deployment.get_time()]
         self.total_arguments["counter"] = [*METER, *period]
         self.replay_meter(main, 5030)
         self.declare_sensor(main, 0)
         deployment.replace_station(main, self.members[0][0], main.binary)
+        for cell in CELLS:
+            self.wait_for_files(f"cell-{cell}/segments/*/*.seal", MIN_PACKED_SEALS)
         self.stop_fleet()
         self.wait_for_certificates(main, list(self.sensor_cells))
         self.wait_for_archive(main, deployment.get_time())
         deployment.stop_processes(list(deployment.processes))
         deployment.clock_offset_s = 0
+
+    def wait_for_files(self, pattern: str, count: int = 1) -> None:
+        archive = self.directory / "archive/v1" / self.root
+        description = f"the archive has {count} of {pattern}"
+        wait_until(description, lambda: len(list(archive.glob(pattern))) >= count)
 
     def list_rated_sites(self) -> list[str]:
         return [self.list_sensors([cell])[0] for cell in CELLS]
@@ -259,16 +276,13 @@ class RollingUpgrade:
         for name in "feed-idle", "feed-polled":
             self.update_feed_copy(name, main)
 
-    def wait_for_spools(self, hosts: Iterable[int]) -> None:
-        """Waits until the spool of each station has grown by 100 frames."""
-        counts = {host: self.deployment.read_metric(host, SPOOLED_FRAMES) for host in hosts}
-        for host, count in counts.items():
-            wait_until(
-                f"station {host} spools",
-                lambda host=host, count=count: (  # type: ignore[misc]
-                    self.deployment.read_metric(host, SPOOLED_FRAMES) >= count + 100
-                ),
-            )
+    def fill_spools(self, hosts: Sequence[int]) -> None:
+        """Cuts the backhaul of `hosts`, and leaves it off."""
+        self.deployment.set_backhaul(hosts, is_offline=True)
+        time.sleep(OUTAGE_S)
+        for host in hosts:
+            if not self.deployment.read_metric(host, SPOOLED_FRAMES):
+                raise RuntimeError(f"station {host} has spooled nothing in {OUTAGE_S} s")
 
     def upgrade_stations(self, hosts: list[int]) -> None:
         self.deployment.stop_stations(hosts)
@@ -280,8 +294,7 @@ class RollingUpgrade:
         print_step(f"upgrading cell {cell}")
         deployment.set_link_limits(is_limited=True)
         if cell == 0:
-            deployment.set_backhaul(hosts, is_offline=True)
-            self.wait_for_spools(hosts)
+            self.fill_spools(hosts)
             self.upgrade_stations(hosts)
             deployment.set_backhaul(hosts, is_offline=False)
         elif cell == 1:
@@ -303,9 +316,7 @@ class RollingUpgrade:
         """
         deployment, hosts = self.deployment, range(HOST_COUNT)
         print_step("backhaul outage")
-        deployment.set_backhaul(hosts, is_offline=True)
-        self.wait_for_spools(hosts)
-        time.sleep(self.options.phase_s)
+        self.fill_spools(hosts)
         dead = [host for members in self.members for host in self.generator.sample(members, 2)]
         deployment.kill_stations(dead)
         deployment.set_backhaul(hosts, is_offline=False)
@@ -438,7 +449,7 @@ class RollingUpgrade:
         archive = self.directory / "archive/v1" / self.root
         patterns = [f"cell-{cell}/{kind}/*/*" for cell in CELLS for kind in ["months", "packs"]]
         for pattern in [*patterns, "history/snapshots/*", "log/checkpoint"]:
-            wait_until(f"the archive has {pattern}", lambda it=pattern: any(archive.glob(it)))  # type: ignore[misc]
+            self.wait_for_files(pattern)
         print(self.run(main, "audit", "--archive", self.directory / "archive"), end="")
         print(self.run(main, "audit", "--log", archive / "log", "--root", self.root), end="")
         self.record_archive("final")
@@ -468,7 +479,9 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, required=True)
     parser.add_argument("--previous-binary", type=Path, required=True, help="of release 0.5.0")
     parser.add_argument("--sensors", type=int, default=300)
-    parser.add_argument("--phase-s", type=int, default=30, help="the least length of an outage")
+    parser.add_argument(
+        "--phase-s", type=int, default=30, help="the time without a fault or a change"
+    )
     upgrade = RollingUpgrade(parser.parse_args())
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     try:
