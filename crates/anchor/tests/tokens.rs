@@ -1,6 +1,6 @@
 //! `data/` holds the responses of OpenSSL 3.0 (`tests/gateway/timestamp_authority.py`) to `request.tsq`.
 //! `data/profiles/generate.sh` and `data/policies/generate.sh` write the files beside them.
-//! `data/forms/` holds the responses of `create_reply` in `tests/known_bugs/files/timestamp_mock.py`.
+//! `data/forms/` holds the responses of `create_reply` in `tests/known_bugs/helpers/timestamp_mock.py`.
 
 use pastnet_anchor::{AnchorError, DigestBatch, TimestampRequest, Token, TrustedRoots};
 
