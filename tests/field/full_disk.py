@@ -191,7 +191,9 @@ def check_key_erasure(cell: Cell) -> None:
     filler, signer = Filler(cell.disks[0], 0), cell.disks[0] / "keys/signer"
     wait_until("the disk has no free byte", lambda: shutil.disk_usage(signer).free == 0)
     old_key = signer.read_bytes()
-    cell.prefix = ["faketime", "-m", "--exclude-monotonic", "-f", "+1h"]
+    # The program `faketime` fails if a killed process with the same id has left its semaphore.
+    library = "/usr/$LIB/faketime/libfaketimeMT.so.1"
+    cell.prefix = ["env", f"LD_PRELOAD={library}", "FAKETIME=+1h", "DONT_FAKE_MONOTONIC=1"]
     for name in STATIONS:
         cell.start_process("station", "--id", name)
     cell.wait_for_full_stations(STATIONS[:1])
