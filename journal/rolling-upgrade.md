@@ -4,7 +4,7 @@ Release 0.6.0 promises an upgrade over days that skips no sample. Nothing had te
 
 ## Method
 
-`tests/checks/rolling-upgrade.sh` runs both programs on 23 stations in three cells, on modelled cellular links. Release 0.5.0 provisions them 40 days in the past, with ratings, a counter, a declaration,
+`tests/upgrade/rolling-upgrade.sh` runs both programs on 23 stations in three cells, on modelled cellular links. Release 0.5.0 provisions them 40 days in the past, with ratings, a counter, a declaration,
 a replaced station and an archive. Its `fleet` then runs 300 sensors throughout, with 2% radio loss. Each cell has sensors that only the members of one cell hear, or only two plain relays.
 
 The first cell is upgraded with full spools, the second one station at a time, and the third at once. Each mixed phase has additions, annotations and declarations for cells of both releases, a replacement,

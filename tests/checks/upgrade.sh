@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Upgrades each deployment in tests/upgrade, which an earlier release made, by the changelog's steps
-# for all cells at once. rolling-upgrade.sh takes the steps for one cell at a time.
+# for all cells at once. tests/upgrade/rolling-upgrade.sh takes the steps for one cell at a time.
 # Every row and verdict must survive, its exhibits must verify, and its sensors must go on.
 # An argument, such as 0.5.0, selects one release.
 set -euo pipefail

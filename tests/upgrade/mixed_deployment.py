@@ -226,7 +226,9 @@ class MixedDeployment:
         def is_exported() -> bool:
             if process.poll():
                 self.wait_for_process(f"replace-{name}")
-            return self.try_command(machine, *export).returncode == 0
+            # An earlier export could take the lock first, for which release 0.5.0 does not wait.
+            has_bundle = (machine.directory / "bundles" / f"{name}b").exists()
+            return has_bundle and self.try_command(machine, *export).returncode == 0
 
         wait_until(f"the successor of {name} is exported", is_exported)
         self.start_stations([host], binary)
