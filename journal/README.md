@@ -144,6 +144,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [An independent test of counter totals](test-of-counters.md)
 - [A second reading of the admission of runs and of `unstable`](second-reading-of-runs-and-counters.md)
 - [Review of the cryptography and the protocol](security-review.md)
+- [Review of the last corrections of 0.6.0](release-review.md)
 - [100,100 simulator seeds](seed-runs.md)
 - [Fault runs on separate machines](separate-machines.md)
 - [The one-hour soak](soak.md)

@@ -124,3 +124,29 @@ on `liveness` alone; see [promise-check.md](promise-check.md#repeat-after-the-la
 | Do 1,000 stations carry a million sensors? | Release 0.4.0 saturated 80 cores, and 0.3.0 needed 96 | 14 hosts with 8 cores, and 3 more for eight gateways |
 
 All three were rehearsed on one machine with 21 stations.
+
+## Release 0.6.0: power loss and partitions
+
+At 972e5e4e, `record.py --external` ran 40,000 sensors against 300 stations, with thieves, declarations, ratings, two replacements and a damaged replica. The checker found no violation in 896,626 acked readings
+and 6.3 million rows. It was the checker of 8ab6e2ed, which the rehearsal had used. No station logged an error.
+
+| From (s) | For (s) | Fault | Cells of 42 without acks; without reads |
+|---|---|---|---|
+| 21 | 20 | Power loss of one host | 2; 2 |
+| 63 | 28 | Partition 3:4 | 20; 27 |
+| 113 | 15 | Power loss of all hosts | 42; 42 |
+| 171 | 40 | Two hosts, as a region, are cut off | 12; 13 |
+| 276 | 5 | Power loss of all hosts, while the sensors drained | 42; 42 |
+
+The `quorum` rule covered each fault. The delivery limit was 60 s, so 2,409 readings were `late`.
+
+`scenarios/basin-field.toml` then ran on the same machines, with a gateway on the client. Its feed showed all but one of 519,999 scored readings within 60 s, with a p99 of 30.6 s. The gateway peaked at 536 MB.
+The sweeps saw 99.9993% of 938,422 in time, with a p99 of 31.5 s, and every reading verified.
+
+## Release 0.6.0: a million sensors
+
+At 972e5e4e without link-time optimization, 1,000 stations and the sensors ran on 14 machines with 8 cores, and eight gateways on three more. Four sampled hosts were 44 to 75% busy.
+In 270 s the sensors took 27,000,772 readings. Every one was acked, and no sample was skipped. The sample by prefix covers every station: all of its 207,550 scored readings were seen within 60 s,
+with a p99 of 27.8 s and a maximum of 39.2 s. A gateway used 0.55 to 1.8 cores and up to 2.0 GB. It is one run, and no checker read the other readings back.
+
+Both clusters together took 31 core-hours.
