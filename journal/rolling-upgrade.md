@@ -49,3 +49,9 @@ The final script, which combines these, has not had a whole run yet. The first r
 - Its old month had six seals, and a pack needs eight. The audits of that run were therefore started by hand.
 - It took a row with a value for final, although one with a proof can be `pending`.
 - Deleting the spools lost nothing. A sensor evicts only from a full buffer, and at 1 s even 170 s did not fill it. The checker now requires evictions.
+
+## Two more errors of the test
+
+- Its export of a successor raced with `replace-station` for the deployment's lock, for which 0.5.0 does not wait. It now waits for the bundle.
+- One run drew two dead members of a cell whose third had been replaced seconds before, without an inherited secret. 87 readings with the predecessor's witnesses then had four slots, and stayed `pending` for six minutes.
+  They verified 11 s after one member was started by hand. Three unavailable slots exceed the fault budget, so the replaced slot is now always one of the two dead ones.

@@ -317,7 +317,13 @@ class RollingUpgrade:
         deployment, hosts = self.deployment, range(HOST_COUNT)
         print_step("backhaul outage")
         self.fill_spools(hosts)
-        dead = [host for members in self.members for host in self.generator.sample(members, 2)]
+        # Slot 1 may just have been replaced, and its successor cannot check the earlier witnesses.
+        # Two further dead members would leave those readings only four slots.
+        dead = [
+            host
+            for first, replaced, *others in self.members
+            for host in (replaced, self.generator.choice([first, *others]))
+        ]
         deployment.kill_stations(dead)
         deployment.set_backhaul(hosts, is_offline=False)
         print_step(f"draining without the stations {dead}")
