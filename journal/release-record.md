@@ -68,5 +68,5 @@ None was traced.
 - Two SeaweedFS servers with the same seeded ports shared their sockets in `/tmp`, across network namespaces.
 - A member copies old seals in steps of 256 seal intervals, back to the first record. With the short interval that a run needs, ten years take 20,000 steps. The registry is therefore as old as the seals.
 - After the run whose load ended before the recovery, the load waits for it, the blackout follows it, the region has 5 stations instead of 8, and one captured station is replaced instead of two.
-  A slow command is now a violation after 300 s, and ends the run only after 900 s. No second reader has checked these changes.
+  A slow command is now a violation after 300 s, and ends the run only after 900 s. A second reader rejected the later blackout, the smaller region and the single replacement, as a lighter workload after a failure, so those three are restored. No run has used them since.
 - `agreement` treats `witness_mismatch` and `awaiting_witnesses` as equal in an uncertified row, because the verdict function makes that depend on the reader's summaries.

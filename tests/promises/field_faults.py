@@ -28,8 +28,7 @@ CATCH_UP_TIMEOUT_S = 120
 ROUND_TIMEOUT_S = 20
 OLD_SEALS_TIMEOUT_S = 240
 QUORUM = 5
-# Each replacement takes about a minute on field links.
-LOST_NEIGHBOR_COUNT = 2
+LOST_NEIGHBOR_COUNT = 5
 # A packet that a link has accepted arrives within this time.
 MAX_PACKET_DELAY_S = 2
 

@@ -57,13 +57,11 @@ class FieldWorkload(Workload):
     def choose_replaced_cells(self) -> list[int]:
         return []
 
-    def is_blackout_due(self) -> bool:
-        """A blackout would fail the recovery's first command, which takes minutes to repeat."""
-        return self.get_progress() > 0.5 and self.injector.has_recovered.is_set()
-
     def wait_for_end_of_load(self) -> None:
         """The sensors of the lost cell get their acks and keys only after its recovery."""
-        self.injector.has_recovered.wait(RECOVERY_TIMEOUT_S)
+        if not self.injector.has_recovered.wait(RECOVERY_TIMEOUT_S):
+            detail = f"the lost cell is not recovered after {RECOVERY_TIMEOUT_S} s"
+            self.cluster.record_violation("liveness", detail)
         self.is_stopping.wait(VERDICT_DELAY_S)
         super().wait_for_end_of_load()
 
@@ -83,8 +81,8 @@ class FieldWorkload(Workload):
         self.injector.capture_members()
         self.wait_for_progress(0.35)
         # The other captured stations stay hostile until the end.
-        cell = list(self.injector.captured_members)[-1]
-        self.injector.replace_captured_member(self.clients, cell, compromise_ms)
+        for cell in list(self.injector.captured_members)[-2:]:
+            self.injector.replace_captured_member(self.clients, cell, compromise_ms)
 
     def run_region_loss(self) -> None:
         if self.wait_for_progress(0.06):

@@ -154,7 +154,8 @@ class RollingUpgrade:
         # It exits with 1 if it has evicted a reading, so its report is checked instead.
         fleet = self.deployment.processes.pop("fleet")
         fleet.terminate()
-        fleet.wait()
+        if fleet.wait() not in (0, 1):
+            raise RuntimeError(f"fleet exited with {fleet.returncode}; expected 0 or 1")
         lines = (self.directory / "logs/fleet.log").read_text().splitlines()
         reports = [line for line in lines if line.startswith("{")]
         (self.record / "fleet-reports.jsonl").write_text("\n".join(reports))
@@ -309,7 +310,7 @@ class RollingUpgrade:
         deployment.restart_gateway(self.main, self.upgraded_cells)
         self.wait_for_members(self.main)
 
-    def run_outage(self) -> str:
+    def run_outage(self, replaced_host: int) -> str:
         """Every relay spools for every cell, and drains while two origins of each cell are dead.
 
         Returns a time before which all readings have certificates.
@@ -317,13 +318,13 @@ class RollingUpgrade:
         deployment, hosts = self.deployment, range(HOST_COUNT)
         print_step("backhaul outage")
         self.fill_spools(hosts)
-        # Slot 1 may just have been replaced, and its successor cannot check the earlier witnesses.
-        # Two further dead members would leave those readings only four slots.
-        dead = [
-            host
-            for first, replaced, *others in self.members
-            for host in (replaced, self.generator.choice([first, *others]))
-        ]
+        dead = []
+        for members in self.members:
+            pair = self.generator.sample(members, 2)
+            # The successor cannot check its predecessor's witnesses, so it counts as one fault.
+            if replaced_host in members and replaced_host not in pair:
+                pair[1] = replaced_host
+            dead += pair
         deployment.kill_stations(dead)
         deployment.set_backhaul(hosts, is_offline=False)
         print_step(f"draining without the stations {dead}")
@@ -401,13 +402,12 @@ class RollingUpgrade:
         for machine, cell in (copy, previous), (main, previous), (main, upgraded):
             self.declare_sensor(machine, cell)
         print_step("replacements")
-        if len(self.upgraded_cells) == 1:
-            deployment.replace_station(main, self.members[upgraded][1], main.binary)
-        else:
-            deployment.replace_station(copy, self.members[previous][1], copy.binary)
+        machine, cell = (main, upgraded) if len(self.upgraded_cells) == 1 else (copy, previous)
+        replaced_host = self.members[cell][1]
+        deployment.replace_station(machine, replaced_host, machine.binary)
         self.wait_for_members(main)
         self.run(main, "publish")
-        end_time = self.run_outage()
+        end_time = self.run_outage(replaced_host)
         phase = len(self.upgraded_cells)
         deployment.set_link_limits(is_limited=False)
         self.check_gateway(copy, self.list_previous_cells(), f"copy-{phase}")
