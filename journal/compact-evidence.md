@@ -88,3 +88,38 @@ Most of the 4,311 MB were the record ids in each hourly summary.
 At first each page's task also encoded its rows. With ratings a reading has 350 bytes of rows, and verification took 611 MB. Rows are now encoded in windows of 65,536 readings.
 
 Ed25519 is over half of all CPU time. Its batch equation would halve that, and is not used because it accepts other signatures.
+
+## On an idle machine
+
+Three runs of fca50875 with the `release` profile, in order, on an idle machine with 32 cores. The commands and the stations were pinned to the same 8. The floors are for cold caches and, for the decade, for a full cell.
+**These runs had warm caches, and the decade a cell of 9 sites**, so "met" holds only for that.
+
+The season is the history and the exhibit of `benchmarks/season.sh 183`, alternating with 14f16f8d (0.5.0). Its counters were not timed.
+
+| 20 sites at 10 s, in seconds | 0.5.0 | 0.6.0 | Median | Floor |
+|---|---|---|---|---|
+| Rates: to make from the stations | 29.9, 23.9, 24.6 | 25.7, 25.4, 29.1 | 25.7 | 20, **missed** |
+| To verify | 5.0, 4.8, 5.0 | 5.7, 5.1, 6.5 | 5.7 | 8, met |
+| Rates: to make from the archive | Not run | 12.4, 12.5, 13.5 | 12.5 | 20, met |
+| To verify | Not run | 5.2, 5.1, 5.0 | 5.1 | 8, met |
+| Stages with ratings: to make from the stations | 49.7, 34.7, 34.7 | 35.1, 34.7, 35.8 | 35.1 | 20, **missed** |
+| To verify | 8.2, 7.3, 7.1 | 7.7, 8.3, 8.1 | 8.1 | 8, **missed** |
+
+From the stations, 0.6.0 is no faster than 0.5.0, and the command keeps under two cores busy. The evidence shrank from 892 to 241 MiB, and the peak memory of `verify` from 689 to 276 MB.
+
+The decade is 3,609 days of `build_history --shape long --cells 1 --sensors 9 --full-sensors 3`, with all closed months finished. `benchmarks/evidence.sh` measured the 15-minute meter. Release 0.5.0 cannot read that registry.
+
+| A decade, in seconds | Runs | Median | Floor |
+|---|---|---|---|
+| Daily totals of a site at 10 s from `total` | 8.7, 8.7, 9.1 | 8.7 | 10, met |
+| The same for a 15-minute meter | 5.4, 5.1, 5.3 | 5.3 | 10, met |
+| The same with `--archive` and `--as-of` | 11.8, 11.1, 12.2 | 11.8 | 10, **missed** |
+| The meter's exhibit from the archive, with 71 MB of evidence: to make, in up to 822 MB | 17.6, 16.3, 17.7 | 17.6 | 60, met |
+| To verify, in up to 381 MB | 4.8, 4.5, 5.3 | 4.8 | 30, met |
+| To verify its ZIP file, in up to 399 MB | 5.2, 4.7, 5.8 | 5.2 | 30, met |
+
+`total --archive` read 893 MB of files, and `total` 90 MB. This archive has a checkpoint of every hour, as one has that a gateway wrote over the years. In four years of the same shape, `strace` showed that `exhibit --archive` reads
+all those in its range, although each month has a pack and a month checkpoint: 72 MB for 360 days, beside 9 MB of packs. That **misses** the floor of 40 MB for a sensor-year. The cause was not traced.
+
+Once, on those four years, the first gateway wrote no file from 0.3 s after its start until it was stopped about two minutes later, and logged no warning. After a restart it finished the months.
+Over 30 further first starts, most of them on 100 days, did not repeat that, and the cause is unknown.

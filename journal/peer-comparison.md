@@ -37,3 +37,23 @@ PostgreSQL chose 256 connections with a 20 ms `commit_delay` when paced and 32 w
 
 Both ratio targets, 10 and 2, are still missed. A row at 100 per request now costs 6.4 µs in PostgreSQL and 8.6 µs in pastnet.
 [notary-speed.md](notary-speed.md) has the roofline.
+
+## Release 0.6.0 against 0.5.0
+
+On an idle machine with 32 cores, three rounds each ran `measure_pastnet` on 14f16f8d (0.5.0), and then `compare.py --cores 6 --duration 15 --repeats 1` on c2787a32. Both had the `release` profile.
+The runs are in order, and [the manual](../docs/internals/performance.md#peers) has the medians.
+
+| Readings per CPU-second | 0.5.0 | 0.6.0 | PostgreSQL 18.6 | etcd 3.4.16 |
+|---|---|---|---|---|
+| 4,000 readings/s | 15,831; 16,483; 15,320 | 14,004; 14,440; 15,079 | 6,881; 4,357; 6,349 | 2,591; 2,596; 2,664 |
+| Saturated, one reading per request | 51,791; 50,204; 46,599 | 39,131; 40,364; 41,088 | 5,917; 5,751; 5,480 | 7,743; 7,311; 7,030 |
+| Saturated, 100 per request | 109,268; 110,432; 104,461 | 104,256; 100,246; 96,909 | 168,886; 158,135; 173,349 | 17,720; 17,099; 15,128 |
+
+| Thousands of readings/s | 0.5.0 | 0.6.0 | PostgreSQL 18.6 | etcd 3.4.16 |
+|---|---|---|---|---|
+| Saturated, one reading per request | 152; 94; 142 | 127; 106; 120 | 10.2; 10.2; 10.1 | 12.7; 12.0; 11.6 |
+| Saturated, 100 per request | 290; 295; 290 | 275; 273; 259 | 512; 722; 649 | 46; 45; 39 |
+
+Per CPU-second, the medians of 0.6.0 are 9, 20 and 8% lower, and no range overlaps that of 0.5.0. The loss was not profiled. Both ratio targets are still missed.
+
+The peers were tuned again in each round. PostgreSQL chose 256 connections with a 20 ms `commit_delay`, except at 100 per request, where each round chose another setting. etcd always chose one Go thread.

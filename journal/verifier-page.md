@@ -32,7 +32,16 @@ Single runs of `tests/page/time_exhibits.py` on 12 cores of a machine with a loa
 | A decade of a 15-minute counter: 346,992 rows, 74 MB | 116 s, 115 CPU-s, 386 MB | 61 s, 167 CPU-s, 441 MB |
 
 The month misses its target of 3 s under that load, and the shards gain little there, although signatures are about 45% of the native profile. The module was not profiled. SHA-256 without
-the processor's instructions and the browser's baseline compiler are the suspects. Neither an idle machine nor a decade at 10 s was measured.
+the processor's instructions and the browser's baseline compiler are the suspects. A decade at 10 s was not measured.
+
+On 8 cores of an idle machine with 32, three runs of fca50875 met both targets. The history had the same shape, and finished months.
+
+| Exhibit, from the archive | Wall time, s | CPU time, s | Largest process, MB | Target |
+|---|---|---|---|---|
+| A month at 10 s: 266,400 rows | 2.0, 1.9, 2.5 | 5.0, 4.9, 6.1 | 279, 277, 275 | 3 s |
+| A decade of a 15-minute discharge: 345,080 rows, 71 MB | 24.7, 25.6, 30.2 | 110, 115, 140 | 1,268, 1,284, 1,165 | 2 minutes |
+
+The decade took almost three times the memory of the earlier run. The cause was not traced.
 
 ## Text that imitates the verdict
 
