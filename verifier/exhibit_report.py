@@ -13,7 +13,10 @@ from exhibit_totals import SiteTotals
 from exhibit_verdicts import Page, Verdict
 from exhibit_voided import VoidedDevices, parse_only_row
 
-TEMPLATE_HASH = "ebf2b93bccc469660871f175e760d0d515094b6f3a7c7de6a94c9560b5a1b468"
+TEMPLATE_VERSIONS = {  # The exhibit version of each template, by its hash.
+    "ebf2b93bccc469660871f175e760d0d515094b6f3a7c7de6a94c9560b5a1b468": 6,
+    "dbe2caa942aea3ac7f62e713a5720e65fba8ecbe6c85399aa155cf196a31ea74": 7,
+}
 LABELS = "case_reference", "preparer", "fingerprint_source", "verifier_source"
 ENTITIES = str.maketrans({"&": "&amp;", "<": "&lt;", ">": "&gt;", '"': "&quot;"})
 Row = Mapping[str, object]

@@ -60,7 +60,7 @@ from exhibit_registry import (
     parse_records,
 )
 from exhibit_renewal import CERTIFICATION_DELAY_MS, Renewals, Renewed
-from exhibit_report import TEMPLATE_HASH, Anchors, Report, Row
+from exhibit_report import TEMPLATE_VERSIONS, Anchors, Report, Row
 from exhibit_schema import CLAIM, PAGE, convert_value
 from exhibit_series import Channel, SeriesEntry
 from exhibit_sites import SeriesTarget, list_withdrawn_ids, select_in_force
@@ -247,7 +247,7 @@ class Exhibit:
         self.files = ExhibitFiles(path)
         claim = parse_json(self.files.read_file("exhibit.json"))
         self.version = get_integer(claim["version"])
-        if self.version not in range(1, 7):
+        if self.version not in range(1, 8):
             raise UnreadableError(f"exhibit version {self.version} is not supported")
         claim = convert_value(claim, CLAIM)
         self.evidence_file = EVIDENCE_FILES[self.version > 5]
@@ -489,9 +489,11 @@ class Exhibit:
         voided: VoidedDevices,
     ) -> None:
         template = self.files.read_file("report.template")
-        if hash_parts(template).hex() != TEMPLATE_HASH:
+        template_version = TEMPLATE_VERSIONS.get(hash_parts(template).hex())
+        if template_version is None:
             self.warnings.add("report.html was not checked: its template is altered or is newer")
             return
+        require(template_version == self.version, "report.template is of another exhibit version")
         records = list_report_records(self.registry, self.ranges)
         lists = self.report.collect_lists(self.complete_times, self.whole_totals, voided, records)
         expected = self.report.render_report(

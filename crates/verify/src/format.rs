@@ -15,7 +15,7 @@ pub use self::evidence_encoding::{EvidenceDecoder, EvidenceEncoder};
 pub use self::log_proof::{LogProofItem, OpenedSeal, decode_log_proof, encode_log_proof};
 
 /// The version that is written. Every earlier one is still read.
-pub const VERSION: u32 = 6;
+pub const VERSION: u32 = 7;
 
 pub const HEADER_FILE: &str = "exhibit.json";
 pub const EVIDENCE_FILE: &str = "evidence.bin";

@@ -419,7 +419,7 @@ impl Exhibit {
             None => match Template::accept(self.files.read_file(TEMPLATE_FILE)?) {
                 Some(template) => {
                     ensure!(
-                        template.exhibit_version >= self.header.version,
+                        template.can_describe(self.header.version),
                         "{TEMPLATE_FILE} is that of exhibit version {}, and cannot describe version {}",
                         template.exhibit_version,
                         self.header.version

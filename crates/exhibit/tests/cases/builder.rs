@@ -16,7 +16,7 @@ use pastnet_evidence::{
 use pastnet_exhibit::ExhibitWriter;
 use pastnet_protocol::SensorId;
 use pastnet_verify::format::{
-    EVIDENCE_FILE, EvidenceDecoder, EvidenceEncoder, EvidencePage, JSON_EVIDENCE_FILE,
+    EVIDENCE_FILE, EvidenceDecoder, EvidenceEncoder, EvidencePage, JSON_EVIDENCE_FILE, VERSION,
 };
 use pastnet_verify::{Findings, Header, RecordsFile, write_manifest};
 use rand::Rng;
@@ -337,32 +337,31 @@ pub fn rederive_exhibit(directory: &Path, root: RootFingerprint) -> anyhow::Resu
             root,
             &read_released_template("v5-gauge.zip"),
         )?,
+        6 => pastnet_verify::write_derived_files_with(
+            directory,
+            root,
+            &read_released_template("v6-stage.zip"),
+        )?,
         _ => pastnet_verify::write_derived_files(directory, root)?,
     };
     write_manifest(directory, &pastnet_verify::read_header(directory)?)?;
     Ok(findings)
 }
 
-/// Makes the exhibit one of version 4, as its maker can.
-pub fn convert_to_version_4(directory: &Path, root: RootFingerprint) {
-    replace_text(
-        directory,
-        "exhibit.json",
-        r#""version": 6"#,
-        r#""version": 4"#,
-    );
+/// Makes the exhibit one of the earlier `version`, as its maker can.
+pub fn convert_to_version(directory: &Path, root: RootFingerprint, version: u32) {
+    let [old, new] = [VERSION, version].map(|it| format!(r#""version": {it}"#));
+    replace_text(directory, "exhibit.json", &old, &new);
     rederive_exhibit(directory, root).unwrap();
+}
+
+pub fn convert_to_version_4(directory: &Path, root: RootFingerprint) {
+    convert_to_version(directory, root, 4);
 }
 
 /// Makes the exhibit one of version 5, whose evidence is JSON.
 pub fn convert_to_version_5(directory: &Path, root: RootFingerprint) {
-    replace_text(
-        directory,
-        "exhibit.json",
-        r#""version": 6"#,
-        r#""version": 5"#,
-    );
-    rederive_exhibit(directory, root).unwrap();
+    convert_to_version(directory, root, 5);
 }
 
 /// Changes the lines of the file `name` and redoes the manifest.

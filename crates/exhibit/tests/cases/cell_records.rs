@@ -175,7 +175,7 @@ fn add_raised_limit_cases(cases: &mut CaseWriter<'_>) {
                 replace_text(
                     directory,
                     "exhibit.json",
-                    r#""version": 6"#,
+                    r#""version": 7"#,
                     r#""version": 5"#,
                 );
                 rederive_exhibit(directory, root).unwrap();
@@ -196,7 +196,7 @@ fn add_raised_limit_cases(cases: &mut CaseWriter<'_>) {
             replace_text(
                 directory,
                 "exhibit.json",
-                r#""version": 6"#,
+                r#""version": 7"#,
                 r#""version": 2"#,
             );
             if pastnet_verify::write_derived_files(directory, root).is_ok() {

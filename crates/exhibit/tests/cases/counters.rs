@@ -53,7 +53,7 @@ pub fn write_earlier_exhibit(directory: &Path, gauge: &Gauge, version: u32) {
     replace_text(
         directory,
         "exhibit.json",
-        r#""version": 6"#,
+        r#""version": 7"#,
         &format!(r#""version": {version}"#),
     );
     rederive_exhibit(directory, root).unwrap();

@@ -415,7 +415,7 @@ pub(super) fn add_cases(writer: &mut CaseWriter<'_>) {
             replace_text(
                 directory,
                 "exhibit.json",
-                r#""version": 6"#,
+                r#""version": 7"#,
                 r#""version": 5"#,
             );
             None

@@ -578,12 +578,12 @@ fn add_unreadable_cases(cases: &mut CaseWriter<'_>) {
             .and_then(|()| fs::create_dir(directory))
             .unwrap()
     });
-    add_case("future-version", "version 7", &|directory| {
+    add_case("future-version", "version 8", &|directory| {
         replace_text(
             directory,
             "exhibit.json",
-            "\"version\": 6",
             "\"version\": 7",
+            "\"version\": 8",
         )
     });
     add_case("truncated.zip", "ZIP", &|path| {

@@ -17,7 +17,7 @@ fn earlier_exhibit_names_the_activations_that_rest_on_the_operator_key() {
 /// Writes the exhibit of `history` in version 2, as a maker can who has summaries from before the migration.
 fn write_version_2_exhibit(directory: &Path, history: &History) -> anyhow::Result<Findings> {
     let root = history.write(directory).root_fingerprint;
-    let (old, new) = (r#""version": 6"#, r#""version": 2"#);
+    let (old, new) = (r#""version": 7"#, r#""version": 2"#);
     replace_text(directory, "exhibit.json", old, new);
     rederive_exhibit(directory, root)
 }
@@ -110,7 +110,13 @@ fn overdue_rows_of_a_version_2_exhibit_stay_late_under_a_newer_limit() {
 
 #[test]
 fn template_of_an_earlier_version_is_rejected() {
-    for zip_name in ["v2.zip", "v3.zip", "v4-stage.zip", "v5-gauge.zip"] {
+    for zip_name in [
+        "v2.zip",
+        "v3.zip",
+        "v4-stage.zip",
+        "v5-gauge.zip",
+        "v6-stage.zip",
+    ] {
         let directory = tempfile::tempdir().unwrap();
         let directory = directory.path();
         let root = Gauge::with_ratings(History::new(1))
@@ -122,7 +128,7 @@ fn template_of_an_earlier_version_is_rejected() {
         pastnet_verify::write_manifest(directory, &header).unwrap();
         let error = verify_exhibit(directory, root, VerifyOptions::default()).unwrap_err();
         assert!(
-            error.to_string().contains("cannot describe version 6"),
+            error.to_string().contains("cannot describe version 7"),
             "{error}"
         );
     }

@@ -48,6 +48,12 @@ impl Template {
         })
     }
 
+    /// Returns whether it can render the report of an exhibit of `version`. From version 7 on, a
+    /// template states the rules of its own version alone.
+    pub fn can_describe(&self, version: u32) -> bool {
+        version == self.exhibit_version || (version..7).contains(&self.exhibit_version)
+    }
+
     /// Describes what its report states falsely about the exhibit with `findings`.
     pub fn list_misstatements(
         &self,
@@ -71,8 +77,8 @@ pub(crate) fn render_report(
     findings: &Findings,
     plots: &Plots,
 ) -> Result<String> {
-    if template == TEMPLATE {
-        return summary::render_summary(registry, header, findings);
+    if Template::accept(template.into()).is_some_and(|it| it.exhibit_version >= 6) {
+        return summary::render_summary(template, registry, header, findings);
     }
     let mut environment = Environment::new();
     environment.set_auto_escape_callback(|_| AutoEscape::Html);

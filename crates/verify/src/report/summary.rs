@@ -1,4 +1,4 @@
-//! Renders `report.html` of exhibit version 6, which `docs/spec/report-format.md` specifies to the byte.
+//! Renders `report.html` from exhibit version 6 on, which `docs/spec/report-format.md` specifies to the byte.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -261,6 +261,7 @@ fn format_time(header: &Header, time_ms: u64) -> String {
 
 /// Returns the report of the exhibit with `findings`.
 pub(crate) fn render_summary(
+    template: &str,
     registry: &Registry,
     header: &Header,
     findings: &Findings,
@@ -293,6 +294,6 @@ pub(crate) fn render_summary(
         voided = format_flag(!findings.voided_devices.is_empty()),
     };
     let lists = collect_lists(registry, header, findings);
-    (Facts { values, lists }.render_template(TEMPLATE))
+    (Facts { values, lists }.render_template(template))
         .context("the report's template names an unknown fact")
 }
