@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_evidence::Scope;
 use pastnet_history::{HistoryWriter, UpdateOutcome};
 use pastnet_replica::TableState;
@@ -137,16 +136,16 @@ impl Archiver {
         from_ms: Option<u64>,
     ) -> Result<UpdateOutcome> {
         let cells = self.client.get_registry().list_cells().into_iter();
-        let (scopes, now_ms) = (
-            Vec::from_iter(cells.map(Scope::Cell).chain([Scope::Global])),
-            get_wall_time_ms(),
-        );
+        let scopes = Vec::from_iter(cells.map(Scope::Cell).chain([Scope::Global]));
+        // The quorums stated these times before the refresh, which thus finds every record that existed by then.
+        let proofs = self
+            .replica
+            .attest_cells(self.replica.list_cell_ids())
+            .await?;
+        let proven_ms = proofs.list_times().filter_map(|(_, time_ms)| time_ms).min();
         // Without every cell's quorum the known records still apply, and the as-of time stays.
-        let as_of_ms = self
-            .client
-            .refresh_registry(&scopes)
-            .await
-            .map_or(0, |_| now_ms);
+        let refresh = self.client.refresh_registry(&scopes).await;
+        let as_of_ms = refresh.ok().and(proven_ms).unwrap_or(0);
         let client = self.client.clone();
         self.run_writer(slot, move |writer| {
             writer.update(&|| client.get_registry(), as_of_ms, from_ms)

@@ -266,7 +266,7 @@ impl Deadlines {
 
     /// Returns whether the delivery limit at `received_ms` has passed for `timestamp_ms`.
     #[inline]
-    pub(crate) fn is_late(&self, timestamp_ms: u64, mut received_ms: u64) -> bool {
+    pub fn is_late(&self, timestamp_ms: u64, mut received_ms: u64) -> bool {
         while let Some((limit, stored_ms)) =
             (self.delivery_limits.iter()).find(|(_, stored_ms)| *stored_ms <= received_ms)
         {

@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex};
 
 use pastnet_client::get_station_name;
 use pastnet_client::rows::{
-    ChannelSpan, SensorSeries, SeriesFilter, intersect_ranges, list_channel_spans,
-    list_descriptions,
+    ChannelSpan, SensorSeries, SeriesFilter, describe_sites, intersect_ranges, list_channel_spans,
+    list_descriptions, merge_attributes,
 };
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{
@@ -99,7 +99,7 @@ impl DerivedSpan {
 
 pub struct Site {
     pub name: String,
-    /// The devices that are or were at the site, in order of their arrival there.
+    /// The devices that are or were at the site, in order of their last arrival there.
     pub sensors: Vec<SensorId>,
     /// The latest that a device had while it was at the site.
     pub coordinates: Option<Coordinates>,
@@ -152,30 +152,20 @@ impl Catalog {
                 list_descriptions(&registry, *id).any(|(_, it)| scope.contains(it))
             });
         }
-        let mut descriptions = Vec::from_iter(sensors.iter().flat_map(|&(id, _)| {
-            list_descriptions(&registry, id)
-                .filter(|(_, it)| scope.contains(it))
-                .map(move |(range_ms, sensor)| {
-                    (range_ms.start.max(sensor.installed_at_ms), id, sensor)
-                })
-        }));
-        descriptions.sort_by_key(|(from_ms, ..)| *from_ms);
-        let mut sites = BTreeMap::new();
-        let mut variables = BTreeSet::new();
-        for (_, id, sensor) in descriptions {
-            let create_site = || Site {
-                name: sensor.site.clone(),
-                sensors: Vec::new(),
-                coordinates: None,
-            };
-            let site = sites.entry(&sensor.site).or_insert_with(create_site);
-            if !site.sensors.contains(&id) {
-                site.sensors.push(id);
-            }
-            site.coordinates = sensor.coordinates.or(site.coordinates);
-            variables.extend(sensor.variables.iter().map(|variable| &variable.name));
-        }
         let sensors_by_id = Vec::from_iter(sensors.iter().map(|(id, _)| *id));
+        let sites = describe_sites(&registry, sensors_by_id.iter().copied(), |it| {
+            scope.contains(it)
+        });
+        let sites = Vec::from_iter(sites.into_iter().map(|(name, description)| Site {
+            name: name.to_owned(),
+            sensors: description.devices.iter().map(|it| it.0).collect(),
+            coordinates: description.coordinates,
+        }));
+        let descriptions = (sensors_by_id.iter()).flat_map(|id| list_descriptions(&registry, *id));
+        let mut variables = BTreeSet::from_iter(
+            (descriptions.filter(|(_, it)| scope.contains(it)))
+                .flat_map(|(_, it)| it.variables.iter().map(|variable| &variable.name)),
+        );
         let derived_spans = BTreeMap::from_iter(
             (sensors_by_id.iter())
                 .filter(|id| !registry.list_series_history(**id).is_empty())
@@ -190,7 +180,7 @@ impl Catalog {
             sensors_by_id,
             former_names: list_former_names(&registry, &scope),
             sensors: sensors.into_iter().map(|(id, _)| id).collect(),
-            sites: sites.into_values().collect(),
+            sites,
             variables: variables.into_iter().cloned().collect(),
             derived_spans,
             registry,
@@ -374,9 +364,7 @@ impl Catalog {
                 .filter(|(_, sensor)| sensor.site == site.name)
                 .last()
         });
-        descriptions
-            .flat_map(|(_, sensor)| sensor.attributes.clone())
-            .collect()
+        merge_attributes(descriptions.map(|(_, sensor)| sensor))
     }
 
     /// Returns the index in `sites`.

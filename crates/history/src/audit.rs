@@ -15,21 +15,22 @@ use rayon::prelude::*;
 
 use crate::archive_audit::list_damaged_objects;
 use crate::derived::{DERIVED_TABLES, derive_rows};
-use crate::evidence::CellEvidence;
+use crate::evidence::{CellEvidence, list_signed_seals};
 use crate::fact::Fact;
 use crate::fact_file::{plan_batches, read_facts, recreate_columns};
 use crate::file::IndexedFile;
 use crate::file_audit::{check_file, find_problem, read_rows, require_content};
 use crate::log_audit::audit_logs;
 use crate::manifest::{
-    IndexCache, Manifest, Partition, find_day_ms, overlaps, select_sensor_ranges,
+    IndexCache, Manifest, Partition, RULES_VERSION, find_day_ms, overlaps, select_sensor_ranges,
 };
 use crate::missing_evidence::{list_missing_checkpoints, list_missing_records};
-use crate::partition::{BATCH_ROWS, PartitionWriter, digest_checkpoint};
+use crate::partition::{BATCH_ROWS, PartitionWriter, digest_checkpoint, digest_seal};
 use crate::publisher::{Publisher, describe_manifest, list_snapshot_rows};
 use crate::readings::ReadingSource;
 use crate::registry_tables::list_registry_rows;
 use crate::schema::Table;
+use crate::seal_audit::list_omitted_seals;
 use crate::snapshot::{ListedFile, Snapshot};
 use crate::store::{Store, block_on};
 use crate::update::{Update, find_origin_ms, get_present_ms, list_missing_days};
@@ -237,9 +238,12 @@ impl Audit<'_> {
         } else {
             &known
         };
+        let mut seals = writer.evidence.select_seals(closed_ms);
+        seals.retain(|id| index.seals.contains(&digest_seal(&id.root)));
         let writer = PartitionWriter {
             evidence: CellEvidence {
                 checkpoints,
+                seals: &seals,
                 ..writer.evidence
             },
             ..writer
@@ -312,6 +316,31 @@ impl Audit<'_> {
             })
     }
 
+    /// Checks that `partition` has each sealed reading of `closed_ms`. Adds the number of those that can have
+    /// reached the archive after the snapshot to `newer_count`.
+    fn check_seals(
+        &self,
+        writer: PartitionWriter<'_>,
+        (partition, closed_ms): (&Partition, &Range<u64>),
+        newer_count: &mut usize,
+    ) -> Result<()> {
+        let index = self.cache.load_index(self.store, partition)?;
+        let mut omitted_count = 0;
+        for seal in list_omitted_seals(&writer, &index, closed_ms)? {
+            let is_newer = !index.seals.contains(&digest_seal(&seal.id.root))
+                && seal.signed_ms + MAX_CHECKPOINT_LAG_MS >= self.manifest.as_of_ms;
+            match is_newer {
+                true => *newer_count += seal.reading_count,
+                false => omitted_count += seal.reading_count,
+            }
+        }
+        require_content!(
+            omitted_count == 0,
+            "it lacks {omitted_count} sealed reading(s)"
+        );
+        Ok(())
+    }
+
     fn check_derived_rows(
         &self,
         cell: CellId,
@@ -363,6 +392,7 @@ impl Audit<'_> {
             verifier: &self.verifier,
             cell,
             checkpoints: &checkpoints,
+            seals: &list_signed_seals(&store.archive, cell, 0..u64::MAX)?,
         };
         let writer = PartitionWriter {
             store,
@@ -383,11 +413,12 @@ impl Audit<'_> {
             }
             anyhow::Ok(problem.is_none())
         };
-        let mut is_intact = true;
+        let (mut is_intact, mut newer_count) = (true, 0);
         for partition in &stored.partitions {
             let closed_ms =
                 intersect_ranges(&partition.get_range_ms(), &(0..stored.closed_until_ms));
             let result = (self.check_files(partition, &closed_ms))
+                .and_then(|()| self.check_seals(writer, (partition, &closed_ms), &mut newer_count))
                 .and_then(|()| self.check_facts(writer, partition, &closed_ms, &mut gaps));
             store.discard_staged();
             is_intact &= record(partition, result)?;
@@ -400,6 +431,11 @@ impl Audit<'_> {
                 result => drop(record(partition, result)?),
             }
             advance();
+        }
+        if newer_count > 0 {
+            report.notes.push(format!(
+                "cell {cell} has {newer_count} sealed reading(s) of closed time that are newer than the snapshot"
+            ));
         }
         report.archive_problems.extend(describe_gaps(cell, &gaps));
         Ok(Some(wrong_ms))
@@ -443,6 +479,7 @@ fn check_open_time(store: &Store, registry: &Registry, cell: CellId, from_ms: u6
         verifier,
         cell,
         checkpoints: &checkpoints,
+        seals: &list_signed_seals(&store.archive, cell, from_ms..u64::MAX)?,
     };
     let (writer, mut gaps) = (
         PartitionWriter {
@@ -512,9 +549,8 @@ fn rebuild_table(store: &Store, manifest: &mut Manifest, rebuilt: Periods) -> Re
             .into_iter()
             .map(find_as_of_ms)
             .collect::<Result<Vec<_>>>()?;
-        manifest.as_of_ms = manifest
-            .as_of_ms
-            .max(times_ms.into_iter().min().unwrap_or(0));
+        // Nothing authenticates the time of the snapshot that is replaced.
+        manifest.as_of_ms = times_ms.into_iter().min().unwrap_or(0);
         Update {
             store,
             cache,
@@ -541,6 +577,10 @@ fn audit_snapshot(
     report: &mut AuditReport,
     progress: &dyn Fn(u64, u64),
 ) -> Result<(Manifest, Periods)> {
+    require_content!(
+        !snapshot.header.has_earlier_rules(),
+        "the table follows the rules of an earlier release, whose rows can be wrong"
+    );
     let manifest = Manifest::load(store, &snapshot.header.manifest_hash)?;
     let registry = match find_problem(select_records(store, snapshot, archived))? {
         Ok(registry) => registry,
@@ -607,6 +647,11 @@ pub fn audit_archive(
     );
     // The records of a snapshot are archived before it.
     publisher.refresh(store)?;
+    let rules_version = (publisher.latest.as_ref()).map_or(0, |it| it.header.rules_version);
+    ensure!(
+        rules_version <= RULES_VERSION,
+        "the history table has the rules of version {rules_version}, and this release has {RULES_VERSION}; upgrade it"
+    );
     let mut archived = Registry::new(root);
     for record in block_on(archive.check_records(&mut archived))? {
         ensure!(record.is_redundant(&archived), "{record}");
@@ -627,6 +672,9 @@ pub fn audit_archive(
         report
             .notes
             .push("the table is neither checked nor rebuilt while evidence is missing".to_owned());
+        for cell in archived.list_cells() {
+            (report.archive_problems).extend(list_damaged_objects(archive, cell)?);
+        }
         return Ok(report);
     }
     let (mut manifest, mut rebuilt, mut wrong_objects) =

@@ -15,9 +15,10 @@ use pastnet_totals::{ExactSums, Overlap, Total, TotalKind};
 
 use crate::column::{Row, Value, create_row};
 use crate::file::get_row_sensor;
-use crate::manifest::Partition;
+use crate::manifest::{Partition, overlaps};
 use crate::schema::Table;
 use crate::store::encode_value;
+use crate::update::find_creation_day_ms;
 
 /// A local day, or its start if the rest is not closed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +29,12 @@ pub struct Day {
     pub is_whole: bool,
 }
 
+impl Day {
+    pub fn overlaps_any(&self, ranges_ms: &[Range<u64>]) -> bool {
+        ranges_ms.iter().any(|it| overlaps(it, &self.range_ms))
+    }
+}
+
 /// The statistics of one sensor's variable in one day, of the corrected values of verified readings.
 #[derive(Clone, Debug, PartialEq)]
 pub struct DailyStatistics {
@@ -36,7 +43,9 @@ pub struct DailyStatistics {
     pub variable: String,
     pub unit: String,
     pub range_ms: Range<u64>,
-    /// Whether the day is whole, and the table has all of it.
+    /// Whether the day is whole, and has no gap.
+    pub is_closed: bool,
+    /// Whether it is closed, and no further reading of it can be verified.
     pub is_complete: bool,
     /// Not finished, so that the next day's can be appended.
     pub statistics: Statistics,
@@ -48,12 +57,14 @@ pub struct DailyStatistics {
 /// One site's total of one variable in one day.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DailyVolume {
-    /// The site's newest device at the end of the day, in whose cell the row is.
+    /// The site's newest device that has the variable on that day, in whose cell the row is.
     pub sensor: SensorId,
     pub site: String,
     pub variable: String,
     pub kind: TotalKind,
-    /// Whether the day is whole, and the table has all of it for each device.
+    /// Whether the day is whole, and depends on no gap and on no time that is not closed.
+    pub is_closed: bool,
+    /// Whether it is closed, and no further reading that it depends on can be verified.
     pub is_complete: bool,
     /// After a read, its decimal strings are absent. Use `total.exact`.
     pub total: Total,
@@ -63,21 +74,29 @@ pub struct DailyVolume {
     pub error: Option<String>,
 }
 
-type VolumeState = (ExactSums, Vec<Overlap>, usize);
+type VolumeState = (ExactSums, Vec<Overlap>, usize, bool);
 
-pub fn resolve_time_zone(registry: &Registry) -> Result<TimeZone> {
+fn resolve_time_zone(registry: &Registry) -> Result<TimeZone> {
     let Some(name) = registry.get_time_zone() else {
         return Ok(TimeZone::UTC);
     };
     TimeZone::get(name).with_context(|| format!("this machine lacks the time zone {name:?}"))
 }
 
-/// Returns the days that start in `partition` and before `closed_until_ms`.
-pub fn list_days(zone: &TimeZone, partition: &Partition, closed_until_ms: u64) -> Vec<Day> {
+/// Returns the days that start in `partition` and before `closed_until_ms`. A cell's first partition has all days since
+/// the deployment's creation, because a site's other devices can have readings from before the cell's first seal.
+pub fn list_days(
+    registry: &Registry,
+    partition: &Partition,
+    closed_until_ms: u64,
+) -> Result<Vec<Day>> {
+    let (zone, mut start_ms) = (&resolve_time_zone(registry)?, partition.period_ms.start);
+    if partition.is_first {
+        start_ms = start_ms.min(find_creation_day_ms(registry));
+    }
     let find_day_ms = |time_ms| Interval::Milliseconds(DAY_MS).find_period(zone, time_ms);
-    let days_ms = std::iter::successors(Some(find_day_ms(partition.period_ms.start)), |it| {
-        Some(find_day_ms(it.end))
-    });
+    let days_ms =
+        std::iter::successors(Some(find_day_ms(start_ms)), |it| Some(find_day_ms(it.end)));
     let create_day = |range_ms: Range<u64>| {
         let start = Timestamp::from_millisecond(range_ms.start as i64).unwrap_or_default();
         let local_s = start.as_second() + i64::from(zone.to_offset(start).seconds());
@@ -87,10 +106,12 @@ pub fn list_days(zone: &TimeZone, partition: &Partition, closed_until_ms: u64) -
             range_ms: range_ms.start..range_ms.end.min(closed_until_ms),
         }
     };
-    (days_ms.take_while(|it| it.start < partition.period_ms.end.min(closed_until_ms)))
-        .filter(|it| partition.get_range_ms().contains(&it.start))
-        .map(create_day)
-        .collect()
+    Ok(
+        (days_ms.take_while(|it| it.start < partition.period_ms.end.min(closed_until_ms)))
+            .filter(|it| partition.get_range_ms().contains(&it.start))
+            .map(create_day)
+            .collect(),
+    )
 }
 
 /// The fields of a row, by name.
@@ -145,13 +166,18 @@ impl DailyStatistics {
             tainted_count,
             unverifiable_count,
             pending_count,
-            encode_value(&(self.statistics, self.outline, self.has_unlisted_channel)),
+            encode_value(&(
+                self.statistics,
+                self.outline,
+                self.has_unlisted_channel,
+                self.is_closed
+            )),
         ]
     }
 
     pub(crate) fn from_row(row: &Row) -> Result<Self> {
         let fields = Fields(Table::DailyStatistics, row);
-        let (mut statistics, outline, has_unlisted_channel): (Statistics, _, _) =
+        let (mut statistics, outline, has_unlisted_channel, is_closed): (Statistics, _, _, _) =
             fields.decode_state()?;
         statistics.excluded_count = fields.get_number("excluded_count");
         statistics.offset_count = fields.get_number("offset_count");
@@ -161,6 +187,7 @@ impl DailyStatistics {
             variable: fields.get_text("variable"),
             unit: fields.get_text("unit"),
             range_ms: fields.get_number("start_time")..fields.get_number("end_time"),
+            is_closed,
             is_complete: fields.get_number("is_complete") != 0,
             statistics,
             outline,
@@ -177,7 +204,12 @@ impl DailyVolume {
         (total.exact.unannotated).take_if(|it| *it == total.exact.volume);
         let parse_number = |text: Option<String>| text.and_then(|it| it.parse::<f64>().ok());
         let overlap_ms: u64 = total.overlaps.iter().map(|it| it.duration_ms).sum();
-        let state: VolumeState = (total.exact, total.overlaps, self.continued_exception_count);
+        let state: VolumeState = (
+            total.exact,
+            total.overlaps,
+            self.continued_exception_count,
+            self.is_closed,
+        );
         create_row![
             self.sensor.0,
             self.site,
@@ -209,7 +241,8 @@ impl DailyVolume {
 
     pub(crate) fn from_row(row: &Row) -> Result<Self> {
         let fields = Fields(Table::DailyVolumes, row);
-        let (exact, overlaps, continued_exception_count): VolumeState = fields.decode_state()?;
+        let (exact, overlaps, continued_exception_count, is_closed): VolumeState =
+            fields.decode_state()?;
         Ok(Self {
             sensor: get_row_sensor(row),
             site: fields.get_text("site"),
@@ -218,6 +251,7 @@ impl DailyVolume {
                 .get_text("kind")
                 .parse()
                 .map_err(anyhow::Error::msg)?,
+            is_closed,
             is_complete: fields.get_number("is_complete") != 0,
             total: Total {
                 from_ms: fields.get_number("start_time"),

@@ -96,11 +96,9 @@ fn encode_entry(table: Table, previous: Option<&Snapshot>, snapshot: &Snapshot) 
     let new = BTreeSet::from_iter(snapshot.list_files(table));
     let kept_paths = BTreeSet::from_iter(new.iter().map(|file| &file.path));
     let mut actions = vec![json!({ "commitInfo": { "timestamp": time_ms, "operation": "WRITE" } })];
-    actions.extend(
-        describe_table(table)
-            .into_iter()
-            .filter(|_| previous.is_none()),
-    );
+    actions.extend(describe_table(table).into_iter().filter(|_| {
+        previous.is_none_or(|it| it.header.rules_version != snapshot.header.rules_version)
+    }));
     for file in old.iter().filter(|file| !kept_paths.contains(&file.path)) {
         actions.push(json!({ "remove": { "path": file.path, "deletionTimestamp": time_ms, "dataChange": true } }));
     }

@@ -13,17 +13,18 @@ use rayon::prelude::*;
 
 use crate::chains::{Chain, list_chains};
 use crate::column::{Row, create_row};
-use crate::daily::{DailyStatistics, Day, list_days, resolve_time_zone};
+use crate::daily::{DailyStatistics, Day, list_days};
 use crate::fact::group_labels;
 use crate::fact_file::plan_batches;
 use crate::file::{IndexedFile, get_row_sensor};
 use crate::fingerprint::{SensorRecords, compute_fingerprints};
 use crate::manifest::{Partition, PartitionIndex, overlaps, select_sensor_ranges, unite_ranges};
-use crate::readings::{ReadingSource, select_readings, sort_ties};
+use crate::open_ranges::OpenRangeSearch;
+use crate::readings::{Dependencies, LoadedReadings, ReadingSource, select_readings, sort_ties};
 use crate::schema::Table;
 use crate::series::SensorSegments;
 use crate::store::compute_digest;
-use crate::volumes::{LoadedReadings, list_volume_jobs};
+use crate::volumes::list_volume_jobs;
 
 pub const DERIVED_TABLES: [Table; 5] = [
     Table::Verdicts,
@@ -42,6 +43,7 @@ pub struct DerivedRows {
     pub chains: BTreeMap<SensorId, Vec<Chain>>,
     dependency_ms: Option<Range<u64>>,
     wide_dependencies_ms: BTreeMap<SensorId, Range<u64>>,
+    recheck_times_ms: BTreeMap<SensorId, u64>,
 }
 
 /// Returns the ranges of `readings` that are not verified. They are all of one partition, by time and variant.
@@ -71,19 +73,25 @@ fn list_verdict_rows(sensor: SensorId, partition_id: i64, readings: &[Reading]) 
 }
 
 fn list_statistics_rows(
-    source: &ReadingSource<'_>,
+    loaded: &LoadedReadings<'_>,
     sensor: SensorId,
     days: &[Day],
-    readings: &[Reading],
+    dependencies: &mut Dependencies,
 ) -> Result<Vec<Row>> {
+    let source = loaded.source;
     let (mut rows, registry) = (Vec::new(), source.registry);
     let (Some(device), Some(first), Some(last)) =
         (registry.get_sensor(sensor), days.first(), days.last())
     else {
         return Ok(rows);
     };
-    let unknown_ms =
-        source.list_unknown_ranges(sensor, &(first.range_ms.start..last.range_ms.end))?;
+    let days_ms = first.range_ms.start..last.range_ms.end;
+    let readings = &*loaded.get_readings(sensor, &days_ms, dependencies)?;
+    if readings.is_empty() {
+        return Ok(rows);
+    }
+    let unknown_ms = source.list_unknown_ranges(sensor, &days_ms)?;
+    let open_ms = loaded.list_open_ranges(sensor, &days_ms, dependencies)?;
     let variable_count = device.variables.len();
     let may_have_unlisted_channel =
         source.manifest.cells[&sensor.cell()].channel_count > variable_count;
@@ -105,14 +113,15 @@ fn list_statistics_rows(
                 (VerdictSet::VERIFIED, period_ms),
                 |reading, value| outline.add_row(reading, value),
             ) {
+                let is_closed = day.is_whole && !day.overlaps_any(&unknown_ms);
                 let daily = DailyStatistics {
                     sensor,
                     site: span.site.to_owned(),
                     variable: span.variable.name.clone(),
                     unit: span.variable.unit.clone(),
                     range_ms: day.range_ms.clone(),
-                    is_complete: day.is_whole
-                        && !unknown_ms.iter().any(|it| overlaps(it, &day.range_ms)),
+                    is_closed,
+                    is_complete: is_closed && !day.overlaps_any(&open_ms),
                     statistics,
                     outline: outline.finish(),
                     has_unlisted_channel: may_have_unlisted_channel
@@ -145,6 +154,8 @@ fn derive_batch(
     let range_ms = (jobs.iter().filter_map(|job| job.find_needed_ms(registry)))
         .chain(days.iter().map(|day| day.range_ms.clone()))
         .fold(own_ms.clone(), |a, b| unite_ranges(&a, &b));
+    let searches = (sensors.iter()).map(|it| OpenRangeSearch::new(source, *it, &range_ms));
+    let range_ms = searches.fold(range_ms.clone(), |a, b| unite_ranges(&a, &b.needed_ms));
     let mut readings = source.read_readings(sensors, &range_ms)?;
     let mut derived = DerivedRows::default();
     let mut add_rows = |table, rows: Vec<Row>| derived.rows.entry(table).or_default().extend(rows);
@@ -164,10 +175,6 @@ fn derive_batch(
         derived
             .chains
             .extend((!chains.is_empty()).then_some((sensor, chains)));
-        add_rows(
-            Table::DailyStatistics,
-            list_statistics_rows(source, sensor, days, readings)?,
-        );
     }
     for &sensor in sensors {
         let name = registry.get_sensor(sensor).map(|it| it.name.as_str());
@@ -179,22 +186,28 @@ fn derive_batch(
         );
     }
     let loaded = LoadedReadings {
+        source,
         sensors,
         range_ms,
         readings,
     };
-    for job in jobs {
-        let mut read_ms = derived
-            .wide_dependencies_ms
-            .remove(&job.sensor)
-            .unwrap_or(loaded.range_ms.clone());
-        job.append_rows(
-            (source, &loaded),
-            &mut read_ms,
-            derived.rows.entry(Table::DailyVolumes).or_default(),
-        )?;
-        if read_ms != loaded.range_ms {
-            derived.wide_dependencies_ms.insert(job.sensor, read_ms);
+    let mut jobs = jobs.into_iter().peekable();
+    for &sensor in sensors {
+        let mut dependencies = Dependencies {
+            range_ms: loaded.range_ms.clone(),
+            recheck_ms: u64::MAX,
+        };
+        let rows = list_statistics_rows(&loaded, sensor, days, &mut dependencies)?;
+        (derived.rows.entry(Table::DailyStatistics).or_default()).extend(rows);
+        while let Some(job) = jobs.next_if(|it| it.sensor == sensor) {
+            let rows = derived.rows.entry(Table::DailyVolumes).or_default();
+            job.append_rows(&loaded, &mut dependencies, rows)?;
+        }
+        if dependencies.range_ms != loaded.range_ms {
+            (derived.wide_dependencies_ms).insert(sensor, dependencies.range_ms);
+        }
+        if dependencies.recheck_ms < u64::MAX {
+            (derived.recheck_times_ms).insert(sensor, dependencies.recheck_ms);
         }
     }
     derived.dependency_ms = Some(loaded.range_ms);
@@ -209,11 +222,7 @@ pub fn derive_rows(
     sensors: &BTreeSet<SensorId>,
 ) -> Result<DerivedRows> {
     let index = source.cache.load_index(source.store, partition)?;
-    let days = list_days(
-        &resolve_time_zone(source.registry)?,
-        partition,
-        source.get_closed_until_ms(cell),
-    );
+    let days = list_days(source.registry, partition, source.get_closed_until_ms(cell))?;
     let sensors = Vec::from_iter(
         sensors
             .iter()
@@ -231,6 +240,7 @@ pub fn derive_rows(
         derived
             .wide_dependencies_ms
             .extend(batch.wide_dependencies_ms);
+        derived.recheck_times_ms.extend(batch.recheck_times_ms);
         derived.chains.extend(batch.chains);
     }
     Ok(derived)
@@ -274,6 +284,8 @@ pub fn update_derived_files(
     updated
         .wide_dependencies_ms
         .extend(derived.wide_dependencies_ms);
+    (updated.recheck_times_ms).retain(|sensor, _| !outdated.contains(sensor));
+    updated.recheck_times_ms.extend(derived.recheck_times_ms);
     let extent_ms = (updated.wide_dependencies_ms.values())
         .fold(updated.dependency_ms.clone(), |a, b| unite_ranges(&a, b));
     let cells = records

@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_archive::{Archive, CheckpointId, SensorEvidence, SensorReader};
+use pastnet_evidence::read::{SegmentId, SensorRange};
 use pastnet_evidence::{
-    Reading, Registry, SignatureVerifier, StatementKind, Verdict, VerdictContext, VerifiedExcerpt,
-    evaluate_sensor, evaluate_sensor_with_facts, verify_excerpts,
+    Hash, Reading, Registry, SignatureVerifier, StatementKind, Verdict, VerdictContext,
+    VerifiedExcerpt, evaluate_sensor, evaluate_sensor_with_facts, hash_leaf, verify_excerpts,
 };
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_rows::format_timestamp;
@@ -16,7 +17,7 @@ use rangemap::RangeSet;
 
 use crate::fact::{Fact, FactRange, group_labels};
 use crate::fact_file::SensorFacts;
-use crate::manifest::overlaps;
+use crate::manifest::{overlaps, widen_to_days};
 use crate::store::block_on;
 
 /// The evidence of one cell.
@@ -28,6 +29,19 @@ pub struct CellEvidence<'a> {
     pub cell: CellId,
     /// The checkpoints to use, ascending.
     pub checkpoints: &'a [CheckpointId],
+    /// The signed seals to use, besides those that the checkpoints list.
+    pub seals: &'a [SegmentId],
+}
+
+/// Lists the signed seals. A gateway stores a seal before each checkpoint that lists it, so list those first.
+pub fn list_signed_seals(
+    archive: &Archive,
+    cell: CellId,
+    range_ms: Range<u64>,
+) -> Result<Vec<SegmentId>> {
+    let mut seals = block_on(archive.list_segments(cell, range_ms))?;
+    seals.retain(|id| id.is_signed);
+    Ok(seals)
 }
 
 /// What the evidence says about some sensors in one range.
@@ -51,6 +65,11 @@ impl CellEvidence<'_> {
     pub fn select_checkpoints(&self, range_ms: &Range<u64>) -> Vec<CheckpointId> {
         let ids = self.checkpoints.iter().copied();
         Vec::from_iter(ids.filter(|id| overlaps(&id.get_range_ms(), range_ms)))
+    }
+
+    pub fn select_seals(&self, range_ms: &Range<u64>) -> Vec<SegmentId> {
+        let ids = self.seals.iter().copied();
+        Vec::from_iter(ids.filter(|id| id.first_ms < range_ms.end && range_ms.start <= id.last_ms))
     }
 
     /// Evaluates `sensors`, which ascend. A time without valid evidence becomes a gap.
@@ -123,8 +142,11 @@ impl CellEvidence<'_> {
             SensorReader::open_checkpoints(self.archive, self.cell, sensors, range_ms.clone(), ids);
         let (mut reader, mut is_reported, mut cache) =
             (block_on(open)?, false, SummaryCache::default());
-        while let Some(page) = block_on(reader.read_next_without_record_ids())? {
+        let days_ms = widen_to_days(range_ms);
+        let roots = HashSet::from_iter(self.select_seals(&days_ms).iter().map(|id| id.root));
+        while let Some(mut page) = block_on(reader.read_next_without_record_ids())? {
             let range = page.range;
+            retain_known_seals(&mut page, &roots, &days_ms);
             match evaluate_page(self.registry, (&mut verifier, &mut cache), page) {
                 Ok((readings, last_key_period)) => {
                     let context = VerdictContext::new(self.registry, range.sensor, 0);
@@ -147,6 +169,24 @@ impl CellEvidence<'_> {
     }
 }
 
+/// Keeps the seals of `page` that a summary lists, and those of `roots` with a leaf in `days_ms`. The as-of times of
+/// two checkpoints do not tell which was taken later, so the one that the reader has chosen can precede a seal.
+/// Any other seal has arrived during this update, and the next one adds it.
+fn retain_known_seals(page: &mut SensorEvidence, roots: &HashSet<Hash>, days_ms: &Range<u64>) {
+    let listed = HashSet::<_>::from_iter(page.summaries.iter().flat_map(|it| &it.listing.sealed));
+    // The checkpoint's testimony comes first, and each seal is followed by the testimony that it keeps.
+    let mut is_known = true;
+    page.excerpts.retain(|excerpt| {
+        if excerpt.statement.kind == StatementKind::Seal {
+            is_known = roots.contains(&excerpt.statement.root)
+                && SensorRange::from_leaf(&excerpt.leaf)
+                    .is_some_and(|it| overlaps(&(it.from_ms..it.to_ms), days_ms))
+                || listed.contains(&hash_leaf(&excerpt.leaf));
+        }
+        is_known
+    });
+}
+
 /// Returns the readings of `page`, with their facts unless they are settled, and the last key period of their proofs.
 fn evaluate_page(
     registry: &Registry,
@@ -159,12 +199,8 @@ fn evaluate_page(
     let excerpts: Vec<VerifiedExcerpt> = excerpts
         .collect::<Result<_, _>>()
         .context("an excerpt is invalid")?;
-    // A later seal gets a checkpoint of its own. Without it, the facts follow from the checkpoints alone.
-    let listed = HashSet::<_>::from_iter(listings.iter().flat_map(|it| &it.listing.sealed));
     let is_seal = |excerpt: &&VerifiedExcerpt| excerpt.statement.kind == StatementKind::Seal;
-    let excerpts = Vec::from_iter(
-        (excerpts.iter()).filter(|it| !is_seal(it) || listed.contains(it.get_leaf_hash())),
-    );
+    let excerpts = Vec::from_iter(&excerpts);
     // Facts cost an allocation for each reading, and a verified reading that has only seals is settled.
     let evaluation = (excerpts.iter().all(is_seal))
         .then(|| evaluate_sensor(registry, page.range, &listings, &excerpts))

@@ -53,6 +53,8 @@ pub fn audit_logs(
             expected_paths.extend(objects.iter().map(|it| it.0.clone()));
             // The entry cannot be derived without the previous snapshot.
             objects.pop_if(|_| version > 0 && previous.is_none());
+            // Other rules can have other columns. The first snapshot after them has a checkpoint.
+            objects.retain(|_| !snapshot.header.has_earlier_rules());
             wrong.extend(find_wrong(objects)?);
         }
         let unchecked = Vec::from_iter(

@@ -19,10 +19,13 @@ use crate::chains::Chain;
 use crate::fact::FactRange;
 use crate::file::{FileEntry, IndexedFile};
 use crate::schema::Table;
-use crate::store::{DamagedObject, Store, format_index_path, hash_value, lock_mutex};
+use crate::store::{
+    DamagedObject, Store, compute_digest, format_index_path, hash_value, lock_mutex,
+};
 
-/// A change of a stored type, or of a rule by which rows are derived, needs a new one. The table is then rebuilt.
-pub const KEY_CONTEXT: &str = "pastnet history manifest, version 1";
+/// A change of a stored type, of a column or of a rule by which rows are derived needs a new one. A writer finds no
+/// manifest of an earlier version, so it builds the table again from the seals, and replaces the latest snapshot.
+pub const RULES_VERSION: u32 = 2;
 /// A cached row group's index takes about 400 bytes.
 const MAX_CACHED_GROUPS: usize = 300_000;
 
@@ -38,6 +41,8 @@ pub struct Partition {
     /// Of the checkpoints that the facts are from.
     pub checkpoint_digest: u64,
     pub checkpoint_count: u64,
+    /// Of [`PartitionIndex::seals`].
+    pub seal_digest: u64,
     /// Of the records that decide which signatures count, up to `last_key_period`.
     pub trust_digest: u64,
     pub last_key_period: u32,
@@ -54,6 +59,8 @@ pub struct Partition {
     pub wide_dependencies_ms: BTreeMap<SensorId, Range<u64>>,
     /// The extent of each sensor's unsettled facts.
     pub unsettled_ms: BTreeMap<SensorId, Range<u64>>,
+    /// For each sensor with a day that is incomplete until some time has passed, the closed time at which to look again.
+    pub recheck_times_ms: BTreeMap<SensorId, u64>,
     /// The number of gaps and untrusted ranges. A repair of the archive can remove those without a new checkpoint.
     pub defect_count: u64,
     /// The index during an update, until it is stored.
@@ -74,6 +81,8 @@ pub struct PartitionIndex {
     pub derived_files: Vec<IndexedFile>,
     /// The digest of each checkpoint's name.
     pub checkpoints: BTreeSet<u64>,
+    /// The digest of each signed seal's root.
+    pub seals: BTreeSet<u64>,
     /// The times for which the archive has no valid evidence, ascending.
     pub gaps: Vec<FactRange>,
     /// The facts that have only untrusted proofs, ascending.
@@ -119,6 +128,11 @@ pub struct IndexCache(Mutex<(HashMap<Hash, Arc<PartitionIndex>>, usize)>);
 pub fn find_day_ms(time_ms: u64) -> Range<u64> {
     let start_ms = time_ms / DAY_MS * DAY_MS;
     start_ms..start_ms + DAY_MS
+}
+
+/// Returns the whole UTC days that overlap `range_ms`.
+pub fn widen_to_days(range_ms: &Range<u64>) -> Range<u64> {
+    find_day_ms(range_ms.start).start..range_ms.end.div_ceil(DAY_MS).saturating_mul(DAY_MS)
 }
 
 pub fn find_month_ms(time_ms: u64) -> Range<u64> {
@@ -188,6 +202,9 @@ impl Partition {
     /// Makes `index` the draft.
     pub fn set_draft(&mut self, index: PartitionIndex) {
         self.files = index.list_files().map(|file| file.entry.clone()).collect();
+        self.checkpoint_digest = compute_digest(&index.checkpoints);
+        self.seal_digest = compute_digest(&index.seals);
+        self.checkpoint_count = index.checkpoints.len() as u64;
         self.defect_count = (index.gaps.len() + index.untrusted.len()) as u64;
         self.draft = Some(Arc::new(index));
     }
@@ -218,7 +235,7 @@ impl IndexCache {
             .list_files()
             .map(|file| file.groups.len())
             .sum::<usize>()
-            + (index.fingerprints.len() + index.checkpoints.len()) / 16;
+            + (index.fingerprints.len() + index.checkpoints.len() + index.seals.len()) / 16;
         let (indexes, group_count) = &mut *lock_mutex(&self.0);
         if *group_count + size > MAX_CACHED_GROUPS {
             (*indexes, *group_count) = Default::default();
@@ -356,7 +373,8 @@ impl Manifest {
 impl ManifestKey {
     /// Derives it from the replica's key.
     pub fn new(secret: &[u8], root: &RootFingerprint) -> Self {
-        let mut hasher = blake3::Hasher::new_derive_key(KEY_CONTEXT);
+        let context = format!("pastnet history manifest, version {RULES_VERSION}");
+        let mut hasher = blake3::Hasher::new_derive_key(&context);
         Self(hasher.update(&root.0).update(secret).finalize().into())
     }
 

@@ -6,9 +6,10 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use pastnet_evidence::{Hash, Registry};
 
+use crate::evidence::list_signed_seals;
 use crate::file_audit::{find_problem, read_rows};
 use crate::manifest::{IndexCache, Manifest};
-use crate::partition::digest_checkpoint;
+use crate::partition::{digest_checkpoint, digest_seal};
 use crate::schema::Table;
 use crate::snapshot::Snapshot;
 use crate::store::{Store, block_on};
@@ -62,8 +63,11 @@ pub fn list_missing_records(
         .collect())
 }
 
-/// Describes each partition of `snapshot` that is from a checkpoint which the archive no longer has.
+/// Describes each partition of `snapshot` that is from a checkpoint or a seal which the archive no longer has.
 pub fn list_missing_checkpoints(store: &Store, snapshot: &Snapshot) -> Result<Vec<String>> {
+    if snapshot.header.has_earlier_rules() {
+        return Ok(Vec::new());
+    }
     let manifest =
         find_problem(Manifest::load(store, &snapshot.header.manifest_hash))?.unwrap_or_default();
     let (mut problems, cache) = (Vec::new(), IndexCache::default());
@@ -71,13 +75,25 @@ pub fn list_missing_checkpoints(store: &Store, snapshot: &Snapshot) -> Result<Ve
         let hourly = block_on(store.archive.list_checkpoints(id, 0..u64::MAX))?;
         let months = block_on(store.archive.list_month_checkpoints(id, 0..u64::MAX))?;
         let digests = BTreeSet::from_iter(hourly.iter().chain(&months).map(digest_checkpoint));
+        let seals = list_signed_seals(&store.archive, id, 0..u64::MAX)?;
+        // Nothing authenticates an index, so a seal counts only if a checkpoint is named after it.
+        let mut absent_seals =
+            BTreeSet::from_iter(hourly.iter().map(|it| digest_seal(&it.seal_root)));
+        for seal in seals {
+            absent_seals.remove(&digest_seal(&seal.root));
+        }
         for partition in &cell.partitions {
-            if find_problem(cache.load_index(store, partition))?
-                .is_ok_and(|it| !it.checkpoints.is_subset(&digests))
-            {
+            let Ok(index) = find_problem(cache.load_index(store, partition))? else {
+                continue;
+            };
+            let kinds = [
+                ("checkpoint", !index.checkpoints.is_subset(&digests)),
+                ("seal", !index.seals.is_disjoint(&absent_seals)),
+            ];
+            for (kind, _) in kinds.iter().filter(|(_, is_missing)| *is_missing) {
                 let from = pastnet_rows::format_timestamp(partition.period_ms.start);
                 problems.push(format!(
-                    "a checkpoint of cell {id} in the partition from {from} is missing"
+                    "a {kind} of cell {id} in the partition from {from} is missing"
                 ));
             }
         }

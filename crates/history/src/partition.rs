@@ -5,8 +5,11 @@ use std::ops::Range;
 
 use anyhow::Result;
 use pastnet_archive::CheckpointId;
+use pastnet_evidence::Hash;
+use pastnet_evidence::read::{SegmentId, SensorRange};
 use pastnet_protocol::{Payload, SensorId};
 use pastnet_rows::{DAY_MS, intersect_ranges};
+use pastnet_storage::SegmentReader;
 use rangemap::RangeSet;
 use rayon::prelude::*;
 
@@ -14,7 +17,9 @@ use crate::evidence::CellEvidence;
 use crate::fact::{Fact, FactRange};
 use crate::fact_file::{FactEncoder, plan_batches, read_facts};
 use crate::file::{EncodedGroup, IndexedFile};
-use crate::manifest::{IndexCache, Partition, PartitionIndex, find_day_ms, overlaps, unite_ranges};
+use crate::manifest::{
+    IndexCache, Partition, PartitionIndex, find_day_ms, unite_ranges, widen_to_days,
+};
 use crate::schema::Table;
 use crate::store::{Store, block_on, compute_digest};
 
@@ -63,6 +68,10 @@ type Groups = [Vec<EncodedGroup>; 2];
 
 pub fn digest_checkpoint(id: &CheckpointId) -> u64 {
     compute_digest(&(id.first_ms, id.last_ms, id.seal_root, id.as_of_ms))
+}
+
+pub fn digest_seal(root: &Hash) -> u64 {
+    compute_digest(root)
 }
 
 /// Returns `ranges` without `removed_ms`, and with `added`.
@@ -134,6 +143,32 @@ impl PartitionWriter<'_> {
             (intersect_ranges(&id.get_range_ms(), range_ms), sensors)
         };
         ids.into_par_iter().map(select_sensors).collect()
+    }
+
+    /// Returns the sensors and times in `range_ms` that the seals which are not `known` can change.
+    pub fn select_new_seals(&self, known: &BTreeSet<u64>, range_ms: &Range<u64>) -> Selection {
+        let evidence = &self.evidence;
+        let mut ids = evidence.select_seals(range_ms);
+        ids.retain(|id| !known.contains(&digest_seal(&id.root)));
+        let read_leaf_ranges = |id: &SegmentId| {
+            let file = block_on(evidence.archive.read_segment(evidence.cell, id))?;
+            let leaves = SegmentReader::from_bytes(&file)?.read_all_leaves()?;
+            anyhow::Ok(Vec::from_iter(
+                leaves.iter().filter_map(|it| SensorRange::from_leaf(it)),
+            ))
+        };
+        let select_leaves = |id: SegmentId| {
+            let create_range =
+                |it: &SensorId| SensorRange::new(*it, id.first_ms, id.last_ms.saturating_add(1));
+            let leaves = read_leaf_ranges(&id)
+                .unwrap_or_else(|_| self.sensors.iter().map(create_range).collect());
+            // A sealed reading can refute any other of its day.
+            Vec::from_iter(leaves.into_iter().map(|leaf| {
+                let days_ms = widen_to_days(&(leaf.from_ms..leaf.to_ms));
+                (intersect_ranges(&days_ms, range_ms), [leaf.sensor].into())
+            }))
+        };
+        ids.into_par_iter().flat_map_iter(select_leaves).collect()
     }
 
     /// Divides `selection` into the units of work: at most a day, and a batch of sensors.
@@ -374,7 +409,7 @@ impl PartitionWriter<'_> {
         Ok(())
     }
 
-    /// Replaces the facts of `selection`, and records that the checkpoints before `closed_until_ms` are known.
+    /// Replaces the facts of `selection`, and records that the checkpoints and seals before `closed_until_ms` are known.
     /// Returns the most values that a new reading has.
     pub fn update_facts(
         &self,
@@ -412,21 +447,27 @@ impl PartitionWriter<'_> {
         index.gaps = replace_ranges(&index.gaps, &staged.ranges_ms, staged.index.gaps);
         index.untrusted =
             replace_ranges(&index.untrusted, &staged.ranges_ms, staged.index.untrusted);
-        index.checkpoints = self.digest_checkpoints(partition, closed_until_ms);
-        partition.checkpoint_digest = compute_digest(&index.checkpoints);
-        partition.checkpoint_count = index.checkpoints.len() as u64;
+        (index.checkpoints, index.seals) = self.digest_evidence(partition, closed_until_ms);
         staged.extent.apply_to(partition);
         partition.set_draft(index);
         Ok(staged.extent.channel_count)
     }
 
-    /// Returns what [`PartitionIndex::checkpoints`] is once `partition` is up to date.
-    pub fn digest_checkpoints(&self, partition: &Partition, closed_until_ms: u64) -> BTreeSet<u64> {
+    /// Returns what [`PartitionIndex::checkpoints`] and [`PartitionIndex::seals`] are once `partition` is up to date.
+    pub fn digest_evidence(
+        &self,
+        partition: &Partition,
+        closed_until_ms: u64,
+    ) -> (BTreeSet<u64>, BTreeSet<u64>) {
         let range_ms = intersect_ranges(&partition.get_range_ms(), &(0..closed_until_ms));
-        let ids = self.evidence.checkpoints.iter();
-        (ids.filter(|id| overlaps(&id.get_range_ms(), &range_ms)))
-            .map(digest_checkpoint)
-            .collect()
+        let (checkpoints, seals) = (
+            self.evidence.select_checkpoints(&range_ms),
+            self.evidence.select_seals(&range_ms),
+        );
+        (
+            checkpoints.iter().map(digest_checkpoint).collect(),
+            seals.iter().map(|id| digest_seal(&id.root)).collect(),
+        )
     }
 
     /// Returns one partition of `days`, which are consecutive, unless its file would be too large. It has no derived rows yet.
@@ -467,14 +508,13 @@ impl PartitionWriter<'_> {
             }
             .apply_to(&mut month);
             index.checkpoints.extend(&day_index.checkpoints);
+            index.seals.extend(&day_index.seals);
             index.gaps.extend(day_index.gaps.iter().cloned());
             index.untrusted.extend(day_index.untrusted.iter().cloned());
         }
         for ranges in [&mut index.gaps, &mut index.untrusted] {
             *ranges = replace_ranges(&[], &BTreeMap::new(), std::mem::take(ranges));
         }
-        month.checkpoint_digest = compute_digest(&index.checkpoints);
-        month.checkpoint_count = index.checkpoints.len() as u64;
         month.outdated_sensors = self.sensors.iter().copied().collect();
         month.set_draft(index);
         Ok(Some(month))

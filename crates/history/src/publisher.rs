@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use crate::column::{Row, create_row};
 use crate::delta::{is_version_complete, list_log, write_logs};
 use crate::file::IndexedFile;
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, RULES_VERSION};
 use crate::registry_tables::{hash_records, stage_registry_files};
 use crate::schema::Table;
 use crate::snapshot::{Header, ListedFile, Snapshot, list_versions};
@@ -74,6 +74,7 @@ pub fn describe_manifest(registry: &Registry, manifest: &Manifest) -> Header {
         records_hash: hash_records(registry),
         inputs_hash: manifest.hash_inputs(registry.parameters().witness_retention_ms),
         progress: progress.collect(),
+        rules_version: RULES_VERSION,
         ..Header::default()
     }
 }

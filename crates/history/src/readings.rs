@@ -1,5 +1,6 @@
 //! The readings of a manifest, with their verdicts under some registry.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -9,7 +10,10 @@ use pastnet_protocol::{CellId, SensorId};
 
 use crate::fact::evaluate_facts;
 use crate::fact_file::read_facts;
-use crate::manifest::{IndexCache, Manifest, Partition, overlaps, select_sensor_ranges};
+use crate::manifest::{
+    IndexCache, Manifest, Partition, overlaps, select_sensor_ranges, unite_ranges,
+};
+use crate::open_ranges::OpenRangeSearch;
 use crate::store::Store;
 
 pub type SensorReadings = BTreeMap<SensorId, Vec<Reading>>;
@@ -22,6 +26,58 @@ pub struct ReadingSource<'a> {
     pub registry: &'a Registry,
     /// Decides which readings have expired.
     pub as_of_ms: u64,
+}
+
+/// Readings that the rows of several sensors share, with ties in the order of a query.
+pub struct LoadedReadings<'a> {
+    pub source: &'a ReadingSource<'a>,
+    pub sensors: &'a [SensorId],
+    pub range_ms: Range<u64>,
+    pub readings: SensorReadings,
+}
+
+/// What the rows of one sensor depend on.
+pub struct Dependencies {
+    /// The timestamps of the readings.
+    pub range_ms: Range<u64>,
+    /// The closed time from which they can differ although the readings do not, or `u64::MAX`.
+    pub recheck_ms: u64,
+}
+
+impl LoadedReadings<'_> {
+    /// Returns the readings of `sensor` in `range_ms`, which it reads unless they are loaded.
+    pub fn get_readings(
+        &self,
+        sensor: SensorId,
+        range_ms: &Range<u64>,
+        dependencies: &mut Dependencies,
+    ) -> Result<Cow<'_, [Reading]>> {
+        if range_ms.is_empty() {
+            return Ok(Cow::default());
+        }
+        dependencies.range_ms = unite_ranges(&dependencies.range_ms, range_ms);
+        if self.sensors.contains(&sensor) && unite_ranges(&self.range_ms, range_ms) == self.range_ms
+        {
+            let readings = self.readings.get(&sensor).map_or(&[][..], Vec::as_slice);
+            return Ok(select_readings(readings, range_ms).into());
+        }
+        let mut readings = self.source.read_readings(&[sensor], range_ms)?;
+        let mut readings = readings.remove(&sensor).unwrap_or_default();
+        sort_ties(&mut readings);
+        Ok(readings.into())
+    }
+
+    /// Returns the closed times in `range_ms` at which `sensor` can still get a verified reading.
+    pub fn list_open_ranges(
+        &self,
+        sensor: SensorId,
+        range_ms: &Range<u64>,
+        dependencies: &mut Dependencies,
+    ) -> Result<Vec<Range<u64>>> {
+        let search = OpenRangeSearch::new(self.source, sensor, range_ms);
+        let readings = self.get_readings(sensor, &search.needed_ms, dependencies)?;
+        Ok(search.list_open_ranges(&readings, &mut dependencies.recheck_ms))
+    }
 }
 
 /// Returns those of `readings`, which ascend in time, that are in `range_ms`.

@@ -1,10 +1,10 @@
 //! The tables that follow from the registry alone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use pastnet_evidence::{Hash, Record, Registry};
-use pastnet_rows::list_descriptions;
+use pastnet_rows::{describe_sites, merge_attributes};
 
 use crate::column::{Row, create_row};
 use crate::file::{FileEntry, IndexedFile};
@@ -20,38 +20,21 @@ pub fn hash_records(registry: &Registry) -> Hash {
     ))
 }
 
-/// Returns the rows of `sites` and of `site_attributes`. The latest device that has a value supplies it.
+/// Returns the rows of `sites` and of `site_attributes`.
 fn list_site_rows(registry: &Registry) -> [Vec<Row>; 2] {
-    let descriptions = registry
-        .list_sensors()
-        .flat_map(|(id, _)| registry.list_sensor_versions(id));
     let (mut sites, mut attributes) = (Vec::new(), Vec::new());
-    for site in BTreeSet::from_iter(descriptions.map(|(_, it)| it.site.as_str())) {
-        let find_description = |id| {
-            list_descriptions(registry, id)
-                .map(|it| it.1)
-                .filter(|it| it.site == site)
-                .last()
-        };
-        let devices = Vec::from_iter(
-            registry
-                .list_site_sensors(site)
-                .into_iter()
-                .filter_map(find_description),
-        );
-        let point = devices.iter().rev().find_map(|it| it.coordinates);
-        let name = devices.last().map(|it| it.name.as_str());
+    let sensors = registry.list_sensors().map(|(id, _)| id);
+    for (site, description) in describe_sites(registry, sensors, |_| true) {
+        let (point, devices) = (description.coordinates, description.devices);
         sites.push(create_row![
             site,
             point.map(|it| it.latitude),
             point.map(|it| it.longitude),
-            name
+            devices.last().map(|it| it.1.name.as_str())
         ]);
-        let values = BTreeMap::from_iter(devices.iter().flat_map(|it| &it.attributes));
-        attributes.extend(
-            (values.into_iter())
-                .map(|(name, value)| create_row![site, name.as_str(), value.as_str()]),
-        );
+        for (name, value) in merge_attributes(devices.iter().map(|it| it.1)) {
+            attributes.push(create_row![site, name, value]);
+        }
     }
     [sites, attributes]
 }
@@ -112,4 +95,47 @@ pub fn stage_registry_files(
         .chain(Table::ALL.map(|table| (table, Vec::new())));
     (files.map(|(table, rows)| Ok(IndexedFile::stage_rows(store, table, "", &rows)?.entry)))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::test_support::{CELL, START_MS, TestCell, create_sensor};
+    use pastnet_evidence::{
+        Amendment, FieldValue, RecordBody, Sensor, SensorAmendment, SensorBatch,
+    };
+    use pastnet_protocol::SensorId;
+
+    use super::*;
+
+    #[test]
+    fn the_device_that_arrived_last_describes_a_site() {
+        let (mut cell, older) = (TestCell::new(1), SensorId::new(CELL, 8));
+        let define_meter = |name: &str, installed_at_ms| Sensor {
+            site: "ranch".to_owned(),
+            installed_at_ms,
+            attributes: [("serial".to_owned(), name.to_owned())].into(),
+            ..create_sensor(name)
+        };
+        let meters = [
+            define_meter("older", START_MS),
+            define_meter("newer", START_MS + 1000),
+        ];
+        cell.add_root_record(RecordBody::Sensors(SensorBatch::new(older, meters)));
+        for (site, from_ms, expected) in [("depot", 500, "newer"), ("ranch", 2000, "older")] {
+            let amendment = cell.add_root_record(RecordBody::Amendment(Amendment {
+                sensors: vec![SensorAmendment {
+                    sensor: older,
+                    changes: vec![FieldValue::Site(site.into())],
+                }],
+                corrected_from_ms: Some(START_MS + from_ms),
+                reason: "moved".into(),
+            }));
+            cell.attest_record(&amendment, START_MS + 10_000 + from_ms);
+            let names = list_site_rows(&cell.registry).map(|rows| {
+                let row = rows.iter().find(|row| row[0].get_text() == Some("ranch"));
+                row.unwrap().last().unwrap().get_text().unwrap().to_owned()
+            });
+            assert_eq!(names, [expected; 2]);
+        }
+    }
 }

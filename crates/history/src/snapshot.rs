@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::column::{Row, create_row};
 use crate::file::{FileEntry, Group, Layout, index_groups};
+use crate::manifest::RULES_VERSION;
 use crate::schema::{Columns, Kind, Table};
 use crate::store::{DamagedObject, Store, hash_value};
 
@@ -52,6 +53,20 @@ pub struct Header {
     pub has_checkpoint: bool,
     /// The partitions that an audit has rebuilt. Another writer checks its own files of those.
     pub rebuilt: Vec<(CellId, Range<u64>)>,
+    /// The [`RULES_VERSION`] of its writer. Version 1 had no such field, also not under its checksum, and reads as 0.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub rules_version: u32,
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
+}
+
+impl Header {
+    /// Returns whether an earlier release has written it, whose rows can be wrong.
+    pub fn has_earlier_rules(&self) -> bool {
+        self.rules_version < RULES_VERSION
+    }
 }
 
 #[derive(Clone, Debug, Default)]

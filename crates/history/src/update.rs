@@ -12,12 +12,13 @@ use pastnet_rows::{DAY_MS, intersect_ranges};
 use rayon::prelude::*;
 
 use crate::derived::update_derived_files;
-use crate::evidence::CellEvidence;
+use crate::evidence::{CellEvidence, list_signed_seals};
 use crate::fingerprint::{
     SensorRecords, compute_fingerprints, compute_trust_digest, list_site_peers,
 };
 use crate::manifest::{
     CellManifest, IndexCache, Manifest, Partition, find_day_ms, find_month_ms, overlaps,
+    widen_to_days,
 };
 use crate::partition::{PartitionWriter, Selection};
 use crate::readings::ReadingSource;
@@ -51,17 +52,20 @@ pub fn get_present_ms(as_of_ms: u64) -> u64 {
     as_of_ms.max(jiff::Timestamp::now().as_millisecond() as u64)
 }
 
-/// Returns the first day on which `cell` can have a verified reading, or `None` if it has no seal.
-pub fn find_origin_ms(store: &Store, registry: &Registry, cell: CellId) -> Result<Option<u64>> {
+/// Returns the start of the UTC day on which the deployment was created.
+pub fn find_creation_day_ms(registry: &Registry) -> u64 {
     let records =
         (registry.list_records()).filter(|it| matches!(it.get_body(), RecordBody::Parameters(_)));
-    let created_ms = records.map(|it| it.get_issued_at_ms()).min().unwrap_or(0);
-    let seals = block_on(store.archive.list_segments(cell, 0..u64::MAX))?;
-    let first_ms = seals
-        .iter()
-        .filter(|id| id.is_signed)
-        .map(|id| id.first_ms)
-        .min();
+    find_day_ms(records.map(|it| it.get_issued_at_ms()).min().unwrap_or(0)).start
+}
+
+/// Returns the first day on which `cell` can have a verified reading, or `None` if it has no seal.
+pub fn find_origin_ms(store: &Store, registry: &Registry, cell: CellId) -> Result<Option<u64>> {
+    let seals = list_signed_seals(&store.archive, cell, 0..u64::MAX)?;
+    let (first_ms, created_ms) = (
+        seals.iter().map(|id| id.first_ms).min(),
+        find_creation_day_ms(registry),
+    );
     Ok(first_ms.map(|it| find_day_ms(it.saturating_sub(MERGE_DELAY_MS).max(created_ms)).start))
 }
 
@@ -79,6 +83,20 @@ pub fn list_missing_days(partitions: &[Partition], origin_ms: u64, until_ms: u64
     days_ms
 }
 
+/// Marks each sensor with an incomplete day that the closed time may have completed.
+fn mark_due_rechecks(manifest: &mut Manifest) {
+    // A site's devices can be in any cell.
+    let closed_ms = manifest.cells.values().map(|it| it.closed_until_ms).max();
+    for partition in manifest
+        .cells
+        .values_mut()
+        .flat_map(|it| &mut it.partitions)
+    {
+        let due = (partition.recheck_times_ms.iter()).filter(|it| Some(*it.1) <= closed_ms);
+        partition.outdated_sensors.extend(due.map(|it| *it.0));
+    }
+}
+
 impl Update<'_> {
     /// Returns whether closed time remains that the deadline has left out. After an error, `manifest` is invalid.
     pub fn run(&self, manifest: &mut Manifest) -> Result<bool> {
@@ -91,6 +109,9 @@ impl Update<'_> {
             has_backlog |= self.update_cell((id, cell), &verifier, new_sensors, &mut changes)?;
         }
         self.mark_dependents(manifest, &changes);
+        if !changes.is_empty() {
+            mark_due_rechecks(manifest);
+        }
         for (id, records) in &records {
             self.update_derived_rows(manifest, *id, records)?;
         }
@@ -193,7 +214,12 @@ impl Update<'_> {
         } else {
             month_ms.start
         }..u64::MAX;
-        let checkpoints = block_on(self.store.archive.list_usable_checkpoints(id, listed_ms))?;
+        let checkpoints = block_on(
+            self.store
+                .archive
+                .list_usable_checkpoints(id, listed_ms.clone()),
+        )?;
+        let seals = list_signed_seals(&self.store.archive, id, listed_ms)?;
         let target_ms = match self.checkpoints_from_ms {
             Some(_) => self.find_closed_end_ms(&checkpoints).max(old_until_ms),
             None => old_until_ms,
@@ -206,6 +232,7 @@ impl Update<'_> {
             verifier,
             cell: id,
             checkpoints: &checkpoints,
+            seals: &seals,
         };
         while month_ms.start.max(origin_ms) < target_ms {
             let is_overdue = self
@@ -221,8 +248,10 @@ impl Update<'_> {
                 month_ms.start
             };
             let month_checkpoints = evidence.select_checkpoints(&(first_ms..month_ms.end));
+            let month_seals = evidence.select_seals(&(first_ms..until_ms.min(month_ms.end)));
             let evidence = CellEvidence {
                 checkpoints: &month_checkpoints,
+                seals: &month_seals,
                 ..evidence
             };
             let writer = PartitionWriter {
@@ -311,14 +340,16 @@ impl Update<'_> {
         let retries_gaps = partition.defect_count > 0
             && self.checkpoints_from_ms.is_some_and(|it| it < range_ms.end);
         let retried_ms = intersect_ranges(retried_ms, &range_ms);
+        let (checkpoints, seals) = writer.digest_evidence(partition, added_ms.start);
         if retries_gaps
             || !retried_ms.is_empty()
-            || compute_digest(&writer.digest_checkpoints(partition, added_ms.start))
-                != partition.checkpoint_digest
+            || compute_digest(&checkpoints) != partition.checkpoint_digest
+            || compute_digest(&seals) != partition.seal_digest
         {
             let index = self.cache.load_index(self.store, partition)?;
             let closed_ms = intersect_ranges(&range_ms, &(0..added_ms.start));
             selection.extend(writer.select_new_checkpoints(&index.checkpoints, &closed_ms));
+            selection.extend(writer.select_new_seals(&index.seals, &closed_ms));
             let untrusted = index
                 .untrusted
                 .iter()
@@ -329,10 +360,9 @@ impl Update<'_> {
             ));
             // Whole days, so that the sensors share the reads.
             let defects = index.gaps.iter().filter(|_| retries_gaps);
-            let widen = |it: &Range<u64>| find_day_ms(it.start).start..find_day_ms(it.end - 1).end;
             selection.extend(defects.map(|it| {
                 (
-                    intersect_ranges(&widen(&it.range_ms), &closed_ms),
+                    intersect_ranges(&widen_to_days(&it.range_ms), &closed_ms),
                     [it.sensor].into(),
                 )
             }));

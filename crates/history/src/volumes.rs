@@ -1,6 +1,6 @@
 //! Computes a site's daily volumes with the integrator of `pastnet total`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::Result;
@@ -14,9 +14,9 @@ use pastnet_totals::{
 use crate::column::Row;
 use crate::daily::{DailyVolume, Day};
 use crate::manifest::{overlaps, unite_ranges};
-use crate::readings::{ReadingSource, SensorReadings, select_readings, sort_ties};
+use crate::readings::{Dependencies, LoadedReadings};
 
-/// One variable of a site, on consecutive days on which one sensor is the site's newest device.
+/// One variable of a site, on consecutive days on which one sensor is the newest device that has it.
 #[derive(Clone)]
 pub struct VolumeJob<'a> {
     pub sensor: SensorId,
@@ -26,11 +26,13 @@ pub struct VolumeJob<'a> {
     days: &'a [Day],
 }
 
-/// Readings that several jobs share.
-pub struct LoadedReadings<'a> {
-    pub sensors: &'a [SensorId],
-    pub range_ms: Range<u64>,
-    pub readings: SensorReadings,
+/// The totals of a job, and the times whose totals can change.
+struct Integration {
+    totals: SiteTotals,
+    /// They depend on a gap of a device in service, or on time that is not closed.
+    unknown_ms: Vec<Range<u64>>,
+    /// They depend on a reading that can still arrive, or be verified.
+    open_ms: Vec<Range<u64>>,
 }
 
 /// Returns the jobs whose rows belong to `sensor`.
@@ -45,17 +47,8 @@ pub fn list_volume_jobs<'a>(
             .list_sensor_versions(sensor)
             .map(|(_, it)| it.site.as_str()),
     ) {
-        let mut ids = registry.list_site_sensors(site);
-        ids.sort_by_key(|id| (registry.get_sensor(*id).map(|it| it.installed_at_ms), *id));
-        let count_days_before = |id: &SensorId| {
-            let installed_ms = registry.get_sensor(*id).map_or(0, |it| it.installed_at_ms);
-            days.partition_point(|day| day.range_ms.end <= installed_ms)
-        };
-        let successor = ids.iter().skip_while(|id| **id != sensor).nth(1);
-        let days =
-            &days[count_days_before(&sensor)..successor.map_or(days.len(), count_days_before)];
-        // For each variable, whether it is a counter, and the times at which some device has it.
-        let mut variables = std::collections::BTreeMap::<_, Vec<Range<u64>>>::new();
+        // For each variable and whether it is a counter, the times at which each device has it.
+        let mut variables = BTreeMap::<_, Vec<_>>::new();
         for (id, device) in list_devices(registry, site).unwrap_or_default() {
             for span in (SensorSeries::new(registry, id).list_spans().into_iter())
                 .filter(|it| it.site == site)
@@ -67,17 +60,20 @@ pub fn list_volume_jobs<'a>(
                     (variables
                         .entry((span.variable.name.clone(), is_counter))
                         .or_default())
-                    .push(range_ms);
+                    .push((range_ms, (device.installed_at_ms, id)));
                 }
             }
         }
-        for ((variable, is_counter), ranges_ms) in variables {
+        for ((variable, is_counter), spans) in variables {
             let kind = if is_counter {
                 TotalKind::Counter
             } else {
                 TotalKind::Rate
             };
-            let is_absent = |day: &Day| !ranges_ms.iter().any(|it| overlaps(it, &day.range_ms));
+            let is_absent = |day: &Day| {
+                let devices = spans.iter().filter(|it| overlaps(&it.0, &day.range_ms));
+                (devices.map(|it| it.1).max()).is_none_or(|(_, newest)| newest != sensor)
+            };
             let runs = days.split(is_absent).filter(|days| !days.is_empty());
             jobs.extend(runs.map(|days| VolumeJob {
                 sensor,
@@ -112,20 +108,19 @@ impl VolumeJob<'_> {
         (ranges.iter().map(|it| it.from_ms..it.to_ms)).reduce(|a, b| unite_ranges(&a, &b))
     }
 
-    /// Returns the totals and the times that depend on unknown readings of a device in service, or why the total is refused.
-    /// Extends `dependency_ms` by what it reads.
+    /// The inner error tells why the total is refused.
     fn integrate(
         &self,
-        (source, loaded): (&ReadingSource<'_>, &LoadedReadings<'_>),
-        dependency_ms: &mut Range<u64>,
-    ) -> Result<Result<(SiteTotals, Vec<Range<u64>>)>> {
-        let mut margins = ExtraMargins::default();
+        loaded: &LoadedReadings<'_>,
+        dependencies: &mut Dependencies,
+    ) -> Result<Result<Integration>> {
+        let (source, mut margins) = (loaded.source, ExtraMargins::default());
         loop {
             let mut integrator = match self.create_integrator(source.registry) {
                 Ok(integrator) => integrator,
                 Err(error) => return Ok(Err(error)),
             };
-            let (mut last_closed_ms, mut unknown_ms) = (0, Vec::new());
+            let (mut last_closed_ms, mut unknown_ms, mut open_ms) = (0, Vec::new(), Vec::new());
             let (first_ms, last_ms) = (
                 self.days[0].range_ms.start,
                 self.days[self.days.len() - 1].range_ms.end,
@@ -138,16 +133,7 @@ impl VolumeJob<'_> {
                 );
                 let range = margins.widen_range(needed);
                 let (sensor, range_ms) = (range.sensor, range.from_ms..range.to_ms);
-                *dependency_ms = unite_ranges(dependency_ms, &range_ms);
-                let is_loaded = loaded.sensors.contains(&sensor)
-                    && unite_ranges(&loaded.range_ms, &range_ms) == loaded.range_ms;
-                let mut own = SensorReadings::new();
-                if !is_loaded {
-                    own = source.read_readings(&[sensor], &range_ms)?;
-                    own.values_mut().for_each(|readings| sort_ties(readings));
-                }
-                let readings = if is_loaded { &loaded.readings } else { &own }.get(&sensor);
-                let readings = select_readings(readings.map_or(&[], Vec::as_slice), &range_ms);
+                let readings = loaded.get_readings(sensor, &range_ms, dependencies)?;
                 let closed_ms = source.get_closed_until_ms(sensor.cell());
                 last_closed_ms = last_closed_ms.max(closed_ms);
                 integrator.add_page(
@@ -157,7 +143,7 @@ impl VolumeJob<'_> {
                     } else {
                         u64::MAX
                     },
-                    readings,
+                    &readings,
                 )?;
                 let installed_ms = source
                     .registry
@@ -171,24 +157,31 @@ impl VolumeJob<'_> {
                 let ranges_ms = ranges_ms
                     .map(|it| it.start.max(installed_ms)..it.end.min(end_ms))
                     .filter(|it| !it.is_empty());
-                unknown_ms.extend(
-                    ranges_ms.map(|it| {
-                        it.start.saturating_sub(after_ms)..it.end.saturating_add(before_ms)
-                    }),
-                );
+                let widen = |it: Range<u64>| {
+                    it.start.saturating_sub(after_ms)..it.end.saturating_add(before_ms)
+                };
+                unknown_ms.extend(ranges_ms.map(widen));
+                let ranges_ms = loaded.list_open_ranges(sensor, &range_ms, dependencies)?;
+                open_ms.extend(ranges_ms.into_iter().map(widen));
             }
             match integrator.finish() {
                 Ok(totals) if margins.grow(&totals, last_closed_ms) => {}
-                result => return Ok(result.map(|totals| (totals, unknown_ms))),
+                result => {
+                    return Ok(result.map(|totals| Integration {
+                        totals,
+                        unknown_ms,
+                        open_ms,
+                    }));
+                }
             }
         }
     }
 
-    /// Appends its rows to `rows`, and extends `dependency_ms` by what it reads.
+    /// Appends its rows to `rows`, and extends `dependencies` by what it reads.
     pub fn append_rows(
         &self,
-        inputs: (&ReadingSource<'_>, &LoadedReadings<'_>),
-        dependency_ms: &mut Range<u64>,
+        loaded: &LoadedReadings<'_>,
+        dependencies: &mut Dependencies,
         rows: &mut Vec<Row>,
     ) -> Result<()> {
         let create_volume = |total| DailyVolume {
@@ -196,22 +189,30 @@ impl VolumeJob<'_> {
             site: self.site.to_owned(),
             variable: self.variable.clone(),
             kind: self.kind,
+            is_closed: false,
             is_complete: false,
             total,
             continued_exception_count: 0,
             error: None,
         };
-        match (self.integrate(inputs, dependency_ms)?, self.days) {
-            (Ok((mut totals, unknown_ms)), days) => {
+        match (self.integrate(loaded, dependencies)?, self.days) {
+            (
+                Ok(Integration {
+                    mut totals,
+                    unknown_ms,
+                    open_ms,
+                }),
+                days,
+            ) => {
                 for (day, total) in days.iter().zip(std::mem::take(&mut totals.periods)) {
                     let (mut volume, start_ms) = (create_volume(total), day.range_ms.start);
-                    volume.is_complete =
-                        day.is_whole && !unknown_ms.iter().any(|it| overlaps(it, &day.range_ms));
+                    volume.is_closed = day.is_whole && !day.overlaps_any(&unknown_ms);
                     // The next reading of a silent counter, whenever it is taken, fills its silence.
                     let is_open = (totals.counter.dependency_ms.as_ref())
                         .is_some_and(|it| it.end == u64::MAX);
-                    volume.is_complete &=
+                    volume.is_closed &=
                         !is_open || volume.total.covered_ms == day.range_ms.end - start_ms;
+                    volume.is_complete = volume.is_closed && !day.overlaps_any(&open_ms);
                     volume.continued_exception_count = totals.count_exceptions_at(start_ms);
                     rows.push(volume.into_row(day.date));
                 }
@@ -233,7 +234,7 @@ impl VolumeJob<'_> {
                         days,
                         ..self.clone()
                     }
-                    .append_rows(inputs, dependency_ms, rows)?;
+                    .append_rows(loaded, dependencies, rows)?;
                 }
             }
         }

@@ -102,7 +102,7 @@ impl HistoryWriter {
 
     /// Applies the records and the new checkpoints, and commits a snapshot if that changes a row. It blocks.
     ///
-    /// No cell had a record at `as_of_ms` that `get_registry` lacks; pass 0 if that is unknown. It is called again
+    /// No cell had a record at `as_of_ms`, a quorum's time, that `get_registry` lacks; pass 0 if that is unknown. It is called again
     /// before the commit, so that no snapshot lacks a record that the caller has by then.
     /// New checkpoints cover no time before `checkpoints_from_ms`; with `None`, only the records are applied.
     pub fn update(
@@ -210,7 +210,10 @@ impl HistoryWriter {
     ) -> Result<()> {
         loop {
             let mut manifest = self.manifest.clone().unwrap_or_default();
-            manifest.as_of_ms = manifest.as_of_ms.max(as_of_ms);
+            // A time that was once wrong must not outlast its cause, so it can also fall.
+            if as_of_ms > 0 {
+                manifest.as_of_ms = as_of_ms;
+            }
             let (store, cache, deadline) = (
                 &self.store,
                 &*self.cache,
@@ -314,6 +317,7 @@ impl HistoryWriter {
                     continue;
                 }
             }
+            self.needs_snapshot |= latest.is_some_and(Header::has_earlier_rules);
             let is_known = latest.is_some_and(|it| {
                 (it.records_hash, it.inputs_hash) == inputs || self.published == Some(inputs)
             });

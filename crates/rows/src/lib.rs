@@ -14,6 +14,7 @@ mod row_values;
 mod run_column;
 mod sensor_series;
 mod series;
+mod sites;
 mod statistics;
 mod text;
 mod timestamp;
@@ -42,6 +43,7 @@ pub use sensor_series::{EffectiveEntry, SensorSeries};
 pub use series::{
     ChannelSpan, SeriesFilter, intersect_ranges, list_channel_spans, list_descriptions,
 };
+pub use sites::{SiteDescription, describe_sites, merge_attributes};
 pub use statistics::Statistics;
 pub use text::escape_csv;
 pub use timestamp::format_timestamp;

@@ -169,7 +169,7 @@ impl HistoryReader {
         range_ms: &Range<u64>,
     ) -> Result<Vec<DailyStatistics>> {
         let mut rows = self.read_daily_statistics(records, sensors, range_ms)?.rows;
-        rows.retain(|row| row.is_complete && row.range_ms.end <= range_ms.end);
+        rows.retain(|row| row.is_closed && row.range_ms.end <= range_ms.end);
         let hulls_ms = unite_by_sensor(rows.iter().map(|row| (row.sensor, row.range_ms.clone())));
         if hulls_ms.is_empty() {
             return Ok(rows);
@@ -197,7 +197,7 @@ impl HistoryReader {
         range_ms.start..if is_closed { range_ms.end } else { u64::MAX }
     }
 
-    /// Returns the complete days of `request`, ascending, each with [`PartTotal::is_first`]. `rows` are all that
+    /// Returns the closed days of `request`, ascending, each with [`PartTotal::is_first`]. `rows` are all that
     /// one site has in the partitions of `request`.
     fn select_days(
         &self,
@@ -216,7 +216,7 @@ impl HistoryReader {
                 || index == 0
                 || jobs[index - 1] != jobs[index]
                 || failed_jobs.contains(&jobs[index]);
-            if row.is_complete
+            if row.is_closed
                 && row.error.is_none()
                 && range_ms.start <= row.total.from_ms
                 && row.total.to_ms <= range_ms.end

@@ -34,6 +34,8 @@ struct Device {
     next_index: u32,
     /// No station has them yet.
     withheld: Vec<TestReading>,
+    /// They await [`Basin::deliver_buffer`].
+    buffered: Vec<TestReading>,
     /// The stations list them, with a marker or with the time of their `testimony`.
     unsealed: Vec<TestReading>,
     testimony: Vec<Excerpt>,
@@ -49,6 +51,9 @@ pub struct Basin {
     pub random: ChaCha8Rng,
     /// Whether readings can be withheld, uncertified or forked.
     pub has_faults: bool,
+    pub has_unknown_clocks: bool,
+    /// It keeps its readings in its buffer.
+    pub jammed_sensor: Option<SensorId>,
     /// By how much a timestamp exceeds a multiple of the sample period.
     pub phase_ms: u64,
     devices: BTreeMap<SensorId, Device>,
@@ -56,7 +61,7 @@ pub struct Basin {
     runtime: Runtime,
 }
 
-fn define_sensor(name: &str, site: &str, variables: &[(&str, &str)]) -> Sensor {
+pub fn define_sensor(name: &str, site: &str, variables: &[(&str, &str)]) -> Sensor {
     let variables = variables.iter().map(|(name, unit)| Variable {
         name: name.to_string(),
         unit: unit.to_string(),
@@ -104,6 +109,8 @@ impl Basin {
             covered_ms: 0,
             random: ChaCha8Rng::seed_from_u64(seed),
             has_faults: true,
+            has_unknown_clocks: true,
+            jammed_sensor: None,
             phase_ms: 777,
             devices: SENSORS.map(|sensor| (sensor, Device::default())).into(),
             withdrawable: Vec::new(),
@@ -160,7 +167,7 @@ impl Basin {
             ))),
             _ => {}
         }
-        let clock_error = if random.random_ratio(1, 40) {
+        let clock_error = if random.random_ratio(1, 40) && self.has_unknown_clocks {
             ClockError::UNKNOWN
         } else {
             ClockError::from_ms(4000)
@@ -374,7 +381,9 @@ impl Basin {
                 }
                 for _ in 0..1 + u32::from(self.random.random_ratio(1, 60)) {
                     let reading = self.take_reading(sensor, time_ms + self.phase_ms);
-                    if !self.has_faults || self.apply_fault(sensor, &reading) {
+                    if self.jammed_sensor == Some(sensor) {
+                        (self.devices.get_mut(&sensor).unwrap().buffered).push(reading);
+                    } else if !self.has_faults || self.apply_fault(sensor, &reading) {
                         sealed.entry(sensor).or_default().push(reading);
                     }
                 }
@@ -389,6 +398,46 @@ impl Basin {
         let sensors = Vec::from_iter(self.cell.registry.list_cell_sensors(CELL).map(|it| it.0));
         self.store_checkpoint(&sensors, self.covered_ms..end_ms);
         self.covered_ms = end_ms;
+    }
+
+    /// Archives a checkpoint of `period_count` sample periods without readings.
+    pub fn skip_periods(&mut self, period_count: u64) {
+        let end_ms = self.covered_ms.max(START_MS) + period_count * PERIOD_MS;
+        self.now_ms = end_ms + 120_000;
+        self.cell.evolve_keys(self.now_ms);
+        let sensors = Vec::from_iter(self.cell.registry.list_cell_sensors(CELL).map(|it| it.0));
+        self.store_checkpoint(&sensors, self.covered_ms..end_ms);
+        self.covered_ms = end_ms;
+    }
+
+    /// Ends the jam, and archives a seal of the buffered readings. Returns their number. The seal gets a checkpoint
+    /// only with `as_of_ms`.
+    pub fn deliver_buffer(&mut self, as_of_ms: Option<u64>) -> usize {
+        let sensor = self.jammed_sensor.take().unwrap();
+        let buffered = std::mem::take(&mut self.devices.get_mut(&sensor).unwrap().buffered);
+        let range_ms = buffered[0].timestamp_ms..buffered.last().unwrap().timestamp_ms + 1;
+        let (count, received_s) = (buffered.len(), (self.now_ms / 1000) as u32);
+        let readings = buffered
+            .into_iter()
+            .map(|it| it.with_received_s(received_s));
+        self.store_seal(&[(sensor, readings.collect())].into());
+        if let Some(as_of_ms) = as_of_ms {
+            let now_ms = std::mem::replace(&mut self.now_ms, as_of_ms);
+            self.store_checkpoint(&[sensor], range_ms);
+            self.now_ms = now_ms;
+        }
+        count
+    }
+
+    /// Lets the stations list the buffered readings without a certificate, as those of a destroyed sensor.
+    pub fn list_buffer_as_uncertified(&mut self) {
+        let sensor = self.jammed_sensor.take().unwrap();
+        let device = self.devices.get_mut(&sensor).unwrap();
+        let time_ms = device.buffered[0].timestamp_ms;
+        let readings = device.buffered.drain(..);
+        (device.unsealed).extend(readings.map(|it| it.with_received_s(UNCERTIFIED)));
+        self.now_ms += 1;
+        self.store_checkpoint(&[sensor], time_ms..self.covered_ms);
     }
 
     pub fn declare(&mut self, subject: Subject, at_ms: u64) -> Record {

@@ -309,7 +309,7 @@ fn a_damaged_seal_is_a_stated_gap_until_it_is_repaired() {
         .unwrap()
         .rows;
     assert_eq!(
-        Vec::from_iter(days.iter().map(|it| it.is_complete)),
+        Vec::from_iter(days.iter().map(|it| it.is_closed)),
         [true, false, false, true]
     );
     let report = run_audit(&basin);

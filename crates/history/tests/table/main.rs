@@ -1,9 +1,11 @@
 //! The table against the verdict function and the integrator, on seeded histories and under faults.
 
 mod basin;
+mod completeness;
 mod faults;
 mod growth;
 mod rollups;
+mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -126,7 +128,7 @@ fn assert_volumes_match(basin: &Basin, reader: &HistoryReader) -> usize {
                 .rows
                 .iter()
                 .filter(is_provisional)
-                .all(|it| it.kind == TotalKind::Rate || !it.is_complete)
+                .all(|it| it.kind == TotalKind::Rate || !it.is_closed)
         );
         let mut days = Vec::from_iter(
             daily
@@ -265,7 +267,7 @@ fn a_reader_applies_a_newer_record_to_readings_and_withholds_the_days_that_it_ou
             && daily
                 .rows
                 .iter()
-                .all(|it| it.sensor == GAUGE && it.is_complete)
+                .all(|it| it.sensor == GAUGE && it.is_closed)
     );
 
     let list_covered = |basin: &Basin| {

@@ -154,7 +154,7 @@ impl Rows<'_> {
             let is_current = current.contains(&row);
             assert!(is_equal || !is_current, "{row:?}");
             counts.statistics += usize::from(is_current);
-            counts.outdated_days += usize::from(!is_equal && row.is_complete);
+            counts.outdated_days += usize::from(!is_equal && row.is_closed);
         }
     }
 }
