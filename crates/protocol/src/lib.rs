@@ -46,7 +46,7 @@ pub use id::{CellId, SensorId, StationId};
 pub use keys::{Key, LinkKey, SlotKeys, SlotSecret};
 pub use payload::{
     ClockError, MAX_CHANNELS, MAX_PAYLOAD_BYTES, Payload, PayloadBuffer, TAMPER_MARK, Values,
-    count_skipped_samples, get_clock_error_ms, is_tamper_payload,
+    count_skipped_samples, get_clock_error_ms, is_premature_receipt, is_tamper_payload,
 };
 pub use quorum::{MAX_SLOTS, Quorum};
 pub use range::{BlockDigest, BlockRange, GapCheck, MAX_RANGE_BLOCKS, RangeDigest};

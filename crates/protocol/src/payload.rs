@@ -49,6 +49,13 @@ pub fn get_clock_error_ms(payload: &[u8]) -> Option<u64> {
     ClockError(payload.first()? >> 4).to_ms()
 }
 
+/// Whether the Unix second `received_s` starts 2 s or more before `timestamp_ms`, which is then no lower
+/// bound on the reading's time. The margin is the default clock tolerance.
+#[inline]
+pub fn is_premature_receipt(timestamp_ms: u64, received_s: u32) -> bool {
+    timestamp_ms >= (u64::from(received_s) + 2) * 1000
+}
+
 /// Whether an encoded payload is valid and [`Payload::is_tamper`].
 #[inline]
 pub fn is_tamper_payload(payload: &[u8]) -> bool {

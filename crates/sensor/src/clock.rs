@@ -10,6 +10,8 @@ use crate::SensorConfig;
 
 /// A frame carries a challenge this often, which bounds how far drift widens the upper bound.
 const CHALLENGE_INTERVAL_MS: u64 = 600_000;
+/// The least clock error that a verdict gives to a reading with [`ClockError::UNKNOWN`].
+const MAX_UNKNOWN_LEAD_MS: i64 = 65_536;
 /// A sensor without a clock waits at least this long for one.
 pub(crate) const SYNCHRONIZATION_WAIT_MS: u32 = 480_000;
 
@@ -124,6 +126,16 @@ impl Clock {
         let offset = timestamp_ms as i64 - now as i64;
         let size_ms = upper.max(offset).abs_diff(lower.min(offset));
         ClockError::from_ms(size_ms.max(2 * u64::from(config.clock_tolerance_ms)))
+    }
+
+    /// Whether `timestamp_ms` is the lower bound on the time for which a verdict takes the timestamp of a
+    /// reading with [`ClockError::UNKNOWN`]. It is not if the sensor has only later time keys.
+    pub fn is_lower_bound(&self, now: u64, timestamp_ms: u64, config: &SensorConfig) -> bool {
+        let lower_offset = match self.is_known {
+            true => self.get_bounds(now, config).0,
+            false => self.estimate_offset,
+        };
+        timestamp_ms as i64 - now as i64 <= lower_offset + MAX_UNKNOWN_LEAD_MS
     }
 
     /// Narrows the interval by the valid ack of a frame with a challenge, sent `round_trip_ms`

@@ -246,7 +246,14 @@ impl Sensor {
         let layout = self.config.layout();
         let regions = self.memory.split_mut(&layout);
         let witness_length = usize::from(layout.witness_length);
-        let unproven_slots = self.clock.unproven_slots;
+        // Without tags, a reading whose payload cannot bound its time keeps its values and never verifies.
+        let is_dated = clock_error != ClockError::UNKNOWN
+            || self.clock.is_lower_bound(now, timestamp_ms, &self.config);
+        let unproven_slots = if is_dated {
+            self.clock.unproven_slots
+        } else {
+            u16::MAX
+        };
         let accumulate = |slot: usize, tag: u128| {
             if unproven_slots >> slot & 1 != 0 {
                 return;

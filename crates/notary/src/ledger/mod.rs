@@ -19,6 +19,7 @@ use std::collections::HashSet;
 use pastnet_evidence::{Registry, SlotId, SlotSet};
 use pastnet_protocol::{
     CellId, Quorum, SensorId, SlotSecret, ValueSecret, WindowLayout, get_clock_error_ms,
+    is_premature_receipt,
 };
 
 pub use self::change_log::ChangeLog;
@@ -49,6 +50,7 @@ pub(crate) use self::series::stretches::StretchOutcome;
 pub(crate) use self::series::testimony::SignerScope;
 pub(crate) use self::series::uncertified::{FORK_MARKER, encode_uncertified_leaves};
 use self::series::vouch::UnsignedVouches;
+use self::series::window_budget::WindowBudget;
 
 /// The time of a change to the ledger.
 #[derive(Clone, Copy, Debug, Default)]
@@ -75,9 +77,14 @@ impl Rules {
     /// Returns true if a reading received in the second `received_s` can carry the row's timestamp.
     pub fn is_dated_by(&self, row: &Row, received_s: u32) -> bool {
         let latest_ms = (u64::from(received_s) + 1) * 1000 + self.clock_tolerance_ms;
-        row.timestamp_ms <= latest_ms
+        !is_premature_receipt(row.timestamp_ms, received_s)
             || get_clock_error_ms(row.reading().payload)
-                .is_none_or(|error_ms| row.timestamp_ms <= latest_ms.saturating_add(error_ms))
+                .is_some_and(|error_ms| row.timestamp_ms <= latest_ms.saturating_add(error_ms))
+    }
+
+    /// Returns true if `row` was stored so early that it cannot carry its timestamp.
+    pub fn is_premature(&self, row: &Row) -> bool {
+        row.stored_s != 0 && !self.is_dated_by(row, row.stored_s)
     }
 
     /// Returns true if `row` excludes every other reading at its index, and orders those around it.
@@ -111,6 +118,7 @@ pub(crate) struct CellState {
     quotas: Quotas,
     reputation: Reputation,
     run_budget: RunBudget,
+    window_budget: WindowBudget,
     row_count: usize,
     /// Those of them that are sealed and packed, as of the last pruning.
     packed_edge_count: usize,
@@ -160,6 +168,7 @@ impl Ledger {
             quotas: Quotas::default(),
             reputation: Reputation::default(),
             run_budget: RunBudget::default(),
+            window_budget: WindowBudget::default(),
             row_count: 0,
             packed_edge_count: 0,
             certified_count: 0,

@@ -85,11 +85,10 @@ impl<'a> Block<'a> {
     /// timestamp, so it gets such a block without the witnesses that would let it vouch. Partial
     /// witnesses are of no use to it.
     pub(crate) fn offer_row(sensor: SensorId, row: &'a Row, rules: &Rules) -> Self {
-        let is_premature = row.stored_s != 0 && !rules.is_dated_by(row, row.stored_s);
         Self {
             witnesses: row
                 .witnesses()
-                .filter(|_| !is_premature && !row.has(flag::PARTIAL)),
+                .filter(|_| !rules.is_premature(row) && !row.has(flag::PARTIAL)),
             ..Self::from_row(sensor, row)
         }
     }

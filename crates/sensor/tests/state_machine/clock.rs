@@ -219,3 +219,19 @@ fn a_lora_sensor_waits_8_minutes_for_the_time_at_every_sample_period() {
         assert!(!harness.sensor.is_synchronizing(), "{sample_period_ms} ms");
     }
 }
+
+#[test]
+fn reading_that_is_further_ahead_than_its_payload_can_state_gets_no_valid_witness() {
+    let mut harness = Harness::new();
+    // As if the state had been issued by a machine that was 50 minutes ahead.
+    harness.wall_ms -= 50 * 60_000;
+    harness.restart(0);
+    harness.run_for(20 * 60_000);
+    harness.shut_down();
+    let vouch_times = harness.cell.list_vouch_times(0, 0);
+    let (unknown, known): (Vec<_>, Vec<_>) = (harness.cell.blocks.iter())
+        .partition(|(_, block)| get_clock_error_ms(&block.payload).is_none());
+    assert!(unknown.len() > 50 && known.len() > 20);
+    assert!((unknown.iter()).all(|(index, _)| !vouch_times.contains_key(index)));
+    assert!((known[5..20].iter()).all(|(index, _)| vouch_times.contains_key(index)));
+}

@@ -212,7 +212,7 @@ impl Series {
         {
             Err(VouchOutcome::AwaitingTestimony)
         } else if wall_ms < due_ms {
-            Err(VouchOutcome::Deferred)
+            Err(VouchOutcome::RETRY)
         } else {
             Ok((due_ms / 1000) as u32)
         }

@@ -26,6 +26,7 @@ mod timestamp_runs;
 pub mod uncertified;
 mod view;
 pub mod vouch;
+pub mod window_budget;
 mod witness;
 
 use std::ops::Range;
@@ -107,6 +108,8 @@ struct OpenWindow {
     last_index: u32,
     /// The monotonic time of the last change or repair request.
     updated_ms: u64,
+    /// The Unix second before which the window is not evaluated, unless it gets another block.
+    due_s: u32,
     /// Repair requests since the last change.
     repair_count: u8,
     /// True if the window may be complete and has changed since it was last evaluated.

@@ -12,6 +12,7 @@ use pastnet_protocol::{Frame, KEY_PERIOD_MS, MAX_SLOTS, MAX_WINDOW_LENGTH, Run, 
 use super::Series;
 use super::admission::{Form, is_from_origin};
 use super::vouch::VouchOutcome;
+use super::window_budget::MAX_SEEK_STEPS;
 use super::witness::ValidWindow;
 use crate::ledger::row::{Row, Source};
 use crate::ledger::{CellState, Ledger, Rules};
@@ -19,8 +20,6 @@ use crate::ledger::{CellState, Ledger, Rules};
 /// The chain steps per second for the runs from one source, about 40 ms of hashing. A day of thinned
 /// samples takes 17,000.
 const MAX_STEPS_PER_SECOND: u64 = 500_000;
-/// The steps of one chain from one reading to the next, whatever their distance.
-const MAX_SEEK_STEPS: u64 = 1024;
 /// The detached runs of one sensor from one source, which no quota of rows counts. A sensor's buffer holds fewer runs.
 const MAX_DETACHED_RUNS: usize = 64;
 
@@ -42,7 +41,8 @@ enum Progress {
     /// The witness is valid under the secret with this number, and a vouch is still due.
     Valid {
         secret_number: usize,
-        is_deferred: bool,
+        /// As in [`VouchOutcome::Deferred`]. Without it, the run waits for testimony.
+        due_s: Option<u32>,
     },
     /// The run is kept only for the other slots.
     Finished {
@@ -152,11 +152,10 @@ impl Series {
     /// Makes one of `rows`, which are readings of `run`, its carrier, unless all have certificates.
     pub fn attach_run(&self, run: &Run<'_>, rows: &mut [Row], rules: &Rules) {
         // Peers get no witnesses from a block that arrived before its timestamp.
-        let is_premature = |row: &Row| row.stored_s != 0 && !rules.is_dated_by(row, row.stored_s);
         let get_rank = |row: &&mut Row| {
             let is_decided =
                 self.is_closed(row.index) || self.has_packed_rows(row.index, row.index);
-            (!is_premature(row), is_decided)
+            (!rules.is_premature(row), is_decided)
         };
         let open_rows = rows
             .iter_mut()
@@ -218,12 +217,7 @@ impl Series {
         let is_waiting = |stored: &StoredRun| {
             matches!(
                 stored.progress,
-                Progress::Unchecked
-                    | Progress::Detached
-                    | Progress::Valid {
-                        is_deferred: true,
-                        ..
-                    }
+                Progress::Unchecked | Progress::Detached | Progress::Valid { due_s: Some(_), .. }
             )
         };
         if runs.iter().any(is_waiting) {
@@ -307,7 +301,7 @@ impl Series {
         match number {
             Some(secret_number) => Progress::Valid {
                 secret_number,
-                is_deferred: true,
+                due_s: Some(0),
             },
             None => Progress::Finished { is_valid: false },
         }
@@ -320,18 +314,21 @@ impl Series {
         stored: &mut StoredRun,
         wall_ms: u64,
     ) -> Option<Progress> {
-        let Progress::Valid { secret_number, .. } = stored.progress else {
-            return Some(stored.progress);
+        let secret_number = match stored.progress {
+            Progress::Valid {
+                secret_number,
+                due_s,
+            } if due_s <= Some((wall_ms / 1000) as u32) => secret_number,
+            progress => return Some(progress),
         };
         let run = Run::parse_header(stored.carrier.witnesses()?, &self.layout).ok()?;
         let rows = list_run_rows(&run, stored.carrier.source, 0);
         let witness = self.renew_carrier(state, &mut stored.carrier, true)?;
         state.list_secrets().nth(secret_number)?;
         let outcome = self.vouch_run_rows(state, &rows, (witness, secret_number), wall_ms);
-        let is_deferred = outcome == VouchOutcome::Deferred;
         (outcome >= VouchOutcome::AwaitingTestimony).then_some(Progress::Valid {
             secret_number,
-            is_deferred,
+            due_s: outcome.get_due_s(),
         })
     }
 
@@ -392,7 +389,7 @@ impl Series {
             let stretch_rows = &self.rows[stretch[0]..=stretch[stretch.len() - 1]];
             outcome = match (state.quotas).admits_vouch(stretch_rows, &self.usage, rules.quorum) {
                 true => outcome.max(self.vouch_readings(state, &create_window(stretch), wall_ms)),
-                false => VouchOutcome::Deferred,
+                false => VouchOutcome::RETRY,
             };
         }
         // One witness is one piece of evidence, however many of its readings contradict others.

@@ -9,13 +9,12 @@ use pastnet_evidence::is_valid_reading;
 use pastnet_protocol::{KEY_PERIOD_MS, ReadingRef, SensorId, WitnessCursor};
 
 use super::Series;
+use super::window_budget::MAX_SEEK_STEPS;
 use super::witness::ValidWindow;
 use crate::ledger::row::{Row, Source, flag};
 use crate::ledger::{Arrival, CellState, Ledger};
 use crate::stretch::{IndexRuns, Stretch};
 
-/// The steps of one chain from one reading to the next, whatever their distance.
-const MAX_SEEK_STEPS: u64 = 1024;
 /// The chain steps of one stretch, about 20 ms of hashing.
 const MAX_STRETCH_STEPS: u64 = 1 << 18;
 /// A ledger with this many certified rows awaits a seal before it asks for further stretches.

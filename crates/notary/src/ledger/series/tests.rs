@@ -1,5 +1,6 @@
 //! The vouching rules of one slot, driven with blocks that a sensor or its thief can produce.
 
+mod future;
 mod holes;
 mod inheritance;
 mod runs;
@@ -55,14 +56,18 @@ fn create_ledger() -> Ledger {
 
 /// Returns the blocks of one window of slot 0, with its valid witness in the last.
 fn create_window(samples: &[Sample], origin: SlotId) -> Vec<Row> {
+    create_window_with_error(samples, origin, ClockError::from_ms(4000))
+}
+
+fn create_window_with_error(
+    samples: &[Sample],
+    origin: SlotId,
+    clock_error: ClockError,
+) -> Vec<Row> {
     let mut sum = 0;
     let create_block = |&(index, timestamp_ms, mantissa): &Sample| {
-        let payload = Payload::encode(
-            ClockError::from_ms(4000),
-            0,
-            &[Some(Decimal { mantissa, scale: 0 })],
-        )
-        .unwrap();
+        let payload =
+            Payload::encode(clock_error, 0, &[Some(Decimal { mantissa, scale: 0 })]).unwrap();
         let reading = ReadingRef {
             index,
             timestamp_ms,

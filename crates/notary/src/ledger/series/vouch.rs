@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use pastnet_protocol::count_skipped_samples;
+use pastnet_protocol::{count_skipped_samples, get_clock_error_ms};
 
 use super::witness::{Branch, Check, ValidWindow};
 use super::{OpenWindow, Series, group_by_index};
@@ -32,9 +32,20 @@ pub(super) enum VouchOutcome {
     AwaitingBlocks,
     /// The witness is valid, but a reading needs the testimony of other slots first, or the old seals.
     AwaitingTestimony,
-    /// The window's last timestamp has not passed on this station's clock, or too many earlier
-    /// vouches await their certificates.
-    Deferred,
+    /// The window is evaluated again from the Unix second `due_s` on, in which its last timestamp passes.
+    Deferred { due_s: u32 },
+}
+
+impl VouchOutcome {
+    /// The window is evaluated again in every second, as while too many vouches await their certificates.
+    pub const RETRY: Self = Self::Deferred { due_s: 0 };
+
+    pub fn get_due_s(&self) -> Option<u32> {
+        match self {
+            Self::Deferred { due_s } => Some(*due_s),
+            _ => None,
+        }
+    }
 }
 
 impl Ledger {
@@ -47,6 +58,7 @@ impl Ledger {
                 if !series.runs.is_empty() {
                     series.vouch_runs(&mut self.state, wall_ms);
                 }
+                series.schedule_windows(&mut self.state, wall_ms);
             }
             let checks = self.check_unambiguous_windows(numbers, wall_ms);
             let (mut checks, state) = (checks.into_iter().peekable(), &mut self.state);
@@ -57,7 +69,7 @@ impl Ledger {
                 let mut closed_ranges = Vec::new();
                 windows.retain(|window| {
                     let check = checks.next_if(|check| check.key == (number, window.last_index));
-                    !window.is_changed
+                    !window.is_due(wall_ms)
                         || series.evaluate_window(state, window, check, &mut closed_ranges, wall_ms)
                 });
                 for range in closed_ranges {
@@ -109,7 +121,8 @@ impl Series {
             closed_ranges.extend((outcome == VouchOutcome::Closed).then_some(double));
         }
         window.awaits_testimony = outcome == VouchOutcome::AwaitingTestimony;
-        window.is_changed = outcome == VouchOutcome::Deferred;
+        window.is_changed = outcome.get_due_s().is_some();
+        window.due_s = outcome.get_due_s().unwrap_or(0);
         if !window.is_changed {
             self.touch(state);
             self.detect_forks(state, window);
@@ -180,7 +193,7 @@ impl Series {
         let is_imminent = rows.len() - 1 == (last_index - first_index) as usize
             && imminent_ms.contains(&rows[rows.len() - 1].timestamp_ms);
         if is_imminent || !(state.quotas).admits_vouch(rows, &self.usage, state.rules.quorum) {
-            return VouchOutcome::Deferred;
+            return VouchOutcome::RETRY;
         }
         if let Some(check) = check {
             self.guesses.record_search(1, check.is_valid);
@@ -237,7 +250,8 @@ impl Series {
         }
         let last_ms = self.rows[valid.readings[valid.readings.len() - 1]].timestamp_ms;
         if last_ms > wall_ms {
-            return VouchOutcome::Deferred;
+            let due_s = (last_ms / 1000) as u32;
+            return VouchOutcome::Deferred { due_s };
         }
         let newest_number = valid.secret_numbers.last().copied().unwrap_or(0);
         self.record_key_proof(state, newest_number, complete_s);
@@ -248,6 +262,11 @@ impl Series {
             let row = &self.rows[row_offset];
             let (index, timestamp_ms) = (row.index, row.timestamp_ms);
             if row.has(flag::VOUCHED | flag::SEALED) || timestamp_ms < earliest_ms {
+                continue;
+            }
+            // The timestamp of an unknown clock counts as a lower bound, which this row's own arrival refutes.
+            if get_clock_error_ms(row.reading().payload).is_none() && state.rules.is_premature(row)
+            {
                 continue;
             }
             let permission = match valid.secret_numbers.get(offset) {

@@ -70,7 +70,7 @@ impl Ledger {
         for series in all_series {
             let mut hint = usize::MAX;
             let windows = series.open_windows.iter();
-            for window in windows.filter(|window| window.is_changed) {
+            for window in windows.filter(|window| window.is_due(wall_ms)) {
                 let Some(row_offsets) = series.find_unambiguous_rows(window, hint, wall_ms) else {
                     continue;
                 };
