@@ -14,6 +14,7 @@ use pastnet_protocol::{CellId, SensorId, StationId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
+use crate::replacement::send_short_request;
 use crate::{Session, Update};
 
 /// Stations and sensors to add to a deployment.
@@ -209,10 +210,8 @@ impl Session {
             records: change.records.clone(),
         };
         self.commit_change(change)?;
-        if !matches!(
-            self.runtime.block_on(self.client.request(id, &request)),
-            Ok(Response::Stored)
-        ) {
+        let response = self.block_on(send_short_request(self, id, &request));
+        if !matches!(response, Some(Ok(Response::Stored))) {
             tracing::warn!(
                 "station {name} does not answer; set its new addresses under [listen] in its station.toml"
             );

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pastnet_client::get_station_name;
+use pastnet_client::{Sufficiency, collect_responses, get_station_name};
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{Hash, Member, Registry, Scope};
 use pastnet_protocol::StationId;
@@ -13,6 +13,8 @@ use pastnet_protocol::StationId;
 use crate::Session;
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
+/// A station keeps the records that it has stored by then, and the next command sends the others.
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns whether a cell has at most one of its first members left.
 fn has_renewed_cell(registry: &Registry) -> bool {
@@ -61,6 +63,10 @@ impl Session {
                 return tracing::warn!("{name} did not store a record that it lacks: {cause}");
             }
         };
-        (self.runtime).block_on(join_all(listings.iter().map(send_records)));
+        let (updates, assess) = (listings.iter().map(send_records), |_: &[()]| {
+            Sufficiency::Sufficient
+        });
+        let wait = async { tokio::time::sleep(UPDATE_TIMEOUT).await };
+        (self.runtime).block_on(collect_responses(updates, assess, wait));
     }
 }

@@ -2,15 +2,18 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::{join_all, try_join};
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use pastnet_archive::{Archive, CheckpointId, select_certificate_checkpoints};
-use pastnet_client::SegmentDelivery;
+use pastnet_client::{
+    SegmentDelivery, Sufficiency, collect_responses, create_straggler_wait, list_member_stations,
+};
 use pastnet_deployment::list_new_cells;
 use pastnet_evidence::read::{Request, Response, SegmentId};
-use pastnet_evidence::{KEY_PERIOD_MS, Member, Record, Registry};
+use pastnet_evidence::{KEY_PERIOD_MS, Record, Registry};
 use pastnet_protocol::{CellId, StationId};
 
 use crate::Session;
@@ -18,6 +21,10 @@ use crate::Session;
 /// The cells that are restored at one time, and the seals of each. Ten years of a cell's names take 15 MB.
 const CONCURRENT_CELLS: usize = 16;
 const CONCURRENT_SEALS: usize = 8;
+/// The least time for which a member is awaited beyond a quorum. One that misses it is not asked again.
+const MIN_ANSWER_WAIT: Duration = Duration::from_secs(10);
+/// The same for a member that is sent a seal.
+const MIN_TRANSFER_WAIT: Duration = Duration::from_secs(300);
 
 /// The members that answer, each with the ascending seals that it may lack.
 type Members = RefCell<BTreeMap<StationId, Vec<SegmentId>>>;
@@ -132,19 +139,23 @@ impl Session {
         id: &CheckpointId,
     ) -> Result<()> {
         let registry = self.get_registry();
-        let members = registry.get_members(cell).unwrap_or_default();
+        let mut members = list_member_stations(&registry, cell);
         let testimony = archive.read_checkpoint(cell, id).await?.into_testimony();
         for excerpts in testimony.chunk_by(|left, right| left.get_sensor() == right.get_sensor()) {
             let request = Request::WriteBack {
                 cell,
                 excerpts: excerpts.to_vec(),
             };
-            let responses =
-                (members.iter()).map(|member| self.client.request(member.station, &request));
-            let responses = join_all(responses).await.into_iter();
-            let stored_count = responses
-                .filter(|response| matches!(response, Ok(Response::Stored)))
-                .count();
+            let write_back = async |member| match self.client.request(member, &request).await {
+                Ok(Response::Stored) => Ok(()),
+                result => Err(result),
+            };
+            let results = self
+                .client
+                .ask_quorum(&members, MIN_ANSWER_WAIT, write_back)
+                .await;
+            members.retain(|member| results.iter().any(|(other, _)| other == member));
+            let stored_count = results.iter().filter(|(_, result)| result.is_ok()).count();
             ensure!(
                 stored_count >= registry.parameters().quorum.size(),
                 "only {stored_count} members accepted them"
@@ -163,15 +174,16 @@ impl Session {
     ) -> Result<()> {
         let registry = self.get_registry();
         let quorum_size = registry.parameters().quorum.size();
-        let members = registry.get_members(cell).unwrap_or_default().iter();
-        let compare_member = async |member: &Member| {
-            let differing_ids = self
-                .client
-                .list_differing_segments(member.station, cell, ids);
-            Some((member.station, differing_ids.await.ok()?))
-        };
-        let differences = join_all(members.map(compare_member)).await;
-        let members = Members::new(differences.into_iter().flatten().collect());
+        let members = list_member_stations(&registry, cell);
+        let compare_member = |member| self.client.list_differing_segments(member, cell, ids);
+        let results = self
+            .client
+            .ask_quorum(&members, MIN_ANSWER_WAIT, compare_member)
+            .await;
+        let differences = results
+            .into_iter()
+            .filter_map(|(member, ids)| Some((member, ids.ok()?)));
+        let members = Members::new(differences.collect());
         let require_quorum = || {
             let count = members.borrow().len();
             ensure!(
@@ -230,13 +242,45 @@ impl Session {
             ids.binary_search(&id).is_ok().then_some(*station)
         };
         let stations = Vec::from_iter(members.borrow().iter().filter_map(may_lack));
-        let put_segment =
-            async |station| match self.client.put_segment(station, cell, id, bytes).await {
-                Ok(delivery) => (delivery == SegmentDelivery::Refused).then_some(station),
-                Err(_) => members.borrow_mut().remove(&station).and(None),
-            };
-        let refusals = join_all(stations.into_iter().map(put_segment)).await;
-        refusals.into_iter().flatten().collect()
+        let holder_count = members.borrow().len() - stations.len();
+        let put_segment = async |station: &StationId| {
+            (
+                *station,
+                self.client
+                    .put_segment(*station, cell, id, bytes)
+                    .await
+                    .ok(),
+            )
+        };
+        // A question without the file is answered by a refusal too.
+        let assess = |results: &[(StationId, Option<SegmentDelivery>)]| {
+            let deliveries = results.iter().filter_map(|(_, delivery)| *delivery);
+            let count = deliveries
+                .filter(|it| bytes.is_empty() || *it != SegmentDelivery::Refused)
+                .count();
+            Sufficiency::from_count(
+                holder_count + count,
+                self.get_registry().parameters().quorum.size(),
+            )
+        };
+        let wait = create_straggler_wait(match bytes.is_empty() {
+            true => MIN_ANSWER_WAIT,
+            false => MIN_TRANSFER_WAIT,
+        });
+        let results = collect_responses(stations.iter().map(put_segment), assess, wait).await;
+        let mut refusing_stations = Vec::new();
+        for station in &stations {
+            match results
+                .iter()
+                .find(|it| it.0 == *station)
+                .and_then(|it| it.1)
+            {
+                Some(SegmentDelivery::Refused) => refusing_stations.push(*station),
+                Some(_) => {}
+                None => drop(members.borrow_mut().remove(station)),
+            }
+        }
+        refusing_stations
     }
 }
 

@@ -16,10 +16,12 @@ mod month_tasks;
 mod months;
 mod object_audit;
 mod packing;
+mod passes;
 mod records;
 mod segments;
 mod signatures;
 mod skipped_indices;
+mod turns;
 mod unsealable;
 
 use std::collections::BTreeMap;
@@ -29,8 +31,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
-use futures::{StreamExt, stream};
 use pastnet_archive::Archive;
 use pastnet_client::Client;
 use pastnet_deployment::time::get_wall_time_ms;
@@ -41,7 +41,6 @@ use pastnet_protocol::CellId;
 use pastnet_replica::Replica;
 use prometheus::{GaugeVec, IntCounterVec, IntGaugeVec};
 use tokio::sync::watch;
-use tokio::time::sleep;
 
 pub use crate::anchoring::{Authority, TimestampTransport};
 use crate::audit::AuditQueue;
@@ -99,6 +98,8 @@ pub struct Archiver {
     log_queue: Mutex<LogQueue>,
     /// Held while a pack is in memory.
     pack_permit: tokio::sync::Mutex<()>,
+    /// Limits the cells that work on their closed months at one time.
+    month_permits: tokio::sync::Semaphore,
 }
 
 #[derive(Default)]
@@ -138,6 +139,7 @@ impl Archiver {
             month_signals: Default::default(),
             log_queue: LogQueue::new(cosigners),
             pack_permit: Default::default(),
+            month_permits: tokio::sync::Semaphore::new(CONCURRENT_CELL_COUNT),
         }
     }
 
@@ -145,11 +147,6 @@ impl Archiver {
     pub async fn run_forever(self) {
         let archiver = Arc::new(self);
         let (shared, mut tasks) = (archiver.clone(), tokio::task::JoinSet::new());
-        tasks.spawn(async move {
-            sleep(MIN_PASS_INTERVAL).await;
-            shared.run_month_tasks_forever().await
-        });
-        let shared = archiver.clone();
         tasks.spawn(async move { shared.run_log_forever().await });
         tokio::select! {
             () = archiver.run_passes() => {}
@@ -158,57 +155,15 @@ impl Archiver {
         }
     }
 
-    /// Runs a pass twice per seal interval, within the limits above. Failed steps are retried in the next.
-    async fn run_passes(&self) {
-        let (mut cells, mut listing_budget) = (BTreeMap::new(), 0);
-        let set_last_pass = |time_ms: u64| {
-            let gauge = &self.metrics.last_archive_pass_seconds;
-            gauge
-                .with_label_values::<&str>(&[])
-                .set(time_ms as f64 / 1000.0);
-        };
-        self.authorities
-            .iter()
-            .for_each(|authority| self.report_queue_length(authority, 0));
-        set_last_pass(
-            ArchiveProgress::load(&self.directory)
-                .last_archived_ms
-                .unwrap_or(0),
-        );
-        sleep(MIN_PASS_INTERVAL).await;
-        loop {
-            if self.run_pass(&mut cells, &mut listing_budget).await {
-                set_last_pass(get_wall_time_ms());
-                self.update_progress(|progress| {
-                    progress.last_archived_ms = Some(get_wall_time_ms())
-                });
-            }
-            join_all(
-                self.authorities
-                    .iter()
-                    .map(|authority| self.anchor_queued_seals(authority)),
-            )
-            .await;
-            let seal_interval =
-                Duration::from_millis(self.client.get_registry().parameters().seal_interval_ms);
-            sleep((seal_interval / 2).clamp(MIN_PASS_INTERVAL, MAX_PASS_INTERVAL)).await;
-        }
-    }
-
-    /// Returns whether every step succeeded.
-    async fn run_pass(
-        &self,
-        cells: &mut BTreeMap<CellId, CellProgress>,
-        listing_budget: &mut usize,
-    ) -> bool {
+    /// Archives and audits the records. Returns whether every step succeeded, and whether the storage has
+    /// lost objects, so that any time may lack some.
+    async fn run_registry_pass(&self, listing_budget: &mut usize) -> (bool, bool) {
         let cell_scopes = self.replica.list_cell_ids().into_iter().map(Scope::Cell);
         let scopes = Vec::from_iter(cell_scopes.chain([Scope::Global]));
         let has_quorum = self.client.refresh_registry(&scopes).await.is_ok();
+        let mut has_loss = false;
         let save_registry = async {
-            if self.restore_lost_records(listing_budget).await? {
-                // The storage has lost objects, so any time may lack some.
-                self.handle_loss(cells);
-            }
+            has_loss = self.restore_lost_records(listing_budget).await?;
             self.save_new_records().await?;
             ensure!(
                 has_quorum,
@@ -218,34 +173,12 @@ impl Archiver {
         };
         let mut is_complete = self.report_step("registry", None, save_registry.await);
         let audit = self.audit_records().await;
-        if matches!(audit, Ok(1..)) {
-            self.handle_loss(cells);
-        }
+        has_loss |= matches!(audit, Ok(1..));
         is_complete &= self.report_step("audit", None, audit.map(drop));
-        let jobs = Vec::from_iter(
-            (self.replica.list_cell_ids().into_iter())
-                .map(|cell| (cell, cells.remove(&cell).unwrap_or_default())),
-        );
-        let mut results = (stream::iter(jobs).map(|(cell, mut progress)| async move {
-            let is_complete = self.run_cell_pass(cell, &mut progress).await;
-            (cell, progress, is_complete)
-        }))
-        .buffer_unordered(CONCURRENT_CELL_COUNT);
-        while let Some((cell, progress, is_cell_complete)) = results.next().await {
-            is_complete &= is_cell_complete;
-            cells.insert(cell, progress);
+        if has_loss {
+            self.queue_log_repair();
         }
-        self.wake_month_tasks();
-        is_complete
-    }
-
-    /// Compares all time with the stations again.
-    fn handle_loss(&self, cells: &mut BTreeMap<CellId, CellProgress>) {
-        self.queue_log_repair();
-        for (cell, progress) in cells {
-            progress.last_full_pass_ms = 0;
-            self.update_signals(*cell, |signals| signals.has_loss = true);
-        }
+        (is_complete, has_loss)
     }
 
     /// Returns whether every step for `cell` succeeded.

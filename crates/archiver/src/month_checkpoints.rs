@@ -2,13 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use anyhow::{Result, bail, ensure};
 use pastnet_archive::{CellListing, CheckpointId, MonthPage, SensorReader};
-use pastnet_client::Query;
+use pastnet_client::{MIN_STRAGGLER_WAIT, Query};
 use pastnet_evidence::read::{
     MAX_SEALED_SUMMARY_LEAVES, MAX_SEALED_SUMMARY_SENSORS, Request, Response, SealedSummary,
     SealedSummaryQuery, SegmentId, Selection, SensorRange,
@@ -16,14 +13,10 @@ use pastnet_evidence::read::{
 use pastnet_evidence::{Hash, Registry, Scope, SignatureVerifier, hash_leaf};
 use pastnet_protocol::{CellId, SensorId, StationId};
 use rangemap::RangeSet;
-use tokio::time::{Instant, timeout_at};
 
 use crate::Archiver;
 use crate::checkpoints::list_covered_sensors;
 use crate::months::MONTH_MS;
-
-/// After a quorum has answered, the other members get as long again, and at least this.
-const MIN_STRAGGLER_WAIT: Duration = Duration::from_secs(2);
 
 /// Returns the `seal_root` of the last checkpoint that is written for a month with these segments and sensors.
 fn hash_state(segments: &[SegmentId], sensors: &[SensorId]) -> Hash {
@@ -209,27 +202,16 @@ impl Archiver {
         query: &SealedSummaryQuery,
         segment_count: usize,
     ) -> Result<Vec<SealedSummary>> {
-        let (cell, started_at) = (query.selection.cell, Instant::now());
+        let cell = query.selection.cell;
         let quorum_size = self.client.get_registry().parameters().quorum.size();
-        let stations = self.list_member_stations(cell).into_iter();
-        let mut reads = FuturesUnordered::from_iter(stations.map(|station| async move {
-            let result = self
-                .read_sealed_summary(station, query, segment_count)
-                .await;
-            result.with_context(|| format!("station {}", station.0))
-        }));
-        let (mut page, mut errors, mut deadline) = (Vec::new(), Vec::new(), None);
-        while let Some(result) = match deadline {
-            None => reads.next().await,
-            Some(deadline) => timeout_at(deadline, reads.next()).await.unwrap_or(None),
-        } {
+        let stations = self.list_member_stations(cell);
+        let read = |station| self.read_sealed_summary(station, query, segment_count);
+        let (mut page, mut errors) = (Vec::new(), Vec::new());
+        for (station, result) in (self.client.ask_quorum(&stations, MIN_STRAGGLER_WAIT, read)).await
+        {
             match result {
                 Ok(summary) => page.push(summary),
-                Err(error) => errors.push(format!("{error:#}")),
-            }
-            if page.len() >= quorum_size {
-                deadline
-                    .get_or_insert(Instant::now() + started_at.elapsed().max(MIN_STRAGGLER_WAIT));
+                Err(error) => errors.push(format!("station {}: {error:#}", station.0)),
             }
         }
         let has_records = |summary: &SealedSummary| {

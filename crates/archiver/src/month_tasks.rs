@@ -3,11 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::{StreamExt, stream};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_protocol::CellId;
 use rangemap::RangeSet;
@@ -15,7 +14,7 @@ use tokio::sync::Notify;
 
 use crate::audit::RegistryState;
 use crate::months::ClosedMonths;
-use crate::{Archiver, CONCURRENT_CELL_COUNT, FULL_PASS_INTERVAL_MS, MAX_PASS_INTERVAL};
+use crate::{Archiver, FULL_PASS_INTERVAL_MS, MAX_PASS_INTERVAL};
 
 /// The months of each cell that are audited in a day.
 const DAILY_AUDITED_MONTHS: usize = 3;
@@ -51,12 +50,12 @@ pub(crate) struct MonthSignals {
     pub has_covered_months: bool,
     /// The end of the month checkpoints after the closed months, or 0; see [`crate::backlog`].
     pub backlog_end_ms: u64,
+    has_work: Arc<Notify>,
 }
 
 #[derive(Default)]
 pub(crate) struct SharedSignals {
     signals: Mutex<BTreeMap<CellId, MonthSignals>>,
-    has_work: Notify,
 }
 
 /// The state of one cell's history. After a restart, the archive's names restore what matters.
@@ -99,7 +98,7 @@ impl Archiver {
         let signals = cells.entry(cell).or_default();
         let output = update(signals);
         if !signals.copied_ranges_ms.is_empty() || signals.has_loss {
-            self.month_signals.has_work.notify_one();
+            signals.has_work.notify_one();
         }
         if signals.has_copied_months
             && signals.has_copied_recent_time
@@ -122,33 +121,20 @@ impl Archiver {
     }
 
     /// Asks for a new plan, as after a change of the records.
-    pub(crate) fn wake_month_tasks(&self) {
-        self.month_signals.has_work.notify_one();
+    pub(crate) fn wake_month_tasks(&self, cell: CellId) {
+        self.update_signals(cell, |signals| signals.has_work.notify_one());
     }
 
-    pub(crate) async fn run_month_tasks_forever(&self) {
-        let (mut cells, mut retry_delay) = (BTreeMap::<CellId, CellMonths>::new(), MIN_RETRY_DELAY);
+    pub(crate) async fn run_month_tasks_forever(&self, cell: CellId) {
+        let (mut work, mut retry_delay) = (CellMonths::default(), MIN_RETRY_DELAY);
+        let has_work = self.update_signals(cell, |signals| signals.has_work.clone());
         loop {
-            let take_work = |cell| (cell, cells.remove(&cell).unwrap_or_default());
-            let jobs = Vec::from_iter(self.replica.list_cell_ids().into_iter().map(take_work));
-            let results = stream::iter(jobs).map(|(cell, mut work)| async move {
-                let is_complete = self.run_month_tasks(cell, &mut work).await;
-                (cell, work, is_complete)
-            });
-            let mut is_complete = true;
-            for (cell, work, is_cell_complete) in results
-                .buffer_unordered(CONCURRENT_CELL_COUNT)
-                .collect::<Vec<_>>()
-                .await
-            {
-                cells.insert(cell, work);
-                is_complete &= is_cell_complete;
-            }
+            let permit = self.month_permits.acquire().await;
+            let is_complete = self.run_month_tasks(cell, &mut work).await;
+            drop(permit);
             if is_complete {
                 retry_delay = MIN_RETRY_DELAY;
-                let _ =
-                    tokio::time::timeout(MAX_PASS_INTERVAL, self.month_signals.has_work.notified())
-                        .await;
+                let _ = tokio::time::timeout(MAX_PASS_INTERVAL, has_work.notified()).await;
             } else {
                 tokio::time::sleep(retry_delay).await;
                 retry_delay = (2 * retry_delay).min(MAX_PASS_INTERVAL);

@@ -6,20 +6,27 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use pastnet_client::{SegmentDelivery, get_station_name};
+use pastnet_client::{
+    MIN_STRAGGLER_WAIT, SegmentDelivery, Sufficiency, collect_responses, create_straggler_wait,
+    get_station_name,
+};
 use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{Registry, SignatureVerifier, Statement};
 use pastnet_protocol::{CellId, StationId};
 use pastnet_storage::{Segment, SegmentReader};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::Archiver;
 use crate::signatures::filter_signatures;
+use crate::turns::run_in_turn;
 use pastnet_replica::{download_segment_file, list_station_segments};
 
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
+/// After this time of a download, the next holder is asked too. It doubles with each one. It also limits the
+/// download of a segment that only captured stations may have listed.
+const HEDGE_DELAY: Duration = Duration::from_secs(20);
 /// After this many failed downloads, a station is not asked again in the pass.
 const MAX_STATION_FAILURES: usize = 3;
 /// The segments of one cell that are copied at a time: about two from each member.
@@ -32,21 +39,16 @@ impl Archiver {
     /// Compares the segments that overlap `range_ms` in the cell and in the archive, and copies those that one lacks.
     pub(crate) async fn copy_segments(&self, cell: CellId, range_ms: Range<u64>) -> Result<()> {
         let registry = self.client.get_registry();
-        let members = registry.get_members(cell).unwrap_or_default();
-        let listings = join_all(members.iter().map(|member| {
-            list_station_segments(&self.client, member.station, cell, range_ms.clone())
-        }))
-        .await;
-        let answering: Vec<StationId> = (members.iter().zip(&listings))
-            .filter_map(|(member, ids)| ids.is_ok().then_some(member.station))
-            .collect();
-        let answer_count = answering.len();
-        let mut holders: BTreeMap<SegmentId, Vec<StationId>> = BTreeMap::new();
-        for (member, ids) in members.iter().zip(listings) {
-            ids.into_iter()
-                .flatten()
-                .for_each(|id| holders.entry(id).or_default().push(member.station));
+        let members = self.list_member_stations(cell);
+        let list = |station| list_station_segments(&self.client, station, cell, range_ms.clone());
+        let (mut answering, mut holders) = (Vec::new(), BTreeMap::<_, Vec<StationId>>::new());
+        for (station, ids) in (self.client.ask_quorum(&members, MIN_STRAGGLER_WAIT, list)).await {
+            answering.extend(ids.is_ok().then_some(station));
+            for id in ids.into_iter().flatten() {
+                holders.entry(id).or_default().push(station);
+            }
         }
+        let answer_count = answering.len();
         let quorum = registry.parameters().quorum;
         let mut lost_ids = Vec::new();
         let archived_ids = self.archive.list_segments(cell, range_ms.clone()).await?;
@@ -110,7 +112,7 @@ impl Archiver {
     }
 
     /// Sends the archived segments `ids` to each of `stations` that needs them. A station that
-    /// fails is not asked again in the pass.
+    /// fails or falls behind a quorum is not asked again in the pass.
     async fn return_segments(
         &self,
         cell: CellId,
@@ -128,21 +130,16 @@ impl Archiver {
         for &id in ids {
             let bytes = self.archive.read_segment(cell, &id).await?;
             let client = &self.client;
-            let results = join_all(
-                stations
-                    .iter()
-                    .map(|station| client.put_segment(*station, cell, id, &bytes)),
-            )
-            .await;
+            let put_segment = |station| client.put_segment(station, cell, id, &bytes);
+            let results = client.ask_quorum(&stations, HEDGE_DELAY, put_segment).await;
             let stored_count = results
                 .iter()
-                .filter(|result| {
+                .filter(|(_, result)| {
                     matches!(result, Ok(SegmentDelivery::Held | SegmentDelivery::Stored))
                 })
                 .count();
             refused_count += usize::from(stored_count <= usize::from(k));
-            let mut results = results.iter();
-            stations.retain(|_| results.next().is_some_and(Result::is_ok));
+            stations.retain(|station| results.iter().any(|it| it.0 == *station && it.1.is_ok()));
         }
         ensure!(
             refused_count == 0,
@@ -223,33 +220,56 @@ impl Archiver {
         stations: &[StationId],
         failure_counts: &FailureCounts,
     ) -> Option<Segment> {
-        let mut best: Option<(Segment, usize)> = None;
-        for &station in stations {
-            let lock_counts = || {
-                failure_counts
-                    .lock()
-                    .unwrap_or_else(PoisonError::into_inner)
-            };
-            if lock_counts().get(&station) >= Some(&MAX_STATION_FAILURES) {
-                continue;
-            }
-            match timeout(DOWNLOAD_TIMEOUT, self.download_segment(station, cell, id))
-                .await
-                .unwrap_or_else(|elapsed| Err(elapsed.into()))
-            {
-                Ok((segment, 0)) => return Some(segment),
-                Ok(copy) => best = best.into_iter().chain([copy]).min_by_key(|copy| copy.1),
-                Err(error) => {
-                    *lock_counts().entry(station).or_default() += 1;
-                    let name = get_station_name(&self.client.get_registry(), station);
-                    tracing::warn!(
-                        "{name} did not deliver segment {}: {error:#}",
-                        hex::encode(id.root)
-                    );
+        let k = usize::from(self.client.get_registry().parameters().quorum.k);
+        let time_limit = match stations.len() > k {
+            true => DOWNLOAD_TIMEOUT,
+            false => HEDGE_DELAY,
+        };
+        let lock_counts = || {
+            failure_counts
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner)
+        };
+        let turns = &Semaphore::new(1);
+        let mut downloads = Vec::new();
+        for (index, &station) in stations.iter().enumerate() {
+            let download = async move {
+                if lock_counts().get(&station) >= Some(&MAX_STATION_FAILURES) {
+                    return None;
                 }
-            }
+                let result = timeout(time_limit, self.download_segment(station, cell, id)).await;
+                let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
+                result
+                    .inspect_err(|error| {
+                        *lock_counts().entry(station).or_default() += 1;
+                        let name = get_station_name(&self.client.get_registry(), station);
+                        tracing::warn!(
+                            "{name} did not deliver segment {}: {error:#}",
+                            hex::encode(id.root)
+                        );
+                    })
+                    .ok()
+            };
+            let max_turn = HEDGE_DELAY * (1 << index.min(4));
+            downloads.push(async move { (index, run_in_turn(turns, max_turn, download).await) });
         }
-        best.map(|(segment, _)| segment)
+        let assess = |results: &[(usize, Option<(Segment, usize)>)]| {
+            let copies = results.iter().flat_map(|(_, copy)| copy);
+            match copies.map(|(_, missing_count)| *missing_count).min() {
+                Some(0) => Sufficiency::Complete,
+                Some(_) => Sufficiency::from_count(results.len() + k, stations.len()),
+                None => Sufficiency::Insufficient,
+            }
+        };
+        let results =
+            collect_responses(downloads, assess, create_straggler_wait(HEDGE_DELAY)).await;
+        // A download that a later one has overtaken counts as failed.
+        let last_index = results.last()?.0;
+        for index in (0..last_index).filter(|index| results.iter().all(|it| it.0 != *index)) {
+            *lock_counts().entry(stations[index]).or_default() += 1;
+        }
+        let copies = results.into_iter().filter_map(|(_, copy)| copy);
+        (copies.min_by_key(|(_, missing_count)| *missing_count)).map(|(segment, _)| segment)
     }
 
     /// Returns the result of [`verify_segment`].

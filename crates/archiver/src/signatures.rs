@@ -1,7 +1,11 @@
 //! Collects a seal's signatures from the copies of all members.
 
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
 use anyhow::{Result, bail};
 use futures::future::try_join_all;
+use pastnet_client::{MIN_STRAGGLER_WAIT, list_member_stations};
 use pastnet_evidence::read::{
     MAX_SIGNATURE_QUERIES, Refusal, Request, Response, SegmentId, SignatureQuery,
 };
@@ -10,9 +14,11 @@ use pastnet_evidence::{
 };
 use pastnet_protocol::{CellId, MAX_SLOTS, StationId};
 use pastnet_storage::{Segment, SegmentReader};
+use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 
 use crate::Archiver;
+use crate::turns::run_in_turn;
 
 /// An archived seal whose signatures are being completed.
 struct MergedSeal {
@@ -66,32 +72,38 @@ impl Archiver {
                 });
             }
             let slot_count = registry.get_members(cell).unwrap_or_default().len();
-            for station in stations.clone() {
-                let (queries, incomplete): (Vec<_>, Vec<_>) = (seals.iter_mut())
-                    .map(|seal| (seal.create_query(&registry), seal))
+            let (state, turns) = (Mutex::new((seals, verifier)), Semaphore::new(1));
+            let lock_state = || state.lock().unwrap_or_else(PoisonError::into_inner);
+            let registry = &registry;
+            let merge_copies = |station| async move {
+                let (queries, indices): (Vec<_>, Vec<_>) = (lock_state().0.iter())
+                    .map(|seal| seal.create_query(registry))
+                    .zip(0..)
                     .filter(|(query, _)| (query.held_slots.count_ones() as usize) < slot_count)
                     .unzip();
                 if queries.is_empty() {
-                    break;
+                    return Ok(());
                 }
-                let Ok(lists) = self.fetch_signatures(station, cell, queries).await else {
-                    stations.retain(|other| *other != station);
-                    continue;
-                };
-                for (seal, added) in incomplete
-                    .into_iter()
-                    .zip(lists)
-                    .filter(|(_, added)| !added.is_empty())
-                {
+                let lists = self.fetch_signatures(station, cell, queries).await?;
+                let (seals, verifier) = &mut *lock_state();
+                for (index, added) in indices.into_iter().zip(lists).filter(|it| !it.1.is_empty()) {
+                    let seal: &mut MergedSeal = &mut seals[index];
                     seal.signatures.extend(added);
-                    seal.signatures = filter_signatures(
-                        &registry,
-                        &mut verifier,
-                        &seal.statement,
-                        &seal.signatures,
-                    );
+                    seal.signatures =
+                        filter_signatures(registry, verifier, &seal.statement, &seal.signatures);
                 }
-            }
+                anyhow::Ok(())
+            };
+            // Each station is asked only for the signatures that those before it have not given.
+            let merge_in_turn =
+                |station| run_in_turn(&turns, MIN_STRAGGLER_WAIT, merge_copies(station));
+            let min_wait = Duration::from_millis(self.client.get_options().request_timeout_ms);
+            let results = self
+                .client
+                .ask_quorum(stations, min_wait, merge_in_turn)
+                .await;
+            stations.retain(|station| results.iter().any(|it| it.0 == *station && it.1.is_ok()));
+            let mut seals = std::mem::take(&mut lock_state().0);
             seals.retain(|seal| seal.signatures != seal.archived);
             for seals in seals.chunks(crate::segments::CONCURRENT_SEGMENT_COUNT) {
                 try_join_all(Vec::from_iter(
@@ -159,9 +171,7 @@ impl Archiver {
     }
 
     pub(crate) fn list_member_stations(&self, cell: CellId) -> Vec<StationId> {
-        let registry = self.client.get_registry();
-        let members = registry.get_members(cell).unwrap_or_default();
-        members.iter().map(|member| member.station).collect()
+        list_member_stations(&self.client.get_registry(), cell)
     }
 }
 

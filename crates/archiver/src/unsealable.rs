@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
+use pastnet_client::MIN_STRAGGLER_WAIT;
 use pastnet_evidence::read::{Request, Response, SensorRange};
 use pastnet_evidence::{Hash, hash_leaf};
 use pastnet_protocol::CellId;
@@ -21,15 +21,15 @@ impl Archiver {
     ) -> Result<Vec<(SensorRange, Hash)>> {
         let (client, request) = (&self.client, Request::ListUnsealable { cell, to_ms });
         let registry = client.get_registry();
-        let members = registry.get_members(cell).unwrap_or_default().iter();
-        let responses = join_all(members.map(|member| client.request(member.station, &request)));
-        let lists =
-            Vec::from_iter(
-                (responses.await.into_iter()).filter_map(|response| match response {
-                    Ok(Response::Unsealable(list)) => Some(list),
-                    _ => None,
-                }),
-            );
+        let (stations, request) = (self.list_member_stations(cell), &request);
+        let fetch_list = |station| async move {
+            match client.request(station, request).await {
+                Ok(Response::Unsealable(list)) => Ok(list),
+                _ => Err(()),
+            }
+        };
+        let results = (client.ask_quorum(&stations, MIN_STRAGGLER_WAIT, fetch_list)).await;
+        let lists = Vec::from_iter(results.into_iter().flat_map(|(_, list)| list));
         let quorum = registry.parameters().quorum;
         ensure!(
             lists.len() >= quorum.size(),

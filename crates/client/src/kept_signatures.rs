@@ -1,11 +1,11 @@
 //! Hands signatures to their cell, so that the replacement of their signer lists them.
 
-use futures::StreamExt;
+use std::time::Duration;
+
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use pastnet_evidence::read::{Request, Response, SummarySignatures};
 
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, Sufficiency, collect_responses, create_straggler_wait};
 
 impl Client {
     /// Returns once a quorum has answered for each of `groups`, with those that fewer members keep: their
@@ -31,22 +31,33 @@ impl Client {
         let quorum_size = registry.parameters().quorum.size();
         let members =
             (registry.get_members(group.cell)).ok_or(ClientError::UnknownCell(group.cell))?;
-        let mut responses =
-            FuturesUnordered::from_iter(members.iter().map(|it| self.request(it.station, request)));
-        let (mut stored_count, mut failures) = (0, Vec::new());
-        while let Some(response) = responses.next().await {
-            match response {
-                Ok(response) => stored_count += usize::from(response == Response::Stored),
-                Err(ClientError::Request(failure)) => failures.push(failure),
-                Err(error) => return Err(error),
+        let requests = Vec::from_iter(members.iter().map(|it| self.request(it.station, request)));
+        let assess = |results: &[Result<Response, ClientError>]| {
+            let responses = results.iter().flatten();
+            match responses
+                .clone()
+                .filter(|it| **it == Response::Stored)
+                .count()
+                >= quorum_size
+            {
+                true => Sufficiency::Complete,
+                false => Sufficiency::from_count(responses.count(), quorum_size),
             }
-            if stored_count == quorum_size {
-                return Ok(true);
+        };
+        let min_wait = Duration::from_millis(self.get_options().request_timeout_ms);
+        let results = collect_responses(requests, assess, create_straggler_wait(min_wait)).await;
+        let sufficiency = assess(&results);
+        let mut failures = Vec::new();
+        for error in results.into_iter().filter_map(Result::err) {
+            match error {
+                ClientError::Request(failure) => failures.push(failure),
+                error => return Err(error),
             }
         }
-        match members.len() - failures.len() >= quorum_size {
-            true => Ok(false),
-            false => Err(ClientError::NoQuorum {
+        match sufficiency {
+            Sufficiency::Complete => Ok(true),
+            Sufficiency::Sufficient => Ok(false),
+            Sufficiency::Insufficient => Err(ClientError::NoQuorum {
                 cell: group.cell,
                 quorum_size,
                 failures,

@@ -1,22 +1,17 @@
 //! Finds how far a station is proven to have evolved its signing key.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
 use pastnet_evidence::read::{Request, Response, Selection, StatementQuery};
 use pastnet_evidence::{Registry, SignatureVerifier, get_key_period};
 use pastnet_protocol::{CellId, StationId};
-use tokio::time::{Instant, timeout_at};
 
 use crate::operation::Failure;
 use crate::registry::list_member_stations;
-use crate::{Client, ClientError};
-
-/// How long the members outside a quorum are awaited. They can only prove a later period.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::{
+    Client, ClientError, MIN_STRAGGLER_WAIT, Sufficiency, collect_responses, create_straggler_wait,
+};
 
 impl Client {
     /// Returns the latest key period in which `station` validly signed a fresh summary or a
@@ -67,42 +62,48 @@ impl Client {
                     after: None,
                 })
             };
-            (member, self.request(member, &request).await)
-        };
-        let mut responses = FuturesUnordered::from_iter(members.iter().copied().map(send_request));
-        let mut failures = BTreeMap::from_iter(members.iter().map(|member| (*member, None)));
-        let spare_count = members.len() - registry.parameters().quorum.size();
-        let mut deadline =
-            Instant::now() + Duration::from_millis(self.get_options().page_timeout_ms);
-        let mut latest_period = None;
-        while let Ok(Some((member, response))) = timeout_at(deadline, responses.next()).await {
-            let failure = match response {
+            let period = match self.request(member, &request).await {
                 Ok(response @ (Response::Summary(..) | Response::Statements { .. })) => {
-                    latest_period =
-                        latest_period.max(verify_latest_period(&registry, station, response));
-                    None
+                    Ok(verify_latest_period(&registry, station, response))
                 }
-                Ok(Response::Refused(refusal)) => Some(Failure::Refused(refusal)),
-                Ok(_) => Some(Failure::Unexpected),
-                Err(_) => Some(Failure::Connection),
+                Ok(Response::Refused(refusal)) => Err(Failure::Refused(refusal)),
+                Ok(_) => Err(Failure::Unexpected),
+                Err(_) => Err(Failure::Connection),
             };
-            match failure {
-                Some(failure) => failures.insert(member, Some(failure.to_string())),
-                None => failures.remove(&member),
-            };
-            if latest_period >= Some(sufficient_period) {
-                return Ok(latest_period);
-            }
-            if failures.len() <= spare_count {
-                deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
-            }
-        }
-        if failures.len() > spare_count {
-            let failures = (failures.iter()).map(|(member, cause)| (*member, cause.as_deref()));
+            (member, period)
+        };
+        // The members outside a quorum can only prove a later period.
+        let assess = |results: &[PeriodResult]| match find_latest_period(results)
+            >= Some(sufficient_period)
+        {
+            true => Sufficiency::Complete,
+            false => Sufficiency::from_count(
+                results.iter().filter(|(_, period)| period.is_ok()).count(),
+                registry.parameters().quorum.size(),
+            ),
+        };
+        let requests = members.iter().copied().map(send_request);
+        let wait = create_straggler_wait(MIN_STRAGGLER_WAIT);
+        let results = collect_responses(requests, assess, wait).await;
+        if assess(&results) == Sufficiency::Insufficient {
+            let causes = BTreeMap::from_iter((results.iter()).filter_map(|(member, period)| {
+                Some((*member, period.as_ref().err()?.to_string()))
+            }));
+            let failures = (causes.iter()).map(|(member, cause)| (*member, Some(cause.as_str())));
             return Err(ClientError::new_no_quorum(&registry, cell, failures));
         }
-        Ok(latest_period)
+        Ok(find_latest_period(&results))
     }
+}
+
+/// A member, and the latest period that its response proves.
+type PeriodResult = (StationId, Result<Option<u32>, Failure>);
+
+fn find_latest_period(results: &[PeriodResult]) -> Option<u32> {
+    (results
+        .iter()
+        .filter_map(|(_, period)| *period.as_ref().ok()?))
+    .max()
 }
 
 /// Returns the period of the latest signature by `station` in `response`, if it is valid.

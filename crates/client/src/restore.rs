@@ -2,8 +2,9 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::{join_all, try_join};
+use futures::future::try_join;
 use pastnet_evidence::read::{Request, Response};
 use pastnet_evidence::{Hash, Record, RecordBody, Registry, Scope};
 use pastnet_protocol::{CellId, StationId};
@@ -121,15 +122,12 @@ impl Client {
     ) -> Result<Vec<Record>, ClientError> {
         let registry = self.get_registry();
         let members = list_member_stations(&registry, cell);
-        let results = join_all(
-            members
-                .iter()
-                .map(|member| self.list_held_ids(*member, cell)),
-        )
-        .await;
-        let lists = Vec::from_iter(results.iter().flatten());
+        let min_wait = Duration::from_millis(self.get_options().request_timeout_ms);
+        let list_ids = |member| self.list_held_ids(member, cell);
+        let results = self.ask_quorum(&members, min_wait, list_ids).await;
+        let lists = Vec::from_iter(results.iter().flat_map(|(_, ids)| ids));
         if lists.len() < registry.parameters().quorum.size() {
-            let failures = (members.iter().zip(&results)).filter_map(|(member, result)| {
+            let failures = results.iter().filter_map(|(member, result)| {
                 Some((*member, Some(result.as_ref().err()?.as_str())))
             });
             return Err(ClientError::new_no_quorum(&registry, cell, failures));

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use pastnet_client::{Sufficiency, collect_responses};
 use pastnet_deployment::find_revocation;
 use pastnet_evidence::Registry;
 use pastnet_evidence::read::{Request, Response};
@@ -28,17 +28,18 @@ pub async fn fence_lost_members(gateway: Arc<Gateway>) {
             records: revocations.cloned().collect(),
         };
         let unfenced = Vec::from_iter(&lost - &fenced);
-        let requests = unfenced
-            .iter()
-            .map(|id| gateway.client.request(*id, &request));
-        for (id, response) in unfenced.iter().zip(join_all(requests).await) {
+        let (client, request) = (&gateway.client, &request);
+        let requests =
+            (unfenced.into_iter()).map(|id| async move { (id, client.request(id, request).await) });
+        let assess = |_: &[_]| Sufficiency::Sufficient;
+        for (id, response) in collect_responses(requests, assess, sleep(RETRY_INTERVAL)).await {
             if matches!(response, Ok(Response::Stored)) {
-                let name = pastnet_client::get_station_name(&registry, *id);
+                let name = pastnet_client::get_station_name(&registry, id);
                 tracing::warn!(
                     "station {name} was still running after the recovery that retired it, and now has its \
                      revocation; its disk may hold acked readings that the cell lacks"
                 );
-                fenced.insert(*id);
+                fenced.insert(id);
             }
         }
         sleep(RETRY_INTERVAL).await;

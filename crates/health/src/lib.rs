@@ -189,6 +189,7 @@ pub enum Cause {
     RadioPowerChanged,
     KeyOnline,
     AnchorMissing,
+    ArchiveOverdue,
     LogOverdue,
     CosignerFailing,
     DeliveryLimitMissing,
@@ -229,6 +230,7 @@ impl Cause {
             Self::RadioPowerChanged => "Stations whose concentrator lacks the transmit power",
             Self::KeyOnline => "Keys on this machine that belong offline",
             Self::AnchorMissing => "No timestamp authority has anchored the recent seals",
+            Self::ArchiveOverdue => "Cells whose archive is not advancing",
             Self::LogOverdue => "Gateways whose public log is over 5 minutes behind",
             Self::CosignerFailing => "Cosigners without a recent signature",
             Self::DeliveryLimitMissing => {
@@ -244,11 +246,13 @@ impl Cause {
 }
 
 /// What the gateway has last done, which it keeps in its directory.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ArchiveProgress {
     pub last_archived_ms: Option<u64>,
     pub last_anchor_ms: Option<u64>,
+    /// The cells whose last complete pass is overdue.
+    pub unarchived_cells: Vec<u16>,
 }
 
 impl ArchiveProgress {

@@ -47,6 +47,13 @@ impl LogProgress {
 }
 
 impl Health {
+    /// Adds the problems of the archive of a running gateway.
+    pub fn assess_archive(&mut self, progress: &crate::ArchiveProgress) {
+        for cell in &progress.unarchived_cells {
+            self.add_problem(Cause::ArchiveOverdue, &format!("cell-{cell}"));
+        }
+    }
+
     /// Adds the problems of the public log of a running gateway.
     pub fn assess_log(&mut self, progress: &LogProgress) {
         if progress.get_lag_ms(self.as_of_ms) > MAX_LAG_MS {

@@ -10,6 +10,7 @@ use pastnet_protocol::TrafficClass;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 
 use crate::framing::{MessageQueue, MessageReader};
@@ -21,6 +22,10 @@ const MAX_UNSENT_REQUESTS: usize = 64;
 /// How soon a station learns that the caller of a request has left.
 const CANCELLATION_INTERVAL: Duration = Duration::from_millis(250);
 const IO_CHUNK_BYTES: usize = 16 << 10;
+/// A request fails once its connection has needed [`STALL_WINDOW`] for this many bytes. Progress frames stay far
+/// below that, and a turn on the busiest uplink exceeds it.
+const MIN_WINDOW_BYTES: usize = 1024;
+const STALL_WINDOW: Duration = Duration::from_secs(120);
 
 type ResponseSender = oneshot::Sender<Result<Vec<u8>, TransportError>>;
 type PendingResponses = Mutex<HashMap<RequestNumber, ResponseSender>>;
@@ -42,8 +47,8 @@ struct QueuedRequest {
 #[derive(Clone)]
 struct ConnectionHandle {
     requests: mpsc::Sender<QueuedRequest>,
-    /// Changes whenever the connection makes progress.
-    progress: watch::Receiver<()>,
+    /// The bytes that the connection has carried. It changes with any progress.
+    progress: watch::Receiver<usize>,
 }
 
 /// Sends requests to stations over one multiplexed connection each, opened on demand.
@@ -83,8 +88,8 @@ impl RequestClient {
 
     /// Sends `message` and returns the response. Must run on a tokio runtime; cancellation-safe.
     ///
-    /// It fails after `idle_timeout` without any progress of the connection, however long the
-    /// response takes in all. A request that fails on a reused connection is sent once more on a
+    /// It fails after `idle_timeout` without any progress of the connection, or after two minutes
+    /// with almost none, however long the response takes in all. A request that fails on a reused connection is sent once more on a
     /// new one, so it must be idempotent.
     pub async fn send_request(
         &self,
@@ -117,7 +122,7 @@ impl RequestClient {
             return (handle.clone(), true);
         }
         let (requests, receiver) = mpsc::channel(MAX_UNSENT_REQUESTS);
-        let (reporter, progress) = watch::channel(());
+        let (reporter, progress) = watch::channel(0);
         tokio::spawn(run_connection(
             self.key.clone(),
             endpoint.clone(),
@@ -141,10 +146,7 @@ impl std::fmt::Debug for RequestClient {
 
 async fn submit_request(
     endpoint: &Endpoint,
-    ConnectionHandle {
-        requests,
-        mut progress,
-    }: ConnectionHandle,
+    ConnectionHandle { requests, progress }: ConnectionHandle,
     (message, priority): (&[u8], Priority),
     idle_timeout: Duration,
 ) -> Result<Vec<u8>, TransportError> {
@@ -163,26 +165,10 @@ async fn submit_request(
         );
         receiver.await.ok()
     };
-    let wait_until_idle = async {
-        loop {
-            match tokio::time::timeout(idle_timeout, progress.changed()).await {
-                Ok(Ok(())) => {}
-                // The connection's task has ended.
-                Ok(Err(_)) => return None,
-                Err(_) => {
-                    let address = endpoint.addresses.join(" or ");
-                    return Some(Err(TransportError::Timeout {
-                        address,
-                        timeout: idle_timeout,
-                    }));
-                }
-            }
-        }
-    };
     let result = tokio::select! {
         biased;
         result = exchange => result,
-        result = wait_until_idle => result,
+        error = wait_until_stalled(endpoint, progress, idle_timeout) => error.map(Err),
     };
     result.unwrap_or_else(|| {
         Err(TransportError::from_io(
@@ -192,17 +178,50 @@ async fn submit_request(
     })
 }
 
+/// Returns the error of a request once `progress` is too slow, or `None` once the connection's task has ended.
+async fn wait_until_stalled(
+    endpoint: &Endpoint,
+    mut progress: watch::Receiver<usize>,
+    idle_timeout: Duration,
+) -> Option<TransportError> {
+    let (mut window_start, mut initial_bytes) = (Instant::now(), *progress.borrow());
+    loop {
+        let Ok(result) = tokio::time::timeout(idle_timeout, progress.changed()).await else {
+            return Some(TransportError::Timeout {
+                address: endpoint.addresses.join(" or "),
+                timeout: idle_timeout,
+            });
+        };
+        result.ok()?;
+        let byte_count = progress.borrow().wrapping_sub(initial_bytes);
+        if byte_count >= MIN_WINDOW_BYTES {
+            (window_start, initial_bytes) =
+                (Instant::now(), initial_bytes.wrapping_add(byte_count));
+        } else if window_start.elapsed() >= STALL_WINDOW {
+            return Some(TransportError::Stalled {
+                address: endpoint.addresses.join(" or "),
+                byte_count,
+                window: STALL_WINDOW,
+            });
+        }
+    }
+}
+
+fn report_bytes(progress: &watch::Sender<usize>, byte_count: usize) {
+    progress.send_modify(|total| *total = total.wrapping_add(byte_count));
+}
+
 /// Serves one connection until it fails, then fails every request that it holds.
 async fn run_connection(
     key: TransportKey,
     endpoint: Endpoint,
     mut requests: mpsc::Receiver<QueuedRequest>,
-    progress: watch::Sender<()>,
+    progress: watch::Sender<usize>,
 ) {
     let pending = PendingResponses::default();
     let result = async {
         let stream = open_stream(&key, &endpoint).await?;
-        progress.send_replace(());
+        report_bytes(&progress, 0);
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
             // Reading first reports a refusal by its alert and not by a failed write.
@@ -253,7 +272,7 @@ async fn write_requests(
     mut writer: impl AsyncWrite + Unpin,
     requests: &mut mpsc::Receiver<QueuedRequest>,
     pending: &PendingResponses,
-    progress: &watch::Sender<()>,
+    progress: &watch::Sender<usize>,
 ) -> io::Result<()> {
     let (mut sequence, mut batch) = (0u32, Vec::new());
     loop {
@@ -289,7 +308,7 @@ async fn write_requests(
         for (index, chunk) in chunks.enumerate() {
             // The kernel accepts a short request even if the station is dead.
             if index > 0 {
-                progress.send_replace(());
+                report_bytes(progress, IO_CHUNK_BYTES);
             }
             writer.write_all(chunk).await?;
         }
@@ -300,7 +319,7 @@ async fn write_requests(
 async fn read_responses(
     mut reader: impl AsyncRead + Unpin,
     pending: &PendingResponses,
-    progress: &watch::Sender<()>,
+    progress: &watch::Sender<usize>,
 ) -> io::Result<Infallible> {
     let mut frames = MessageReader::default();
     let mut buffer = vec![0; IO_CHUNK_BYTES];
@@ -309,7 +328,7 @@ async fn read_responses(
         if byte_count == 0 {
             return Err(ErrorKind::UnexpectedEof.into());
         }
-        progress.send_replace(());
+        report_bytes(progress, byte_count);
         frames.push_bytes(&buffer[..byte_count]);
         while let Some((request_number, message)) = frames.pop_numbered_message()? {
             if let Some(response) = lock_mutex(pending).remove(&request_number) {
@@ -323,4 +342,34 @@ async fn read_responses(
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("the lock is never held across a panic")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the error of a request whose connection carries `byte_count` bytes every 2 s for a day, and its time.
+    async fn run_transfer(byte_count: usize) -> (Option<TransportError>, Duration) {
+        let ((reporter, progress), started_at) = (watch::channel(0), Instant::now());
+        tokio::spawn(async move {
+            for _ in 0..43_200 {
+                tokio::time::sleep(Duration::from_secs(2)).await;
+                report_bytes(&reporter, byte_count);
+            }
+        });
+        let endpoint = Endpoint {
+            addresses: Vec::new(),
+            public_key: Default::default(),
+        };
+        let error = wait_until_stalled(&endpoint, progress, Duration::from_secs(10)).await;
+        (error, started_at.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn progress_frames_do_not_keep_a_request_alive_but_a_slow_response_does() {
+        let (error, duration) = run_transfer(crate::framing::PROGRESS_FRAME.len()).await;
+        assert!(matches!(error, Some(TransportError::Stalled { .. })));
+        assert_eq!(duration, STALL_WINDOW);
+        assert!(run_transfer(100).await.0.is_none());
+    }
 }

@@ -20,6 +20,15 @@ pub enum TransportError {
     /// No byte arrived from the station within the timeout.
     #[error("no response from {address} within {timeout:?}")]
     Timeout { address: String, timeout: Duration },
+    /// The connection carried almost nothing while the response was awaited.
+    #[error(
+        "no response from {address}, whose connection carried {byte_count} bytes in {window:?}"
+    )]
+    Stalled {
+        address: String,
+        byte_count: usize,
+        window: Duration,
+    },
     /// The request exceeds [`MAX_MESSAGE_BYTES`].
     #[error("message of {length} bytes exceeds the limit of {MAX_MESSAGE_BYTES} bytes")]
     MessageTooLarge { length: usize },

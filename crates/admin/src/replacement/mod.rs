@@ -24,7 +24,7 @@ use pastnet_evidence::{Hash, Record, Registry};
 use pastnet_protocol::{CellId, StationId};
 
 pub use self::procedure::{NewStation, Procedure, ReplacementOptions};
-pub(crate) use self::readiness::wait_until_spool_is_empty;
+pub(crate) use self::readiness::{send_short_request, wait_until_spool_is_empty};
 pub use self::region::{Loss, RegionStep};
 pub use self::session::RecoveryOptions;
 

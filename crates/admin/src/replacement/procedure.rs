@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
+use pastnet_client::{Sufficiency, collect_responses};
 use pastnet_deployment::{
     Change, ChangeBuilder, Location, SensorIssuer, SigningHistory, StationAddresses, Succession,
     find_revocation, find_successor, list_station_cells,
@@ -27,6 +28,8 @@ use crate::upgrade::require_upgraded_cells;
 
 /// Bounds the time by which a slow cell postpones the start of the successor's tenure.
 const MAX_PUBLICATION_ESTIMATE_MS: u64 = 60_000;
+/// How long the last `k` members get to list the signatures that they keep for exhibits.
+const KEPT_SUMMARIES_WAIT_MS: u64 = 120_000;
 
 /// The station that takes over from the one called `retired_name`.
 #[derive(Clone, Debug)]
@@ -191,9 +194,13 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
             succession.history.merge(history);
         }
         for &cell in cells {
-            let members = succession.history.list_sources(cell).into_iter();
-            let requests = members.map(|it| environment.fetch_kept_summaries(it, cell, retired));
-            for groups in join_all(requests).await {
+            let members = Vec::from_iter(succession.history.list_sources(cell));
+            let requests =
+                (members.iter()).map(|it| environment.fetch_kept_summaries(*it, cell, retired));
+            let k = usize::from(environment.get_registry().parameters().quorum.k);
+            let assess = |lists: &[_]| Sufficiency::from_count(lists.len() + k, members.len());
+            let wait = environment.sleep(KEPT_SUMMARIES_WAIT_MS);
+            for groups in collect_responses(requests, assess, wait).await {
                 (succession.history).add_kept_summaries(
                     &environment.get_registry(),
                     (cell, retired),

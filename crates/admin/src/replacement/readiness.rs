@@ -1,9 +1,11 @@
 //! Decides whether a cell can lose another member, from its stations' status reports.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use futures::future::join_all;
+use futures::future::{Either, join, select};
+use pastnet_client::{Sufficiency, collect_responses, list_member_stations};
 use pastnet_deployment::get_settled_time_ms;
 use pastnet_evidence::Registry;
 use pastnet_evidence::read::{Request, Response, SlotStatus, Status};
@@ -13,45 +15,58 @@ use super::OperatorEnvironment;
 
 const POLL_INTERVAL_MS: u64 = 500;
 const REFRESH_INTERVAL_MS: u64 = 10_000;
+/// Allows for a handshake and a response on a busy satellite link.
+const SHORT_REQUEST_TIMEOUT_MS: u64 = 30_000;
 
-async fn fetch_status(
+/// Sends a request whose response is short. Returns `None` if `station` keeps its connection alive without answering.
+pub(crate) async fn send_short_request(
     environment: &impl OperatorEnvironment,
     station: StationId,
-) -> Option<Status> {
-    match environment.send_request(station, &Request::Status).await {
+    request: &Request,
+) -> Option<Result<Response>> {
+    let response = pin!(environment.send_request(station, request));
+    match select(response, pin!(environment.sleep(SHORT_REQUEST_TIMEOUT_MS))).await {
+        Either::Left((result, _)) => Some(result),
+        Either::Right(_) => None,
+    }
+}
+
+fn parse_status(result: Result<Response>) -> Option<Status> {
+    match result {
         Ok(Response::Status(json)) => serde_json::from_str(&json).ok(),
         _ => None,
     }
 }
 
-/// Returns the status of each member of `cell` that answers.
-pub(crate) async fn fetch_statuses(
+/// Returns the status of the slot of each member of `cell` that answers, other than `excluded`. It waits
+/// for no further member once `is_complete` holds.
+async fn fetch_statuses(
     environment: &impl OperatorEnvironment,
-    cell: CellId,
-) -> Vec<(StationId, Status)> {
-    let registry = environment.get_registry();
-    let fetch_status = async |station| Some((station, fetch_status(environment, station).await?));
-    let members = registry.get_members(cell).unwrap_or_default().iter();
-    let statuses = join_all(members.map(|member| fetch_status(member.station))).await;
-    statuses.into_iter().flatten().collect()
+    (cell, excluded): (CellId, Option<StationId>),
+    is_complete: impl Fn(Vec<(StationId, SlotStatus)>) -> bool,
+) -> Vec<(StationId, SlotStatus)> {
+    let mut members = list_member_stations(&environment.get_registry(), cell);
+    members.retain(|member| Some(*member) != excluded);
+    let fetch_status = async |station| {
+        let result = send_short_request(environment, station, &Request::Status).await?;
+        let mut slots = parse_status(result)?.slots.into_iter();
+        Some((station, slots.find(|slot| slot.cell == cell.0)?))
+    };
+    let list_statuses = |results: &[Option<_>]| Vec::from_iter(results.iter().flatten().cloned());
+    let assess = |results: &[_]| match is_complete(list_statuses(results)) {
+        true => Sufficiency::Complete,
+        false => Sufficiency::Insufficient,
+    };
+    let requests = members.into_iter().map(fetch_status);
+    list_statuses(&collect_responses(requests, assess, async {}).await)
 }
 
-/// Like [`fetch_statuses`], for the members' slots of `cell`.
+/// Returns the status of the slot of each member of `cell` that answers.
 pub(super) async fn fetch_slot_statuses(
     environment: &impl OperatorEnvironment,
     cell: CellId,
 ) -> Vec<(StationId, SlotStatus)> {
-    select_slots(fetch_statuses(environment, cell).await, cell)
-}
-
-fn select_slots(statuses: Vec<(StationId, Status)>, cell: CellId) -> Vec<(StationId, SlotStatus)> {
-    let find_slot = |(station, status): (StationId, Status)| {
-        Some((
-            station,
-            status.slots.into_iter().find(|slot| slot.cell == cell.0)?,
-        ))
-    };
-    statuses.into_iter().filter_map(find_slot).collect()
+    fetch_statuses(environment, (cell, None), |_| false).await
 }
 
 /// Waits until `cell` works without `leaving` and its previous replacement is complete.
@@ -83,10 +98,22 @@ pub(super) async fn wait_until_replaceable(
     Ok(())
 }
 
-/// Describes the spool of `station` if it has frames and is not declared. It may have their only copies.
-fn describe_spool(registry: &Registry, station: StationId, status: &Status) -> Option<String> {
-    let frame_count = status.relay.spooled_frames;
-    (frame_count > 0 && registry.get_capture_period(station).is_none()).then(|| {
+/// Describes the spool of `station` if it may have frames and is not declared. It may have their only copies.
+async fn describe_spool(
+    environment: &impl OperatorEnvironment,
+    station: StationId,
+) -> Option<String> {
+    if (environment.get_registry().get_capture_period(station)).is_some() {
+        return None;
+    }
+    let Some(result) = send_short_request(environment, station, &Request::Status).await else {
+        return Some(
+            "the station runs, but does not report its spool; declare it if it is captured"
+                .to_owned(),
+        );
+    };
+    let frame_count = parse_status(result)?.relay.spooled_frames;
+    (frame_count > 0).then(|| {
         format!(
             "the station's spool has {frame_count} frames that no quorum has saved; restore their \
              cells first, or declare the station if it is captured"
@@ -101,9 +128,7 @@ pub(crate) async fn wait_until_spool_is_empty(
     timeout: Duration,
 ) -> Result<()> {
     let (start_ms, mut has_logged) = (environment.get_time_ms(), false);
-    while let Some(status) = fetch_status(environment, station).await
-        && let Some(obstacle) = describe_spool(&environment.get_registry(), station, &status)
-    {
+    while let Some(obstacle) = describe_spool(environment, station).await {
         if Duration::from_millis(environment.get_time_ms().saturating_sub(start_ms)) >= timeout {
             bail!(obstacle);
         }
@@ -122,8 +147,11 @@ pub(super) async fn require_old_seals(
     leaving: StationId,
 ) -> Result<()> {
     let quorum = environment.get_registry().parameters().quorum;
-    let mut statuses = fetch_slot_statuses(environment, cell).await;
-    statuses.retain(|(station, status)| *station != leaving && status.horizon_ms > 0);
+    let mut statuses = fetch_statuses(environment, (cell, Some(leaving)), |statuses| {
+        statuses.iter().filter(|it| it.1.horizon_ms == 0).count() >= quorum.size()
+    })
+    .await;
+    statuses.retain(|(_, status)| status.horizon_ms > 0);
     if quorum.slot_count() - 1 < quorum.size() + statuses.len() {
         bail!(
             "{} other members of cell {cell} still copy their old seals, so fewer than {} would keep them; wait, or run `pastnet restore`",
@@ -143,32 +171,36 @@ pub(super) fn list_unrevoked_members(registry: &Registry, cells: &[CellId]) -> V
         .collect()
 }
 
-/// Only the newest member can block by itself, and it can be replaced without its consent.
 async fn find_obstacle(
     environment: &impl OperatorEnvironment,
     cell: CellId,
     leaving: StationId,
 ) -> Option<String> {
+    let describe = |statuses| describe_members(environment, (cell, leaving), statuses);
+    let statuses = fetch_statuses(environment, (cell, Some(leaving)), |it| {
+        describe(it).is_none()
+    });
+    let (statuses, spool) = join(statuses, describe_spool(environment, leaving)).await;
+    describe(statuses).or(spool)
+}
+
+/// Describes why the members with `statuses` cannot do without `leaving`. Only the newest member can block by
+/// itself, and it can be replaced without its consent.
+fn describe_members(
+    environment: &impl OperatorEnvironment,
+    (cell, leaving): (CellId, StationId),
+    mut statuses: Vec<(StationId, SlotStatus)>,
+) -> Option<String> {
     let registry = environment.get_registry();
     let quorum_size = registry.parameters().quorum.size();
-    let statuses = fetch_statuses(environment, cell).await;
-    let spool = (statuses.iter().find(|(station, _)| *station == leaving))
-        .and_then(|(_, status)| describe_spool(&registry, leaving, status));
-    let mut statuses = select_slots(statuses, cell);
     statuses.retain(|(station, status)| {
-        *station != leaving
-            && !registry.is_station_revoked(*station)
-            && status.is_caught_up
-            && status.is_clock_confirmed
+        !registry.is_station_revoked(*station) && status.is_caught_up && status.is_clock_confirmed
     });
     if statuses.len() < quorum_size {
         return Some(format!(
             "only {} other members serve, and {quorum_size} must; if the rest are lost for good, use `pastnet recover-cell`",
             statuses.len()
         ));
-    }
-    if spool.is_some() {
-        return spool;
     }
     // A member without its old seals counts as a lost disk, and so does the successor.
     let copy_count = (statuses.iter())

@@ -17,6 +17,7 @@ use pastnet_protocol::{CellId, StationId};
 
 use super::procedure::find_successor_name;
 use super::readiness::wait_until_replaceable;
+use super::send_short_request;
 use super::{NewStation, OperatorEnvironment, RecoveryOptions, ReplacementOptions};
 use crate::Session;
 
@@ -107,17 +108,17 @@ fn list_steps(registry: &Registry, lost: &[&Station], has_queued_changes: bool) 
 }
 
 impl Session {
-    /// Returns the stations in service that answer a status request.
+    /// Returns the stations in service that answer a status request, or keep their connection alive instead.
     fn list_answering_stations(&self) -> BTreeSet<StationId> {
         let registry = self.get_registry();
         let stations = registry
             .list_stations()
             .filter(|it| registry.is_station_in_service(it.id));
         let probes = stations.map(async |it| {
-            self.send_request(it.id, &Request::Status)
-                .await
-                .ok()
-                .map(|_| it.id)
+            let response = send_short_request(self, it.id, &Request::Status).await;
+            response
+                .is_none_or(|result| result.is_ok())
+                .then_some(it.id)
         });
         self.block_on(join_all(probes))
             .into_iter()

@@ -12,7 +12,7 @@ use pastnet_evidence::Registry;
 use pastnet_protocol::{CellId, StationId};
 
 /// Returns the current holders of the slots of `cell`, by slot; none for an unknown cell.
-pub(crate) fn list_member_stations(registry: &Registry, cell: CellId) -> Vec<StationId> {
+pub fn list_member_stations(registry: &Registry, cell: CellId) -> Vec<StationId> {
     registry
         .get_members(cell)
         .unwrap_or_default()

@@ -96,6 +96,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     if let Some(progress) = public_log.as_ref().filter(|_| gateway_pid.is_some()) {
         health.assess_log(progress);
     }
+    let archive = ArchiveProgress::load(&gateway_directory);
+    if has_archive && gateway_pid.is_some() {
+        health.assess_archive(&archive);
+    }
     let report = StatusReport {
         state: health.state,
         as_of_ms: health.as_of_ms,
@@ -112,7 +116,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         off_schedule_sensors: &health.off_schedule_sensors,
         silent_sensors_by_relay: count_by_relay(&deployment, &client.get_registry(), &health),
         sampled_verdicts,
-        archive: ArchiveProgress::load(&gateway_directory),
+        archive,
         public_log,
     };
     if arguments.json {
