@@ -12,6 +12,7 @@ mod directory;
 #[cfg(feature = "client")]
 mod error;
 mod framing;
+mod path_delay;
 mod scheduler;
 mod send_queue;
 mod socket;

@@ -5,11 +5,13 @@
 //! each byte in flight uses `1 / target round trip` of it. A delivery that is faster than the
 //! target raises the rate, and a slower one lowers it. Weighted fair queueing picks the class, and
 //! the connections of a class take turns, some of which go to a favored connection.
+//! A delay that the other peers do not share slows only its own connection.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use pastnet_protocol::TrafficClass;
 
+use crate::path_delay::{PathDelay, find_median_delays_s};
 use crate::{SendQueue, TcpStatistics};
 
 /// The queueing delay to aim for, in addition to a quarter of the path's round trip.
@@ -19,9 +21,6 @@ const INITIAL_RATE: f64 = 16_000.0;
 const MIN_RATE: f64 = 2_000.0;
 /// A connection whose oldest frame exceeds the target by this gets no more, and uses no rate.
 const STALL_DELAY_S: f64 = 1.0;
-/// If every delivery is late for this long although the rate is near [`MIN_RATE`], the cause is
-/// the path and not the queue of these classes.
-const PATH_CHANGE_S: f64 = 10.0;
 /// The queueing delay of the peers' connections that one-off reads disregard.
 const PEER_DELAY_SLACK_S: f64 = 0.2;
 const PEER_DELAY_INTERVAL_S: f64 = 0.5;
@@ -59,11 +58,10 @@ pub(crate) struct Flow {
     flights: VecDeque<Flight>,
     /// The round trip without queueing.
     path_round_trip_s: f64,
-    /// A lower bound of `path_round_trip_s` after a change of the path, which the kernel's
-    /// minimum hides for minutes.
-    changed_round_trip_s: f64,
-    /// Since when every delivery has been late, and the shortest of their round trips.
-    lateness: Option<(f64, f64)>,
+    /// A lower bound of `path_round_trip_s` after a change of the path.
+    changed_path: PathDelay,
+    /// The part of the rate that the connection may use while it has a delay of its own.
+    rate_limit: Option<f64>,
     /// For each class, the value of [`Scheduler::turn_count`] at its last turn.
     turns: [u64; TrafficClass::ALL.len()],
     /// Since when responses have waited, and no frame has been released.
@@ -74,19 +72,28 @@ pub(crate) struct Flow {
 
 impl Flow {
     fn get_target_s(&self) -> f64 {
-        1.25 * self.path_round_trip_s + TARGET_DELAY_S
+        compute_target_s(self.path_round_trip_s)
     }
 
-    fn record_round_trip(&mut self, round_trip_s: f64, now_s: f64, rate: f64) {
-        self.changed_round_trip_s = self.changed_round_trip_s.min(round_trip_s);
-        let (since_s, min_s) = self.lateness.take().unwrap_or((now_s, round_trip_s));
-        if round_trip_s > self.get_target_s() && rate < 2.0 * MIN_RATE {
-            match now_s - since_s < PATH_CHANGE_S {
-                true => self.lateness = Some((since_s, min_s.min(round_trip_s))),
-                false => self.changed_round_trip_s = min_s,
-            }
-        }
+    /// Returns the change of a rate for `flight`, whose round trip was `round_trip_s`.
+    fn compute_rate_change(&self, flight: &Flight, round_trip_s: f64) -> f64 {
+        let gain = (self.get_target_s() / round_trip_s.max(MIN_POLL_INTERVAL_S) - 1.0).min(1.0);
+        gain * flight.byte_count as f64 / self.get_target_s()
     }
+
+    /// Returns the part of the rate that the flights use.
+    fn compute_load(&self) -> f64 {
+        let byte_count: usize = self.flights.iter().map(|flight| flight.byte_count).sum();
+        byte_count as f64 / self.get_target_s()
+    }
+
+    fn is_at_limit(&self) -> bool {
+        (self.rate_limit).is_some_and(|limit| self.compute_load() >= limit)
+    }
+}
+
+fn compute_target_s(path_round_trip_s: f64) -> f64 {
+    1.25 * path_round_trip_s + TARGET_DELAY_S
 }
 
 /// Times are monotonic seconds from any origin.
@@ -105,8 +112,10 @@ pub struct Scheduler {
     /// True if the last poll left frames waiting for `rate`, which may grow only then.
     is_limited: bool,
     next_timeout_s: Option<f64>,
-    /// When the peers' queueing delay was measured, and its value.
-    peer_delay: (f64, f64),
+    /// When the peers' queueing delay was measured, and its value if enough of them are active.
+    peer_delay: (f64, Option<f64>),
+    /// By how much the paths to the peers have grown beyond their minimum round trips.
+    peer_path_growth: PathDelay,
 }
 
 impl Default for Scheduler {
@@ -122,7 +131,8 @@ impl Default for Scheduler {
             polled_s: 0.0,
             is_limited: false,
             next_timeout_s: None,
-            peer_delay: (f64::MIN, 0.0),
+            peer_delay: (f64::MIN, None),
+            peer_path_growth: PathDelay::default(),
         }
     }
 }
@@ -146,6 +156,7 @@ impl Scheduler {
     /// Moves the frames that may be sent at `now_s` to their streams. Returns their connections.
     pub fn release_frames(&mut self, now_s: f64, connections: &mut impl Connections) -> Vec<u32> {
         let mut served_ids = Vec::new();
+        self.measure_peer_delay(now_s, connections);
         if self.next_timeout_s.is_none_or(|due_s| now_s < due_s) {
             return served_ids;
         }
@@ -163,9 +174,8 @@ impl Scheduler {
             let (flow, has_frames) = (&queue.flow, list_yielding_classes(queue).next().is_some());
             let age_s = (flow.flights.front()).map_or(0.0, |flight| now_s - flight.sent_s);
             if age_s < flow.get_target_s() + STALL_DELAY_S {
-                let byte_count: usize = flow.flights.iter().map(|flight| flight.byte_count).sum();
-                load += byte_count as f64 / flow.get_target_s();
-                let classes = list_yielding_classes(queue);
+                load += flow.compute_load();
+                let classes = list_yielding_classes(queue).filter(|_| !flow.is_at_limit());
                 waiting.extend(classes.map(|class| (class, flow.turns[class as usize], id)));
             }
             if has_frames || !flow.flights.is_empty() {
@@ -184,7 +194,9 @@ impl Scheduler {
             let queue = connections.get_queue(id);
             load += self.serve_turn(now_s, class, queue);
             waiting[index].1 = self.turn_count;
-            if queue.messages.count_class_bytes(class) == 0 {
+            if queue.flow.is_at_limit() {
+                waiting.retain(|(_, _, other)| *other != id);
+            } else if queue.messages.count_class_bytes(class) == 0 {
                 waiting.swap_remove(index);
             }
             served_ids.push(id);
@@ -197,6 +209,22 @@ impl Scheduler {
         served_ids
     }
 
+    fn measure_peer_delay(&mut self, now_s: f64, connections: &mut impl Connections) {
+        if now_s < self.peer_delay.0 + PEER_DELAY_INTERVAL_S {
+            return;
+        }
+        let medians_s = find_median_delays_s(&connections.list_peer_statistics());
+        let delay_s = medians_s.map(|(path_s, delay_s)| {
+            let growth = &mut self.peer_path_growth;
+            // At such a delay every delivery is late, so the rate falls until a queue is gone.
+            let is_excessive =
+                path_s + delay_s - growth.delay_s - PEER_DELAY_SLACK_S > compute_target_s(path_s);
+            growth.record_sample(delay_s, now_s, is_excessive);
+            delay_s - growth.delay_s
+        });
+        self.peer_delay = (now_s, delay_s);
+    }
+
     /// Adjusts the rate for the flights of `id` that have arrived. Returns `None` if it is closed.
     fn record_deliveries(
         &mut self,
@@ -205,18 +233,9 @@ impl Scheduler {
         id: u32,
     ) -> Option<()> {
         let (queue, statistics) = connections.poll_connection(id)?;
-        let is_reading = |flight: &Flight| flight.class >= TrafficClass::ShortRead;
-        if now_s >= self.peer_delay.0 + PEER_DELAY_INTERVAL_S
-            && queue.flow.flights.iter().any(is_reading)
-        {
-            self.peer_delay = (
-                now_s,
-                find_median_delay_s(&connections.list_peer_statistics()),
-            );
-        }
-        let flow = &mut connections.get_queue(id).flow;
+        let flow = &mut queue.flow;
         flow.path_round_trip_s =
-            (flow.changed_round_trip_s).max(statistics.min_round_trip.as_secs_f64());
+            (flow.changed_path.delay_s).max(statistics.min_round_trip.as_secs_f64());
         // Nothing is polled while no frames wait, so a late observation is no late delivery.
         let delivered_s = now_s.min(self.polled_s + 2.0 * MAX_POLL_INTERVAL_S);
         while let Some(flight) =
@@ -224,16 +243,27 @@ impl Scheduler {
         {
             let mut round_trip_s = (delivered_s - flight.sent_s).max(MIN_POLL_INTERVAL_S);
             if delivered_s == now_s {
-                flow.record_round_trip(round_trip_s, now_s, self.rate);
+                let rate = self.rate.min(flow.rate_limit.unwrap_or(self.rate));
+                let is_excessive = round_trip_s > flow.get_target_s() && rate < 2.0 * MIN_RATE;
+                (flow.changed_path).record_sample(round_trip_s, now_s, is_excessive);
+            }
+            let own_round_trip_s =
+                (self.peer_delay.1).map_or(0.0, |delay_s| round_trip_s - delay_s);
+            let own_change = flow.compute_rate_change(&flight, own_round_trip_s);
+            let limit = self.rate.min(flow.rate_limit.unwrap_or(self.rate)) + own_change;
+            flow.rate_limit = (limit < self.rate).then_some(limit.max(MIN_RATE));
+            if own_change < 0.0 {
+                continue;
             }
             // A reader that connects while the modem has a queue takes that queue for its path.
-            if is_reading(&flight) {
-                let delay_s = (self.peer_delay.1 - PEER_DELAY_SLACK_S).min(round_trip_s);
-                round_trip_s = round_trip_s.max(flow.path_round_trip_s + delay_s);
+            if flight.class >= TrafficClass::ShortRead {
+                let delay_s = self.peer_delay.1.unwrap_or(0.0) - PEER_DELAY_SLACK_S;
+                round_trip_s = round_trip_s.max(flow.path_round_trip_s + delay_s.min(round_trip_s));
             }
-            let gain = (flow.get_target_s() / round_trip_s - 1.0).min(f64::from(self.is_limited));
-            self.rate =
-                MIN_RATE.max(self.rate + gain * flight.byte_count as f64 / flow.get_target_s());
+            let change = flow.compute_rate_change(&flight, round_trip_s);
+            if change < 0.0 || self.is_limited {
+                self.rate = MIN_RATE.max(self.rate + change);
+            }
         }
         Some(())
     }
@@ -313,13 +343,4 @@ fn report_progress(now_s: f64, queue: &mut SendQueue) -> bool {
 
 fn list_yielding_classes(queue: &SendQueue) -> impl Iterator<Item = TrafficClass> {
     (queue.messages.list_classes()).filter(|class| class.get_weight().is_some())
-}
-
-/// This station's uplink delays all of its `peers`, and a peer's own uplink only one.
-fn find_median_delay_s(peers: &[TcpStatistics]) -> f64 {
-    let mut delays = Vec::from_iter(
-        (peers.iter()).map(|peer| peer.round_trip.saturating_sub(peer.min_round_trip)),
-    );
-    delays.sort_unstable();
-    (delays.get(delays.len() / 2)).map_or(0.0, |delay| delay.as_secs_f64())
 }

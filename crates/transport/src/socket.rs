@@ -58,6 +58,8 @@ pub struct TcpStatistics {
     pub min_round_trip: Duration,
     /// The smoothed round trip.
     pub round_trip: Duration,
+    /// The time since data was last sent, which is about the age of `round_trip`.
+    pub idle_time: Duration,
     /// Includes pure acknowledgements and retransmissions.
     pub sent_segment_count: u64,
 }
@@ -69,6 +71,7 @@ pub fn read_statistics(socket: &impl std::os::fd::AsRawFd) -> Option<TcpStatisti
     // Offsets in `struct tcp_info`, to which the kernel only appends.
     const SND_MSS: usize = 16;
     const SACKED: usize = 28;
+    const LAST_DATA_SENT: usize = 44;
     const RTT: usize = 68;
     const BYTES_ACKED: usize = 120;
     const SEGS_OUT: usize = 136;
@@ -96,6 +99,7 @@ pub fn read_statistics(socket: &impl std::os::fd::AsRawFd) -> Option<TcpStatisti
         delivered_bytes: acknowledged_bytes + u64::from(read_field(SACKED)?) * segment_bytes,
         min_round_trip: Duration::from_micros(min_round_trip_us.unwrap_or(0).into()),
         round_trip: Duration::from_micros(read_field(RTT)?.into()),
+        idle_time: Duration::from_millis(read_field(LAST_DATA_SENT)?.into()),
         sent_segment_count: read_field(SEGS_OUT)?.into(),
     })
 }

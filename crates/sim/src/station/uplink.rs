@@ -65,6 +65,8 @@ struct Connection {
     /// The time, the bytes and the round trip of each coming acknowledgement, in order of time.
     acknowledgements: VecDeque<(u64, usize, u64)>,
     statistics: Option<TcpStatistics>,
+    /// When the last packet was sent.
+    sent_ms: u64,
     /// The arrival time of the last output for a reader.
     reported_ms: u64,
 }
@@ -84,6 +86,7 @@ impl Connection {
             statistics.min_round_trip = statistics.min_round_trip.min(round_trip);
             statistics.round_trip = (7 * statistics.round_trip + round_trip) / 8;
         }
+        statistics.idle_time = Duration::from_millis(now_ms.saturating_sub(self.sent_ms));
         *statistics
     }
 }
@@ -214,6 +217,7 @@ impl Uplink {
         let now_ms = self.sockets.now_ms;
         let connection = self.sockets.connections.entry(id).or_default();
         connection.update_statistics(now_ms, self.sockets.handshake_ms);
+        connection.sent_ms = now_ms;
         let stream = connection.queue.peek_stream();
         let payload_bytes = stream.len().min(PACKET_PAYLOAD_BYTES);
         connection.receiver.push_bytes(&stream[..payload_bytes]);
@@ -449,6 +453,75 @@ mod tests {
         count_arrivals(10_000..50_000, LinkProfile::Satellite);
         let byte_count = MESSAGE_BYTES * count_arrivals(50_000..60_000, LinkProfile::Satellite);
         assert!(byte_count > 400_000, "{byte_count}");
+    }
+
+    /// A member that sends a save to each of six peers every second.
+    struct Member {
+        uplink: Uplink,
+        now_ms: u64,
+        /// Added to the acknowledgements of peer 2, except during every fifth second.
+        acknowledgement_delay_ms: u64,
+    }
+
+    impl Member {
+        fn new(acknowledgement_delay_ms: u64) -> Self {
+            Self {
+                uplink: Uplink::new(ChaCha8Rng::seed_from_u64(0)),
+                now_ms: 0,
+                acknowledgement_delay_ms,
+            }
+        }
+
+        /// Keeps each of `sources` busy for `duration_ms`, and returns the first one's share of the link.
+        fn run(&mut self, profile: LinkProfile, duration_ms: u64, sources: &[Output]) -> f64 {
+            let (link, mut byte_count) = (Link::from(profile), 0);
+            for output in sources.iter().cycle().take(16 * sources.len()) {
+                self.uplink.queue_output(output.clone());
+            }
+            for now_ms in self.now_ms..self.now_ms + duration_ms {
+                for station in (1..=6).filter(|_| now_ms % 1000 == 0).map(StationId) {
+                    let message = PeerMessage::Rejected { token: 1 }.encode();
+                    self.uplink.queue_output(Output::Peer { station, message });
+                }
+                while let Some(output) = self.uplink.poll_arrival(now_ms, link, 0) {
+                    if let Some(index) = sources.iter().position(|source| *source == output) {
+                        byte_count += MESSAGE_BYTES * usize::from(index == 0);
+                        self.uplink.queue_output(output);
+                    }
+                }
+                let delay_ms = self.acknowledgement_delay_ms * u64::from(now_ms % 5000 >= 1000);
+                let connection = self.uplink.sockets.connections.get_mut(&2).unwrap();
+                for (due_ms, _, round_trip_ms) in &mut connection.acknowledgements {
+                    if *round_trip_ms < delay_ms {
+                        (*due_ms, *round_trip_ms) = (*due_ms + delay_ms, *round_trip_ms + delay_ms);
+                    }
+                }
+            }
+            self.now_ms += duration_ms;
+            byte_count as f64 / (link.uplink_kbit.unwrap() * duration_ms / 8) as f64
+        }
+    }
+
+    #[test]
+    fn new_reader_gets_the_link_after_the_paths_to_the_peers_have_grown() {
+        let mut member = Member::new(0);
+        member.run(LinkProfile::Cellular, 10_000, &[]);
+        member.run(LinkProfile::Satellite, 60_000, &[]);
+        let share = member.run(LinkProfile::Satellite, 60_000, &[create_response(0, false)]);
+        assert!(share > 0.55, "{share}");
+    }
+
+    #[test]
+    fn peer_that_delays_its_acknowledgements_does_not_slow_a_reader() {
+        let sources = [create_response(0, false), create_bulk_output()];
+        for profile in [LinkProfile::Cellular, LinkProfile::Narrow] {
+            let measure_share = |delay_ms| Member::new(delay_ms).run(profile, 60_000, &sources);
+            let (expected, shares) = (measure_share(0), [400, 600, 900].map(measure_share));
+            assert!(
+                shares.iter().all(|share| *share > 0.9 * expected),
+                "{profile:?}: {shares:?} against {expected}"
+            );
+        }
     }
 
     #[test]
