@@ -4,6 +4,7 @@
 //! machines, which the simulator runs directly. [`Client`] drives them over the transport, and
 //! [`rows`] writes readings as CSV, JSON Lines or Parquet.
 
+mod as_of;
 mod chunk_stream;
 mod client;
 mod clock;

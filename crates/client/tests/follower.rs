@@ -705,20 +705,33 @@ fn testimony_lowers_the_receive_time_of_a_reading_that_was_sealed_meanwhile() {
 }
 
 #[test]
-fn two_stations_with_early_clocks_lower_only_the_first_proof() {
-    let mut cell = MockCell::new(1);
+fn two_stations_with_early_clocks_lower_no_proof() {
+    let mut cell = MockCell::new(SEAL_COUNT);
     for station in &mut cell.stations[..2] {
         (station.clock_lag_ms, station.latency_ms) = (365 * 86_400_000, 1);
     }
     // The first quorum of each round includes both.
     (cell.stations[5..].iter_mut()).for_each(|station| station.latency_ms = 500);
     let mut replica = Replica::new(&mut cell);
-    replica.close_history(&mut cell);
-    for _ in 0..10 {
+    for _ in 0..20 {
         replica.receive_update(&mut cell);
         let update = replica.latest.as_ref().unwrap().as_ref().unwrap();
         assert!(update.proof.as_of_ms + 2 * INTERVAL_MS >= START_MS + cell.now_ms);
+        let proofs = (update.ranges.iter().map(|range| range.proof))
+            .chain(update.lagging.iter().map(|it| it.1));
+        assert!(proofs.flatten().all(|proof| proof.as_of_ms >= START_MS));
     }
+    assert_eq!(replica.readings.len(), READING_COUNT as usize);
+}
+
+#[test]
+fn station_with_an_early_clock_counts_if_the_quorum_needs_it() {
+    let mut cell = MockCell::new(SEAL_COUNT);
+    cell.stations[0].clock_lag_ms = 3_600_000;
+    (cell.stations[5..].iter_mut()).for_each(|station| station.behavior = Behavior::Down);
+    let mut replica = Replica::new(&mut cell);
+    replica.close_history(&mut cell);
+    assert_eq!(replica.readings.len(), READING_COUNT as usize);
 }
 
 #[test]

@@ -38,6 +38,7 @@ use self::pool::Pool;
 use self::ranges::{OpenRange, OpenRanges};
 use self::repair::EvidenceRequest;
 use self::slot::Slot;
+use crate::as_of::{ClockSample, compute_min_as_of_ms};
 use crate::operation::{Failure, Outcome, RequestTable, decode_outcome};
 use crate::prefetch::PREFETCH_DISTANCE;
 use crate::registry::{RegistryView, list_member_stations};
@@ -48,6 +49,8 @@ const FORWARDING_MS: u64 = 30_000;
 /// An evaluation waits this long at most for the slots whose answers are about to arrive, since it would
 /// have to be repeated for them.
 const MAX_EVALUATION_DELAY_MS: u64 = 100;
+/// An older summary says nothing about the stations' clocks, which may have been set since.
+const MAX_CLOCK_SAMPLE_AGE_MS: u64 = 60_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct FollowerOptions {
@@ -467,6 +470,7 @@ impl CellFollower {
             (self.ranges.list_overlapping(range)).for_each(|open| open.is_changed = true);
         }
         self.record_changes(slot_index, &update.report, &decoded.changed_ranges);
+        self.discard_lagging_proofs();
         let registry = &*self.view.0;
         for testimony in decoded.testimony {
             let signer_index = registry.get_slot(self.cell, testimony.signature.station);
@@ -482,6 +486,39 @@ impl CellFollower {
         let announcements = &mut self.slots[slot_index].session.announcements;
         announcements.retain(|announcement| !self.pool.is_known(&announcement.id));
         Ok(())
+    }
+
+    /// Discards the proofs whose as-of time is too early, unless the other slots are too few for a quorum.
+    fn discard_lagging_proofs(&mut self) {
+        let parameters = self.view.0.parameters();
+        let is_recent =
+            |sample: &ClockSample| self.now_ms <= sample.received_at_ms + MAX_CLOCK_SAMPLE_AGE_MS;
+        let samples = self
+            .slots
+            .iter()
+            .filter_map(|slot| slot.session.clock_sample);
+        let samples = SmallVec::<[_; MAX_SLOTS]>::from_iter(samples.filter(is_recent));
+        let is_lagging = |slot: &Slot| match slot.session.proof {
+            Some(proof) => {
+                proof.as_of_ms
+                    < compute_min_as_of_ms(
+                        parameters,
+                        samples.iter().copied(),
+                        proof.requested_at_ms,
+                    )
+            }
+            None => slot.session.clock_sample.is_some(),
+        };
+        let other_slots =
+            (self.slots.iter()).filter(|slot| slot.failure.is_none() && !is_lagging(slot));
+        if other_slots.count() < parameters.quorum.size() {
+            return;
+        }
+        for (slot, log) in self.slots.iter_mut().zip(&mut self.change_logs.logs) {
+            if is_lagging(slot) {
+                (slot.session.proof, log.proof) = (None, None);
+            }
+        }
     }
 
     /// Evaluates the changed ranges if the cell has a new proof, and otherwise only the lagging ones.

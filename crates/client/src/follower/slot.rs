@@ -11,6 +11,7 @@ use pastnet_evidence::{Registry, SignatureVerifier, SlotId, SlotListing};
 use pastnet_protocol::{MAX_SLOTS, StationId};
 
 use super::Proof;
+use crate::as_of::ClockSample;
 use crate::operation::Failure;
 use crate::registry::RecordFetch;
 
@@ -24,6 +25,8 @@ pub(super) struct Session {
     pub next_sequence: u32,
     /// The slot's part of a proof, from the summary in `mirror`.
     pub proof: Option<Proof>,
+    /// Of the same summary, also if its as-of time has cost it the proof.
+    pub clock_sample: Option<ClockSample>,
     /// See [`SummaryTimes::refills_ms`].
     refills_ms: [u64; MAX_SLOTS],
     /// The records that the summary names and the registry lacks.
@@ -171,6 +174,10 @@ impl Slot {
             requested_at_ms: sent_at_ms,
             expires_at_ms: sent_at_ms + poll.lease_ms + max_age_ms,
             as_of_ms: update.as_of_ms,
+        });
+        session.clock_sample = Some(ClockSample {
+            as_of_ms: update.as_of_ms,
+            received_at_ms: now_ms,
         });
         session.refills_ms = update.refill_ages.convert_to_times(now_ms);
         let is_requested =
