@@ -32,7 +32,8 @@ const CLASS_SHIFT: u32 = 5;
 /// A message from one station to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage<'a> {
-    /// From a relay to the origin that a frame addresses.
+    /// From a relay to the origin that a frame addresses. An empty `frame` is a probe, which gets [`Self::Deferred`]
+    /// from a congested origin and [`Self::Rejected`] from any other.
     Forward {
         token: u16,
         #[serde(with = "serde_bytes")]

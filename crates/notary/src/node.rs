@@ -201,6 +201,18 @@ impl Node {
         };
         let (store, now) = (&self.station.registry_store, self.station.now);
         let cell = match message {
+            PeerMessage::Forward { token, frame: [] } => {
+                let answer = match self
+                    .notaries
+                    .values()
+                    .any(|notary| notary.is_congested(now))
+                {
+                    true => PeerMessage::Deferred { token },
+                    false => PeerMessage::Rejected { token },
+                };
+                self.outbox.send(peer, &answer);
+                return Ok(());
+            }
             PeerMessage::Forward { token, frame } | PeerMessage::Backlog { token, frame } => {
                 let Ok(frame) = Frame::parse(frame) else {
                     self.outbox.send(peer, &PeerMessage::Rejected { token });
@@ -393,7 +405,7 @@ impl Node {
         self.maintenance_ms = now.monotonic_ms + delay_ms;
         self.station.keys.run_maintenance(now)?;
         self.measure_disks();
-        let io = &self.station.create_relay_io(&mut self.outbox);
+        let io = &mut self.station.create_relay_io(&mut self.outbox);
         self.relay.run_maintenance(io)?;
         let delays = (self.notaries.values()).map(|notary| notary.clock.quorum_delays());
         self.station.min_round_trip_ms =

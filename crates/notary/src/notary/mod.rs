@@ -214,6 +214,11 @@ impl Notary {
         self.origins[0].is_collecting_batch()
     }
 
+    /// Returns whether fresh frames have recently queued for a quorum at this origin.
+    pub fn is_congested(&self, now: Now) -> bool {
+        self.origins[0].is_congested(now.monotonic_ms)
+    }
+
     pub fn handle_forward(&mut self, context: &Context<'_>, route: Route, frame: &Frame<'_>) {
         let is_backlog = is_backlog(frame, context.now.wall_ms);
         let (origins, io) = &mut self.split_origins(context, route.relay);

@@ -19,6 +19,7 @@ mod usage;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use pastnet_evidence::Registry;
 use pastnet_protocol::lora::RECEIVE_DELAYS_MS;
@@ -36,7 +37,7 @@ use self::fast_sensors::FastSensors;
 use self::pacing::{BacklogWindow, Charge};
 use self::receipts::Receipts;
 use self::recheck::Rechecks;
-use self::shedding::Shedding;
+use self::shedding::{PROBE_TIMEOUT_MS, Shedding};
 use self::silence::Silences;
 use self::spool::{Destination, Spool, SpooledFrame, get_destination};
 use self::substitutes::Substitutes;
@@ -98,6 +99,8 @@ enum FrameSource {
     Radio(Sender, SmallVec<[u8; 48]>),
     /// The frames of one [`PeerMessage::Spooled`].
     Spool(Vec<SpooledFrame>),
+    /// No frame: it asks whether the origin is congested.
+    Probe,
 }
 
 struct PendingFrame {
@@ -330,6 +333,12 @@ impl Relay {
             return;
         };
         match (message, &pending.source) {
+            (_, FrameSource::Probe) => {
+                if let PeerMessage::Deferred { .. } = message {
+                    (self.shedding).record_queue(pending.destination, io.now.monotonic_ms);
+                }
+                return self.pending[offset] = None;
+            }
             (PeerMessage::Downlink { datagram, .. }, FrameSource::Radio(sender, _))
                 if datagram.len() <= MAX_FRAME_BYTES =>
             {
@@ -439,6 +448,7 @@ impl Relay {
         let retry_s = (now_ms / 1000) as u32 + RETRY_DELAY_S;
         let is_cell_silent = self.is_cell_silent(&pending);
         match pending.source {
+            FrameSource::Probe => {}
             FrameSource::Radio(sender, frame) => {
                 self.pending_bytes -= frame.len();
                 if (needs_custody || !is_settled)
@@ -528,7 +538,7 @@ impl Relay {
     }
 
     /// Expires frames that got no reply, and retries spooled ones. Runs once a second.
-    pub fn run_maintenance(&mut self, io: &RelayIo<'_>) -> Result<()> {
+    pub fn run_maintenance(&mut self, io: &mut RelayIo<'_>) -> Result<()> {
         let now_ms = io.now.monotonic_ms;
         self.broadcasts.expire_frames(now_ms);
         let is_half_full = self.pending.len() >= MAX_PENDING_FRAMES / 2
@@ -539,7 +549,9 @@ impl Relay {
                 false => now_ms - pending.sent_ms >= REPLY_TIMEOUT_MS,
             };
         while (self.pending.front()).is_some_and(|front| front.as_ref().is_none_or(is_expired)) {
-            if let Some(mut pending) = self.pop_pending() {
+            if let Some(mut pending) = self.pop_pending()
+                && !matches!(pending.source, FrameSource::Probe)
+            {
                 self.count_failure(&mut pending);
                 self.status.timed_out_frames += 1;
                 // If the cell saved a later frame, only this origin failed, and the sensor has tried another.
@@ -551,8 +563,7 @@ impl Relay {
             }
         }
         self.spool_frames_of_second_outage(io);
-        let k = io.registry.parameters().quorum.k;
-        (self.shedding).update_shares(&self.list_late_requests(io), now_ms, k);
+        self.update_shedding(io);
         self.admission.usage.decay_counters();
         self.drain_ms = now_ms;
         let is_cell_reachable = |cell| !self.silences.is_unreachable(cell, now_ms);
@@ -579,9 +590,36 @@ impl Relay {
         }
     }
 
-    /// Returns the destination of each fresh request with blocks that is late, although its cell answers.
-    fn list_late_requests(&self, io: &RelayIo<'_>) -> Vec<Destination> {
-        let ages_ms = Shedding::get_late_ages_ms(io.min_round_trip_ms);
+    /// Probes the origins that leave requests unanswered, and sheds sensors if the cause is a queue.
+    fn update_shedding(&mut self, io: &mut RelayIo<'_>) {
+        let (now_ms, late_ms) = (
+            io.now.monotonic_ms,
+            Shedding::get_late_ages_ms(io.min_round_trip_ms),
+        );
+        let max_probe_age_ms = PROBE_TIMEOUT_MS + 2 * io.min_round_trip_ms;
+        for pending in self.pending.iter().flatten() {
+            if matches!(pending.source, FrameSource::Probe)
+                && now_ms - pending.sent_ms >= max_probe_age_ms
+            {
+                self.shedding.record_queue(pending.destination, now_ms);
+            }
+        }
+        // The probes' outcomes are then known when the requests are late.
+        let suspects =
+            self.list_unanswered_requests(io, late_ms.start - PROBE_TIMEOUT_MS..late_ms.end);
+        for destination in Shedding::select_probed_origins(&suspects) {
+            if let Some(origin) = find_origin(io, destination) {
+                let token = self.get_next_token();
+                self.push_pending(now_ms, origin, destination, None, FrameSource::Probe);
+                (io.outbox).send(origin, &PeerMessage::Forward { token, frame: &[] });
+            }
+        }
+        let k = io.registry.parameters().quorum.k;
+        (self.shedding).update_shares(&self.list_unanswered_requests(io, late_ms), now_ms, k);
+    }
+
+    /// Returns the destination of each fresh request with blocks that is unanswered at `ages_ms`, although its cell answers.
+    fn list_unanswered_requests(&self, io: &RelayIo<'_>, ages_ms: Range<u64>) -> Vec<Destination> {
         let is_late = |pending: &&PendingFrame| {
             ages_ms.contains(&(io.now.monotonic_ms - pending.sent_ms))
                 && pending.charge.is_none()

@@ -3,7 +3,11 @@
 //! A sensor that misses its acks sends each block several times, through every relay. If all sensors
 //! wait equally, all do so and the cell verifies little. So all relays shed the same sensors wholly, and the
 //! others keep streaming. See `journal/overload.md`.
+//!
+//! A request also stays unanswered if the slots refuse it, or if it waits for a captured member. So a late
+//! request counts only if a probe of its origin has found a queue.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -13,10 +17,14 @@ use super::spool::Destination;
 
 /// A request is late in this range of ages, after two round trips. An older one has had its effect.
 const LATE_AGES_MS: Range<u64> = 5000..8000;
+/// A probe that is unanswered for this long, and two round trips, is in a queue.
+pub const PROBE_TIMEOUT_MS: u64 = 2000;
+/// A queue that a probe has found explains the late requests of this time.
+const QUEUE_LIFETIME_MS: u64 = 3000;
 /// The late requests at which an origin is congested, before any sensor is shed and afterwards.
 const MIN_LATE_COUNTS: [u32; 2] = [24, 4];
 /// An origin's congestion counts for one rotation of the sensors over seven origins.
-const CONGESTION_LIFETIME_MS: u64 = 21_000;
+const CONGESTION_LIFETIME_S: u32 = 21;
 /// Each second of congestion sheds this share of the remaining sensors.
 const INCREASE_PERMILLE: u64 = 60;
 const MAX_SHED_PERMILLE: u64 = 950;
@@ -25,8 +33,8 @@ const DECREASE_PERIOD_MS: u64 = 2000;
 
 #[derive(Default)]
 struct CellLoad {
-    /// By origin, when it was last congested.
-    congested_ms: [Option<u64>; MAX_SLOTS],
+    /// By origin, a bit for each recent second in which it was congested. The lowest is the present one.
+    congested_seconds: [u32; MAX_SLOTS],
     shed_permille: u64,
     increased_ms: u64,
 }
@@ -34,10 +42,10 @@ struct CellLoad {
 impl CellLoad {
     /// Returns false once there is nothing to remember.
     fn update_share(&mut self, now_ms: u64, k: u8) -> bool {
-        let times_ms = self.congested_ms.iter().flatten();
-        let is_recent = |time_ms: &&u64| now_ms - **time_ms < CONGESTION_LIFETIME_MS;
-        let origin_count = times_ms.clone().filter(is_recent).count();
-        if origin_count > k.into() && times_ms.max() == Some(&now_ms) {
+        // The `k` most congested origins may be captured, so only the seconds of the others count.
+        let mut origins = self.congested_seconds;
+        origins.sort_unstable_by_key(|seconds| (Reverse(seconds.count_ones()), seconds & 1));
+        if origins[k.into()..].iter().any(|seconds| seconds & 1 == 1) {
             let increase = INCREASE_PERMILLE * (1000 - self.shed_permille) / 1000;
             self.shed_permille = MAX_SHED_PERMILLE.min(self.shed_permille + increase);
             self.increased_ms = now_ms;
@@ -45,13 +53,26 @@ impl CellLoad {
             let decrease = (now_ms - self.increased_ms) / DECREASE_PERIOD_MS;
             self.shed_permille = self.shed_permille.saturating_sub(decrease);
         }
-        origin_count > 0 || self.shed_permille > 0
+        for seconds in &mut self.congested_seconds {
+            *seconds = (*seconds << 1) & ((1 << CONGESTION_LIFETIME_S) - 1);
+        }
+        self.congested_seconds != [0; MAX_SLOTS] || self.shed_permille > 0
     }
 }
 
 #[derive(Default)]
 pub struct Shedding {
     cells: BTreeMap<CellId, CellLoad>,
+    /// When a probe last found a queue on the way to each origin, or at it.
+    queued_ms: BTreeMap<Destination, u64>,
+}
+
+fn count_requests(requests: &[Destination]) -> BTreeMap<Destination, u32> {
+    let mut counts = BTreeMap::new();
+    for destination in requests {
+        *counts.entry(*destination).or_default() += 1;
+    }
+    counts
 }
 
 impl Shedding {
@@ -60,16 +81,27 @@ impl Shedding {
         LATE_AGES_MS.start + 2 * round_trip_ms..LATE_AGES_MS.end + 2 * round_trip_ms
     }
 
+    /// Returns the origins with so many of `unanswered_requests` that they may be congested.
+    pub fn select_probed_origins(
+        unanswered_requests: &[Destination],
+    ) -> impl Iterator<Item = Destination> {
+        let counts = count_requests(unanswered_requests).into_iter();
+        counts.filter_map(|(origin, count)| (count >= MIN_LATE_COUNTS[1]).then_some(origin))
+    }
+
+    pub fn record_queue(&mut self, origin: Destination, now_ms: u64) {
+        self.queued_ms.insert(origin, now_ms);
+    }
+
     /// Runs once a second, with the destination of each late request. It takes more than `k` congested
     /// origins to shed a sensor, so that captured ones cannot.
     pub fn update_shares(&mut self, late_requests: &[Destination], now_ms: u64, k: u8) {
-        let mut late_counts = BTreeMap::<Destination, u32>::new();
-        for destination in late_requests {
-            *late_counts.entry(*destination).or_default() += 1;
-        }
-        for ((cell, origin), count) in late_counts {
-            if count >= MIN_LATE_COUNTS[usize::from(self.is_overloaded(cell))] {
-                self.cells.entry(cell).or_default().congested_ms[origin] = Some(now_ms);
+        (self.queued_ms).retain(|_, time_ms| now_ms - *time_ms < QUEUE_LIFETIME_MS);
+        for ((cell, origin), count) in count_requests(late_requests) {
+            if count >= MIN_LATE_COUNTS[usize::from(self.is_overloaded(cell))]
+                && self.queued_ms.contains_key(&(cell, origin))
+            {
+                self.cells.entry(cell).or_default().congested_seconds[origin] |= 1;
             }
         }
         self.cells.retain(|cell, load| {
@@ -109,7 +141,10 @@ mod tests {
     fn run_seconds(shedding: &mut Shedding, seconds: Range<u64>, congested_count: u8) {
         let origins = (0..congested_count).map(|slot| [(CELL, SlotId(slot)); 100]);
         let late_requests = Vec::from_iter(origins.flatten());
-        seconds.for_each(|second| shedding.update_shares(&late_requests, second * 1000, 2));
+        for now_ms in seconds.map(|second| second * 1000) {
+            (late_requests.iter()).for_each(|origin| shedding.record_queue(*origin, now_ms));
+            shedding.update_shares(&late_requests, now_ms, 2);
+        }
     }
 
     fn list_shed_numbers(shedding: &Shedding) -> Vec<u32> {
@@ -121,6 +156,16 @@ mod tests {
         let mut shedding = Shedding::default();
         run_seconds(&mut shedding, 0..600, 2);
         assert!(!shedding.is_overloaded(CELL));
+    }
+
+    #[test]
+    fn k_silent_origins_do_not_prolong_a_second_of_congestion_at_another() {
+        let mut shedding = Shedding::default();
+        run_seconds(&mut shedding, 0..30, 2);
+        run_seconds(&mut shedding, 30..31, 3);
+        let shed_count = list_shed_numbers(&shedding).len();
+        run_seconds(&mut shedding, 31..45, 2);
+        assert!(list_shed_numbers(&shedding).len() < shed_count);
     }
 
     #[test]

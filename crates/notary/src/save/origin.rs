@@ -42,6 +42,10 @@ const SHARE_WAIT_MS: (u64, u64) = (20, 250);
 const MAX_SHARE_WAIT_AGE_MS: u64 = 2000;
 /// Retransmitted frames are dropped while this many bytes queue for the other slots.
 const MAX_RETRANSMISSION_QUEUE_BYTES: usize = 4096;
+/// A batch that waits this much longer than a round trip for its quorum shows congestion, whatever its size.
+const CONGESTED_BATCH_DELAY_MS: u64 = 2000;
+/// Congestion is reported for as long as relays count the requests that it has delayed.
+const CONGESTION_REPORT_MS: u64 = 8000;
 /// Longer than the round trip to any peer whose clock can agree.
 const BATCH_TIMEOUT_MS: u64 = 2 * MAX_CLOCK_OFFSET_MS + 5000;
 /// A backlog is deferred while one of its batches has queued for this long. The relays' windows aim
@@ -222,6 +226,8 @@ pub struct Origin {
     batches: Vec<Batch>,
     pending_bytes: usize,
     congestion: CongestionLimit,
+    /// When a queue last delayed a batch, or made this origin drop a frame.
+    congested_ms: Option<u64>,
     /// How long the last batch waited for a quorum.
     delay_ms: u64,
     /// When to stop waiting for extra shares or to drop a batch.
@@ -272,6 +278,10 @@ impl Origin {
                 && byte_count > MAX_RETRANSMISSION_QUEUE_BYTES)
     }
 
+    pub fn is_congested(&self, now_ms: u64) -> bool {
+        (self.congested_ms).is_some_and(|time_ms| now_ms - time_ms < CONGESTION_REPORT_MS)
+    }
+
     fn remove_batch(&mut self, batch_index: usize) {
         self.pending_bytes -= self.batches.remove(batch_index).frames.len();
         if self.batches.is_empty() {
@@ -301,7 +311,10 @@ impl Origin {
                 && (1..MIN_CHALLENGE).contains(&frame.header().attempt));
         let may_wait = (is_repeated || self.is_backlog()) && !is_time_request(context, frame);
         let is_authentic = match may_wait && self.is_queueing(context) {
-            true => None,
+            true => {
+                self.congested_ms = Some(context.now.monotonic_ms);
+                None
+            }
             false => self.authenticate_frame(io, frame),
         };
         match is_authentic {
@@ -486,6 +499,7 @@ impl Origin {
     fn authenticate_frame(&mut self, io: &OriginIo<'_>, frame: &Frame<'_>) -> Option<bool> {
         let context = io.context;
         if !self.has_capacity(context) {
+            self.congested_ms = Some(context.now.monotonic_ms);
             return None;
         }
         // A slot that is cut off from its cell may lack the record of a new sensor. For any other, the
@@ -546,6 +560,11 @@ impl Origin {
             // A backlog can queue for longer, and this slot stores it only once the others have.
             let timeout_ms = BATCH_TIMEOUT_MS * if self.is_backlog() { 3 } else { 1 };
             self.review_ms = now_ms + STRAGGLER_MARGIN_MS / 2;
+            if self.measure_queue(context).0
+                > context.delays.min_round_trip_ms + CONGESTED_BATCH_DELAY_MS
+            {
+                self.congested_ms = Some(now_ms);
+            }
             let mut batch_index = 0;
             while let Some(batch) = self.batches.get(batch_index) {
                 let is_expired = now_ms - batch.sent_ms >= timeout_ms;

@@ -9,7 +9,8 @@ use pastnet_notary::message::{CellMessage, PeerMessage, compress_backlog};
 use pastnet_notary::packed::push_item;
 use pastnet_notary::{Input, StationLogic};
 use pastnet_protocol::{
-    Decimal, Frame, FrameHeader, FrameWriter, MAX_FRAME_BYTES, SensorId, StationId,
+    BlockRef, Decimal, Frame, FrameHeader, FrameWriter, MAX_FRAME_BYTES, ReadingRef, SensorId,
+    StationId,
 };
 
 use crate::cell::{CELL, TestCell};
@@ -22,17 +23,27 @@ const RELAY_RESERVE_FRAMES: usize = 4096;
 
 /// Returns an authentic frame without blocks that is addressed to slot 0.
 fn create_frame(cell: &TestCell, sensor_number: u32) -> Vec<u8> {
+    create_frame_with_block(cell, (sensor_number, 0), None)
+}
+
+fn create_frame_with_block(
+    cell: &TestCell,
+    (sensor_number, origin): (u32, u8),
+    block: Option<BlockRef<'_>>,
+) -> Vec<u8> {
     let header = FrameHeader {
         sensor: SensorId::new(CELL, sensor_number),
+        origin,
         ..FrameHeader::default()
     };
     let (issuer, registry) = (&cell.provisioned.issuer, &cell.provisioned.registry);
     let secret = issuer
-        .derive_slot_secret(registry, CELL, SlotId(0))
+        .derive_slot_secret(registry, CELL, SlotId(origin))
         .unwrap();
     let mut output = [0; MAX_FRAME_BYTES];
-    let frame =
-        FrameWriter::new(&mut output, header).finish(&secret.derive_link_key(header.sensor));
+    let mut writer = FrameWriter::new(&mut output, header);
+    assert!(block.is_none_or(|block| writer.push(block)));
+    let frame = writer.finish(&secret.derive_link_key(header.sensor));
     output[..frame.length].to_vec()
 }
 
@@ -82,6 +93,42 @@ fn forged_ids_in_the_reserve_take_no_capacity_from_busy_sensors() {
     cell.run_for(6000);
     let frame_count = relay_frames(&mut cell, (20_000..65_000).rev());
     assert_eq!(frame_count, RELAY_QUEUE_FRAMES + RELAY_RESERVE_FRAMES);
+}
+
+#[test]
+fn requests_that_the_slots_refuse_shed_no_sensor() {
+    let mut cell = start_idle_cell();
+    let (relay, source) = (cell.find_holder(1), SocketAddr::from(([127, 0, 0, 1], 999)));
+    let get_status = |cell: &TestCell| {
+        let node = cell.stations[relay].node.as_ref().unwrap();
+        node.get_status(cell.get_now()).relay
+    };
+    for second in 0..60 {
+        // Its ack shows the relay that the cell is reachable.
+        relay_frames(&mut cell, [QUIET_SENSOR]);
+        let initial_count = get_status(&cell).forwarded_frames;
+        for index in 30 * second..30 * (second + 1) {
+            let block = BlockRef {
+                reading: ReadingRef {
+                    index,
+                    timestamp_ms: cell.now_ms,
+                    // No payload has form 15.
+                    payload: &[0x5f; 41],
+                },
+                witnesses: &[0; 24],
+            };
+            let datagram =
+                &create_frame_with_block(&cell, (BUSY_SENSOR, (index % 3) as u8), Some(block));
+            cell.handle_input(relay, Input::Radio { source, datagram });
+        }
+        assert_eq!(
+            get_status(&cell).forwarded_frames,
+            initial_count + 30,
+            "{second}"
+        );
+        cell.run_for(1000);
+    }
+    assert!(get_status(&cell).timed_out_frames > 1000);
 }
 
 #[test]
