@@ -24,6 +24,8 @@ struct Network {
     /// The records that a quorum holds.
     published: RefCell<Registry>,
     dead_stations: RefCell<Vec<StationId>>,
+    /// The members that keep their connections alive, and answer nothing.
+    stalling_stations: Vec<StationId>,
     /// The members that lack their old seals.
     refilling_stations: RefCell<Vec<StationId>>,
     /// The stations that answer as release 0.5.0 does.
@@ -51,6 +53,7 @@ impl Network {
             published: RefCell::new(provisioned.registry.clone()),
             provisioned,
             dead_stations: RefCell::new(Vec::from_iter(dead_station)),
+            stalling_stations: Vec::new(),
             refilling_stations: RefCell::default(),
             previous_release_stations: Vec::new(),
             skips_wait: false,
@@ -160,6 +163,9 @@ impl OperatorEnvironment for Machine<'_> {
 
     async fn send_request(&self, station: StationId, request: &Request) -> Result<Response> {
         self.sleep(LATENCY_MS).await;
+        if self.network.stalling_stations.contains(&station) {
+            std::future::pending::<()>().await;
+        }
         ensure!(self.network.is_serving(station), "connection refused");
         let cells = list_station_cells(&self.network.published.borrow(), station);
         let create_slot = |cell: &CellId| SlotStatus {
@@ -277,6 +283,28 @@ async fn another_machine_completes_a_replacement_that_is_killed_at_any_step() {
         let successor = network.replace_station(1, "station-0", 0).await.unwrap();
         network.assert_successors(&[successor], 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_that_answers_nothing_does_not_delay_the_replacement_of_another() {
+    for skips_wait in [false, true] {
+        let mut network = Network::new(7, None);
+        (network.stalling_stations, network.skips_wait) = (vec![StationId(6)], skips_wait);
+        let replacement = network.replace_station(0, "station-0", 0);
+        let result = tokio::time::timeout(Duration::from_secs(10), replacement).await;
+        network.assert_successors(&[result.unwrap().unwrap()], 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_that_runs_but_does_not_report_its_spool_is_not_revoked() {
+    let mut network = Network::new(7, None);
+    network.stalling_stations = vec![StationId(0)];
+    let replacement = network.replace_station(0, "station-0", 0);
+    let result = tokio::time::timeout(Duration::from_secs(1000), replacement).await;
+    let error = result.unwrap().unwrap_err().to_string();
+    assert!(error.contains("declare it if it is captured"), "{error}");
+    assert!(!network.published.borrow().is_station_revoked(StationId(0)));
 }
 
 #[tokio::test(start_paused = true)]
