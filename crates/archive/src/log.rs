@@ -33,6 +33,14 @@ pub trait LogStore: Send + Sync {
 
     /// Returns false, and stores nothing, if the file exists.
     fn create_file<'a>(&'a self, path: &'a str, bytes: Vec<u8>) -> BoxFuture<'a, Result<bool>>;
+
+    /// Returns false, and stores nothing, unless the file has the content `expected`, or is absent if that is `None`.
+    fn replace_file<'a>(
+        &'a self,
+        path: &'a str,
+        expected: Option<Vec<u8>>,
+        bytes: Vec<u8>,
+    ) -> BoxFuture<'a, Result<bool>>;
 }
 
 struct ObjectLogStore {
@@ -55,6 +63,16 @@ impl LogStore for ObjectLogStore {
     fn create_file<'a>(&'a self, path: &'a str, bytes: Vec<u8>) -> BoxFuture<'a, Result<bool>> {
         let path = format!("{}{path}", self.prefix);
         Box::pin(async move { self.store.create_object(&path, bytes).await })
+    }
+
+    fn replace_file<'a>(
+        &'a self,
+        path: &'a str,
+        expected: Option<Vec<u8>>,
+        bytes: Vec<u8>,
+    ) -> BoxFuture<'a, Result<bool>> {
+        let path = format!("{}{path}", self.prefix);
+        Box::pin(async move { self.store.replace_object(&path, expected, bytes).await })
     }
 }
 
@@ -97,6 +115,15 @@ impl LogStore for HttpLogStore {
 
     fn create_file<'a>(&'a self, path: &'a str, _: Vec<u8>) -> BoxFuture<'a, Result<bool>> {
         Box::pin(async move { bail!("cannot write {path} to a web server") })
+    }
+
+    fn replace_file<'a>(
+        &'a self,
+        path: &'a str,
+        _: Option<Vec<u8>>,
+        bytes: Vec<u8>,
+    ) -> BoxFuture<'a, Result<bool>> {
+        self.create_file(path, bytes)
     }
 }
 

@@ -3,6 +3,7 @@
 mod objects;
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use tokio::sync::OnceCell;
 
 /// The largest object that is read, before and after decompression.
 pub const MAX_OBJECT_BYTES: usize = 512 << 20;
+const LOCK_FILE_NAME: &str = "log-lock";
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 /// Limits one request to S3. An object of 4 MiB takes 9 minutes at 64 kbit/s.
 const REQUEST_TIMEOUT: &str = "15m";
@@ -39,6 +41,8 @@ pub struct Store {
     /// Releases up to 0.4.0 percent-encoded the prefix.
     encoded_prefix: Path,
     selected_prefix: Arc<OnceCell<Path>>,
+    /// For a directory, what [`Self::replace_object`] locks.
+    lock_path: Option<PathBuf>,
 }
 
 impl Store {
@@ -56,7 +60,15 @@ impl Store {
     /// Opens the existing `directory`. Unless `is_durable`, a power loss can damage what is written.
     pub fn open_directory(directory: &str, prefix: &str, is_durable: bool) -> Result<Self> {
         let store = Arc::new(LocalFileSystem::new_with_prefix(directory)?.with_fsync(is_durable));
-        Ok(Self::new(store.clone(), store, prefix))
+        let lock_path = match prefix {
+            // A copy of a log is public, and gets no further file.
+            "" => PathBuf::from(directory),
+            _ => PathBuf::from_iter([directory, prefix, LOCK_FILE_NAME]),
+        };
+        Ok(Self {
+            lock_path: Some(std::path::absolute(lock_path)?),
+            ..Self::new(store.clone(), store, prefix)
+        })
     }
 
     fn new(reader: Arc<dyn ObjectStore>, writer: Arc<dyn ObjectStore>, prefix: &str) -> Self {
@@ -68,6 +80,7 @@ impl Store {
             literal_prefix: Path::parse(parts.join("/")).unwrap_or_else(|_| Path::from(prefix)),
             encoded_prefix: Path::from(prefix),
             selected_prefix: Arc::default(),
+            lock_path: None,
         }
     }
 
@@ -277,6 +290,52 @@ mod tests {
             result.await.unwrap();
             let object = bucket.get(&Path::parse(expected).unwrap()).await.unwrap();
             assert_eq!(object.bytes().await.unwrap(), "new", "{existing:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_conflict_that_stores_nothing_is_no_existing_object() {
+        let store = open_mock_bucket(|listener| {
+            for mut stream in listener.incoming().map(Result::unwrap) {
+                let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+                let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+                let status = if head[0].starts_with("PUT") {
+                    "409 Conflict"
+                } else {
+                    "404 Not Found"
+                };
+                let headers = "Content-Length: 0\r\nConnection: close";
+                write!(stream, "HTTP/1.1 {status}\r\n{headers}\r\n\r\n").unwrap();
+            }
+        });
+        assert!(store.create_object("object", Vec::new()).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn of_concurrent_replacements_of_one_content_exactly_one_succeeds() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_directory =
+            |prefix| Store::open(directory.path().to_str().unwrap(), prefix).unwrap();
+        let bucket = Arc::new(object_store::memory::InMemory::new());
+        for store in [
+            open_directory(""),
+            open_directory("v1"),
+            Store::new(bucket.clone(), bucket, "v1"),
+        ] {
+            let mut expected = None;
+            for round in 0..20 {
+                let replace =
+                    |it| store.replace_object("object", expected.clone(), vec![round, it]);
+                let results = futures::future::try_join_all((0..4).map(replace))
+                    .await
+                    .unwrap();
+                let winners = (0..4).filter(|it| results[usize::from(*it)]);
+                expected = store.find_object("object").await.unwrap();
+                assert_eq!(
+                    Vec::from_iter(winners.map(|it| Some(vec![round, it]))),
+                    [expected.clone()]
+                );
+            }
         }
     }
 

@@ -12,11 +12,12 @@ use pastnet_client::rows::{
 };
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{
-    Attributes, Coordinates, Hash, RecordBody, Registry, Sensor, SeriesEffect, Variable,
+    Attributes, Coordinates, Hash, Reading, RecordBody, Registry, Sensor, SeriesEffect, Variable,
 };
 use pastnet_protocol::{CellId, SensorId, StationId};
 use rangemap::RangeSet;
 
+use crate::error::{ApiError, ApiResult};
 use crate::scope::Scope;
 
 pub struct Catalog {
@@ -281,6 +282,27 @@ impl Catalog {
     /// Returns the timestamps at which the rows of `sensor` are outside the scope.
     pub fn list_hidden_ranges(&self, sensor: SensorId) -> RangeSet<u64> {
         self.scope.list_hidden_ranges(&self.registry, sensor)
+    }
+
+    /// Returns the registry by which to label `readings`, which `filter` has selected from this catalog; see
+    /// [`SeriesFilter::select_registry`]. Fails if a record in `current` has taken one of them out of the scope.
+    pub fn select_registry<'a>(
+        &'a self,
+        (filter, current): (&SeriesFilter, &'a Registry),
+        sensor: SensorId,
+        readings: &[Reading],
+    ) -> ApiResult<&'a Registry> {
+        if self.is_limited() && self.registry.len() != current.len() {
+            let [old_ms, new_ms] =
+                [&*self.registry, current].map(|it| self.scope.list_hidden_ranges(it, sensor));
+            let mut times_ms = readings.iter().map(|it| &it.timestamp_ms);
+            if times_ms.any(|it| new_ms.contains(it) && !old_ms.contains(it)) {
+                return Err(ApiError::outside_scope(
+                    "a new record has taken selected rows out of the token's scope; repeat the request",
+                ));
+            }
+        }
+        Ok(filter.select_registry((&self.registry, current), sensor))
     }
 
     /// Returns whether `sensor` has a timestamp from `from_ms` on that is in the scope.

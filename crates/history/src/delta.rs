@@ -200,6 +200,19 @@ pub fn is_version_complete(store: &Store, version: u64) -> Result<bool> {
     Ok((store.read_object(&format_log_path(Table::Snapshot, version, "json"))?).is_some())
 }
 
+/// Returns the versions up to `last_version` that a log lacks after its last checkpoint.
+pub fn list_unlogged_versions(store: &Store, last_version: u64) -> Result<BTreeSet<u64>> {
+    let mut unlogged = BTreeSet::new();
+    for table in Table::ALL {
+        let (entries, checkpoints): (Vec<_>, Vec<_>) =
+            (list_log(store, table)?.into_iter()).partition(|it| it.0.ends_with(".json"));
+        let versions = BTreeSet::from_iter(entries.into_iter().map(|it| it.1));
+        let first_version = checkpoints.iter().map(|it| it.1).max().unwrap_or(0);
+        unlogged.extend((first_version..=last_version).filter(|it| !versions.contains(it)));
+    }
+    Ok(unlogged)
+}
+
 /// Writes the log objects of `snapshot` that are missing.
 pub fn write_logs(store: &Store, previous: Option<&Snapshot>, snapshot: &Snapshot) -> Result<()> {
     let write_log = |table: &Table| {

@@ -29,6 +29,9 @@ pub const RULES_VERSION: u32 = 2;
 /// A cached row group's index takes about 400 bytes.
 const MAX_CACHED_GROUPS: usize = 300_000;
 
+/// A checkpoint's `first_ms` and `last_ms`, and a digest of the rest of its name.
+pub type CheckpointDigest = (u64, u64, u64);
+
 /// One cell's readings of a UTC day or month.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Partition {
@@ -79,8 +82,7 @@ pub struct PartitionIndex {
     pub unsettled_file: Option<IndexedFile>,
     /// At most one for each table.
     pub derived_files: Vec<IndexedFile>,
-    /// The digest of each checkpoint's name.
-    pub checkpoints: BTreeSet<u64>,
+    pub checkpoints: BTreeSet<CheckpointDigest>,
     /// The digest of each signed seal's root.
     pub seals: BTreeSet<u64>,
     /// The times for which the archive has no valid evidence, ascending.

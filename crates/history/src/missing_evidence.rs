@@ -8,11 +8,13 @@ use pastnet_evidence::{Hash, Registry};
 
 use crate::evidence::list_signed_seals;
 use crate::file_audit::{find_problem, read_rows};
-use crate::manifest::{IndexCache, Manifest};
+use crate::manifest::{CheckpointDigest, IndexCache, Manifest};
 use crate::partition::{digest_checkpoint, digest_seal};
 use crate::schema::Table;
 use crate::snapshot::Snapshot;
 use crate::store::{Store, block_on};
+use pastnet_archive::CheckpointId;
+use pastnet_totals::ranges::collect_ranges;
 
 /// Returns the ids of the records that the intact files of `snapshot` list.
 fn list_snapshot_records(store: &Store, snapshot: &Snapshot) -> Result<Vec<Hash>> {
@@ -75,6 +77,13 @@ pub fn list_missing_checkpoints(store: &Store, snapshot: &Snapshot) -> Result<Ve
         let hourly = block_on(store.archive.list_checkpoints(id, 0..u64::MAX))?;
         let months = block_on(store.archive.list_month_checkpoints(id, 0..u64::MAX))?;
         let digests = BTreeSet::from_iter(hourly.iter().chain(&months).map(digest_checkpoint));
+        // A gateway takes no hourly checkpoint again that a month checkpoint stands for.
+        let months = months.iter().filter(|it| it.is_month());
+        let months_ms = collect_ranges(months.map(CheckpointId::get_range_ms));
+        let is_missing = |digest @ (first_ms, last_ms, _): &CheckpointDigest| {
+            let range_ms = *first_ms..last_ms.saturating_add(1);
+            !digests.contains(digest) && months_ms.gaps(&range_ms).next().is_some()
+        };
         let seals = list_signed_seals(&store.archive, id, 0..u64::MAX)?;
         // Nothing authenticates an index, so a seal counts only if a checkpoint is named after it.
         let mut absent_seals =
@@ -87,7 +96,7 @@ pub fn list_missing_checkpoints(store: &Store, snapshot: &Snapshot) -> Result<Ve
                 continue;
             };
             let kinds = [
-                ("checkpoint", !index.checkpoints.is_subset(&digests)),
+                ("checkpoint", index.checkpoints.iter().any(is_missing)),
                 ("seal", !index.seals.is_disjoint(&absent_seals)),
             ];
             for (kind, _) in kinds.iter().filter(|(_, is_missing)| *is_missing) {

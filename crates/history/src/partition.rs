@@ -18,7 +18,8 @@ use crate::fact::{Fact, FactRange};
 use crate::fact_file::{FactEncoder, plan_batches, read_facts};
 use crate::file::{EncodedGroup, IndexedFile};
 use crate::manifest::{
-    IndexCache, Partition, PartitionIndex, find_day_ms, unite_ranges, widen_to_days,
+    CheckpointDigest, IndexCache, Partition, PartitionIndex, find_day_ms, unite_ranges,
+    widen_to_days,
 };
 use crate::schema::Table;
 use crate::store::{Store, block_on, compute_digest};
@@ -66,8 +67,12 @@ pub struct PartitionWriter<'a> {
 /// The row groups of the settled and of the unsettled facts.
 type Groups = [Vec<EncodedGroup>; 2];
 
-pub fn digest_checkpoint(id: &CheckpointId) -> u64 {
-    compute_digest(&(id.first_ms, id.last_ms, id.seal_root, id.as_of_ms))
+pub fn digest_checkpoint(id: &CheckpointId) -> CheckpointDigest {
+    (
+        id.first_ms,
+        id.last_ms,
+        compute_digest(&(id.seal_root, id.as_of_ms)),
+    )
 }
 
 pub fn digest_seal(root: &Hash) -> u64 {
@@ -131,7 +136,7 @@ impl PartitionWriter<'_> {
     /// Returns the sensors and times of the checkpoints in `range_ms` that are not `known`.
     pub fn select_new_checkpoints(
         &self,
-        known: &BTreeSet<u64>,
+        known: &BTreeSet<CheckpointDigest>,
         range_ms: &Range<u64>,
     ) -> Selection {
         let evidence = &self.evidence;
@@ -458,7 +463,7 @@ impl PartitionWriter<'_> {
         &self,
         partition: &Partition,
         closed_until_ms: u64,
-    ) -> (BTreeSet<u64>, BTreeSet<u64>) {
+    ) -> (BTreeSet<CheckpointDigest>, BTreeSet<u64>) {
         let range_ms = intersect_ranges(&partition.get_range_ms(), &(0..closed_until_ms));
         let (checkpoints, seals) = (
             self.evidence.select_checkpoints(&range_ms),

@@ -7,7 +7,7 @@ use pastnet_evidence::Registry;
 use rayon::prelude::*;
 
 use crate::column::{Row, create_row};
-use crate::delta::{is_version_complete, list_log, write_logs};
+use crate::delta::{is_version_complete, list_log, list_unlogged_versions, write_logs};
 use crate::file::IndexedFile;
 use crate::manifest::{Manifest, RULES_VERSION};
 use crate::registry_tables::{hash_records, stage_registry_files};
@@ -41,6 +41,7 @@ pub struct Publisher {
     pub latest: Option<Snapshot>,
     /// Whether this writer has written the views and the files that follow from the registry.
     has_written_all: bool,
+    has_completed_logs: bool,
 }
 
 pub fn list_snapshot_rows(registry: &Registry, manifest: &Manifest, version: u64) -> Vec<Row> {
@@ -124,6 +125,26 @@ impl Publisher {
         }
         self.next_version = Some(version);
         Ok(headers)
+    }
+
+    /// Writes, once, the earlier entries that a log lacks, as in a copy of a live archive. Returns false if one needs a
+    /// snapshot that is lost, so that readers need a new checkpoint.
+    pub fn complete_logs(&mut self, store: &Store) -> Result<bool> {
+        let mut is_complete = true;
+        if let Some(latest) = self.latest.as_ref().filter(|_| !self.has_completed_logs) {
+            for version in list_unlogged_versions(store, latest.header.version)? {
+                let previous = (version.checked_sub(1)).map(|it| Snapshot::load_intact(store, it));
+                match (
+                    previous.transpose()?,
+                    Snapshot::load_intact(store, version)?,
+                ) {
+                    (Some(None), _) | (_, None) => is_complete = false,
+                    (previous, Some(it)) => write_logs(store, previous.flatten().as_ref(), &it)?,
+                }
+            }
+        }
+        self.has_completed_logs = true;
+        Ok(is_complete)
     }
 
     /// Returns whether some snapshot or log exists, after [`Self::refresh`].

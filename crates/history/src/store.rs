@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -21,6 +22,10 @@ use crate::fact_file::GroupCache;
 
 const DIRECTORY: &str = "history";
 const MAX_IO_THREADS: usize = 8;
+/// A read that fails after at least this long has waited for a silent archive.
+const MIN_SILENCE: Duration = Duration::from_secs(5);
+/// Further reads then fail at once, for this multiple of its duration.
+const SILENCE_PAUSE_FACTOR: u32 = 4;
 
 /// Lasts until the process ends, so that a blocked call never outlives its runtime.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -79,12 +84,38 @@ pub fn format_index_path(hash: &Hash) -> String {
     format!("index/{}/{name}", &name[..2])
 }
 
+/// Lets the requests that have another source wait for a silent archive once, instead of once for each read.
+#[derive(Default)]
+struct CircuitBreaker {
+    retry_at: Mutex<Option<Instant>>,
+}
+
+impl CircuitBreaker {
+    fn run_read<T>(
+        &self,
+        get_time: impl Fn() -> Instant,
+        read: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let started_at = get_time();
+        let is_paused = lock_mutex(&self.retry_at).is_some_and(|it| started_at < it);
+        anyhow::ensure!(!is_paused, "the archive has not answered a recent read");
+        read().inspect_err(|_| {
+            let duration = get_time() - started_at;
+            if duration >= MIN_SILENCE {
+                *lock_mutex(&self.retry_at) = Some(get_time() + duration * SILENCE_PAUSE_FACTOR);
+            }
+        })
+    }
+}
+
 pub struct Store {
     pub archive: Archive,
     staged: Mutex<HashMap<String, Bytes>>,
     /// The paths that this store, or one that [`Self::share`] has returned, has found damaged.
     damaged_paths: Arc<Mutex<BTreeSet<String>>>,
     pub groups: GroupCache,
+    /// Only a store from [`Self::share`] has one.
+    circuit_breaker: Option<CircuitBreaker>,
 }
 
 impl Store {
@@ -95,6 +126,7 @@ impl Store {
             staged,
             damaged_paths,
             groups,
+            circuit_breaker: None,
         }
     }
 
@@ -102,6 +134,7 @@ impl Store {
     pub fn share(&self) -> Self {
         Self {
             damaged_paths: self.damaged_paths.clone(),
+            circuit_breaker: Some(CircuitBreaker::default()),
             ..Self::new(self.archive.clone())
         }
     }
@@ -121,6 +154,13 @@ impl Store {
             })
     }
 
+    fn run_read<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
+        match &self.circuit_breaker {
+            Some(breaker) => breaker.run_read(Instant::now, || block_on(read)),
+            None => block_on(read),
+        }
+    }
+
     fn get_staged(&self, path: &str) -> Option<Bytes> {
         lock_mutex(&self.staged).get(path).cloned()
     }
@@ -129,7 +169,7 @@ impl Store {
         if let Some(bytes) = self.get_staged(path) {
             return Ok(Some(bytes));
         }
-        let bytes = block_on(self.archive.read_object(&format!("{DIRECTORY}/{path}")))?;
+        let bytes = self.run_read(self.archive.read_object(&format!("{DIRECTORY}/{path}")))?;
         Ok(bytes.map(Bytes::from))
     }
 
@@ -144,7 +184,8 @@ impl Store {
             Some(bytes) => Some(bytes.slice(range.start as usize..range.end as usize)),
             None => {
                 let path = format!("{DIRECTORY}/{path}");
-                block_on(self.archive.read_object_range(&path, range))?.map(Bytes::from)
+                self.run_read(self.archive.read_object_range(&path, range))?
+                    .map(Bytes::from)
             }
         };
         self.check_hash(path, bytes, hash)
@@ -202,4 +243,30 @@ pub fn decompress_frame(bytes: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
     let size = zstd::zstd_safe::get_frame_content_size(bytes).ok()??;
     let size = usize::try_from(size).ok().filter(|it| *it <= max_bytes)?;
     zstd::bulk::decompress(bytes, size).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn only_a_slow_failure_pauses_the_reads() {
+        let (breaker, now) = (CircuitBreaker::default(), Cell::new(Instant::now()));
+        // The seconds since the previous read, the duration of this one, and whether it is tried.
+        for (pause_s, duration_s, expected) in
+            [(0, 1, true), (0, 30, true), (119, 0, false), (1, 0, true)]
+        {
+            now.set(now.get() + Duration::from_secs(pause_s));
+            let mut is_tried = false;
+            let read = || -> Result<()> {
+                is_tried = true;
+                now.set(now.get() + Duration::from_secs(duration_s));
+                anyhow::bail!("no answer")
+            };
+            assert!(breaker.run_read(|| now.get(), read).is_err());
+            assert_eq!(is_tried, expected);
+        }
+    }
 }

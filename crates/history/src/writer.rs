@@ -272,6 +272,7 @@ impl HistoryWriter {
                 outcome.damaged_count += 1;
             }
         }
+        self.needs_snapshot |= !self.publisher.complete_logs(&self.store)?;
         if checkpoints_from_ms.is_some() && !self.check_next_partition()? {
             outcome.damaged_count += 1;
         }

@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pastnet_archive::LogReader;
 use pastnet_log::{
-    KEY_PATH, KeyKind, SignedHead, TILE_WIDTH, Tile, TileKind, TreeBuilder, TreeHead, VerifierKey,
-    encode_heads, format_heads_path,
+    HEAD_PATH, KEY_PATH, KeyKind, SignedHead, TILE_WIDTH, Tile, TileKind, TreeBuilder, TreeHead,
+    VerifierKey, decode_heads, encode_heads, format_heads_path,
 };
 
 pub const CONCURRENT_REQUEST_COUNT: usize = 16;
+const MAX_UPDATE_ATTEMPTS: usize = 20;
 
 /// Returns whether `error` is about a log's content, and not a failure of its storage.
 pub fn is_damage(error: &anyhow::Error) -> bool {
@@ -82,22 +83,64 @@ pub async fn write_tiles(log: &LogReader, tiles: Vec<(Tile, Vec<u8>)>) -> Result
         .await
 }
 
+/// Stores what `update` returns for the present content of the file at `path`, unless that is `None`. It repeats
+/// this if another writer changes the file meanwhile.
+async fn update_file(
+    log: &LogReader,
+    path: &str,
+    update: impl Fn(Option<&[u8]>) -> Result<Option<Vec<u8>>>,
+) -> Result<()> {
+    for _ in 0..MAX_UPDATE_ATTEMPTS {
+        let stored = log.read_file(path).await?;
+        let Some(bytes) = update(stored.as_deref())? else {
+            return Ok(());
+        };
+        if log.get_store().replace_file(path, stored, bytes).await? {
+            return Ok(());
+        }
+    }
+    bail!("another writer changed the log's {path} first, {MAX_UPDATE_ATTEMPTS} times")
+}
+
+/// Publishes `head` in `log`, with the signatures that it already has there, unless the published tree head is longer.
+/// One that is malformed is an error, unless `is_repair`.
+pub async fn advance_head(
+    log: &LogReader,
+    head: &SignedHead,
+    key: &VerifierKey,
+    is_repair: bool,
+) -> Result<()> {
+    let update = |stored: Option<&[u8]>| {
+        let stored = match stored.map(SignedHead::parse).transpose() {
+            Err(pastnet_log::Error::Malformed { .. }) if is_repair => None,
+            result => result?,
+        };
+        let mut head = head.clone();
+        if let Some(stored) = &stored {
+            stored.verify_log_signature(key)?;
+            head.merge_signatures(stored);
+        }
+        let is_newer = stored.is_none_or(|it| it.get_size() <= head.get_size() && it != head);
+        Ok(is_newer.then(|| head.to_string().into()))
+    };
+    update_file(log, HEAD_PATH, update).await
+}
+
 /// Adds `heads` to the file of past tree heads for the bundle `index`. Each cosigner's first
 /// signature of a tree head stays. A damaged file is replaced.
 pub async fn keep_heads(log: &LogReader, index: u64, heads: Vec<SignedHead>) -> Result<()> {
-    let stored = match log.read_past_heads(index).await {
-        Err(error) if is_damage(&error) => Vec::new(),
-        result => result?,
-    };
+    let update = |stored: Option<&[u8]>| Ok(merge_heads(stored.unwrap_or_default(), &heads));
+    update_file(log, &format_heads_path(index), update).await
+}
+
+/// Returns `file` with `heads`, unless it has them.
+fn merge_heads(file: &[u8], heads: &[SignedHead]) -> Option<Vec<u8>> {
+    let stored = decode_heads(file).unwrap_or_default();
     let mut merged = BTreeMap::from_iter(stored.iter().map(|head| (head.get_size(), head.clone())));
     for head in heads {
         (merged.entry(head.get_size()))
-            .and_modify(|kept| kept.merge_signatures(&head))
-            .or_insert(head);
+            .and_modify(|kept| kept.merge_signatures(head))
+            .or_insert_with(|| head.clone());
     }
-    if !merged.values().eq(&stored) {
-        let bytes = encode_heads(merged.values());
-        (log.get_store().write_file(&format_heads_path(index), bytes)).await?;
-    }
-    Ok(())
+    (!merged.values().eq(&stored)).then(|| encode_heads(merged.values()))
 }

@@ -6,12 +6,12 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use pastnet_archive::LogReader;
 use pastnet_log::{
-    HEAD_PATH, KEY_PATH, LogScanner, SignedHead, TILE_WIDTH, Tile, TreeBuilder, TreeHead,
-    VerifierKey, format_heads_path,
+    KEY_PATH, LogScanner, SignedHead, TILE_WIDTH, Tile, TreeBuilder, TreeHead, VerifierKey,
+    format_heads_path,
 };
 
 use crate::files::{
-    CONCURRENT_REQUEST_COUNT, is_damage, keep_heads, list_new_entries, read_bundles,
+    CONCURRENT_REQUEST_COUNT, advance_head, is_damage, keep_heads, list_new_entries, read_bundles,
     read_verified_head, resume_tree, write_tiles,
 };
 
@@ -142,16 +142,13 @@ pub async fn copy_log(
         .try_collect::<()>()
         .await?;
 
-    let (store, mut head) = (target.get_store(), head.clone());
     if start == 0 {
-        store
-            .write_file(KEY_PATH, format!("{key}\n").into())
-            .await?;
+        (target
+            .get_store()
+            .write_file(KEY_PATH, format!("{key}\n").into()))
+        .await?;
     }
-    old.iter().for_each(|old| head.merge_signatures(old));
-    if old.as_ref() != Some(&head) {
-        store.write_file(HEAD_PATH, head.to_string().into()).await?;
-    }
+    advance_head(target, head, key, true).await?;
     let mut tiles = TreeBuilder::list_partial_tiles(old_size);
     tiles.retain(|tile| tile.kind.get_tile(tile.index, size) == Some(tile.to_full()));
     Ok(tiles)

@@ -15,12 +15,14 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pastnet_archive::LogReader;
 use pastnet_log::{
-    Entry, HEAD_PATH, KEY_PATH, LogKey, SignedHead, TILE_WIDTH, TreeBuilder, VerifierKey,
-    decode_bundle, encode_bundle, format_batch_path,
+    Entry, KEY_PATH, LogKey, SignedHead, TILE_WIDTH, TreeBuilder, VerifierKey, decode_bundle,
+    encode_bundle, format_batch_path,
 };
 
 use crate::cosigner::Refusal;
-use crate::files::{is_damage, keep_heads, read_verified_head, resume_tree, write_tiles};
+use crate::files::{
+    advance_head, is_damage, keep_heads, read_verified_head, resume_tree, write_tiles,
+};
 use crate::{CosignerClient, Mirror, copy_log, read_log_key};
 
 /// The most entries of one call of [`LogWriter::append`].
@@ -342,13 +344,6 @@ impl LogWriter {
         if size > 0 && head.get_cosignature_count() > 0 {
             keep_heads(&self.log, (size - 1) / TILE_WIDTH, vec![head.clone()]).await?;
         }
-        let stored = read_verified_head(&self.log, self.get_verifier_key()).await?;
-        let mut head = head.clone();
-        stored.iter().for_each(|it| head.merge_signatures(it));
-        if stored.is_none_or(|stored| stored.get_size() <= size && stored != head) {
-            let store = self.log.get_store();
-            store.write_file(HEAD_PATH, head.to_string().into()).await?;
-        }
-        Ok(())
+        advance_head(&self.log, head, self.get_verifier_key(), false).await
     }
 }

@@ -100,8 +100,9 @@ pub struct Cell {
     pub has_archived_seals: watch::Sender<bool>,
     /// Unset without an archive.
     pub(crate) table: OnceLock<watch::Receiver<TableState>>,
-    /// For each sensor, a range with what the table could not serve since its last update.
-    pub(crate) unserved_table_ranges: Mutex<BTreeMap<SensorId, Range<u64>>>,
+    /// Lets a test wait until a read has reached the table.
+    #[cfg(test)]
+    pub(crate) has_read_table: std::sync::atomic::AtomicBool,
     started_at: Instant,
     /// When the burst of extra polls will be wholly available again.
     polls_replenished_at: Mutex<Instant>,
@@ -205,7 +206,8 @@ impl Cell {
             poll_request: Notify::new(),
             has_archived_seals: watch::Sender::default(),
             table: OnceLock::new(),
-            unserved_table_ranges: Mutex::default(),
+            #[cfg(test)]
+            has_read_table: false.into(),
             started_at: Instant::now(),
             polls_replenished_at: Mutex::new(Instant::now()),
         }

@@ -189,9 +189,6 @@ impl Replica {
     /// Serves from `table` from now on. The archiver calls this after each update of the history table.
     pub fn set_table(&self, table: TableState) {
         self.table.send_replace(table);
-        Vec::from_iter(lock_mutex(&self.cells).values().cloned())
-            .iter()
-            .for_each(|cell| cell.log_unserved_ranges());
     }
 
     pub fn is_served(&self, id: CellId) -> bool {

@@ -186,10 +186,10 @@ mod tests {
     use pastnet_evidence::test_support::{SENSOR, START_MS};
 
     use super::*;
+    use crate::TableState;
     use crate::database::Database;
     use crate::read::tests::{create_cell, create_proof};
     use crate::series::tests::create_facts;
-    use crate::{TableState, lock_mutex};
 
     #[test]
     fn an_hour_stays_in_the_database_if_the_table_has_another_receive_time() {
@@ -259,7 +259,11 @@ mod tests {
             let range = crate::create_range(SENSOR, &range_ms);
             let reader = scope.spawn(move || snapshot.load_range(range, usize::MAX));
             // The read has seen the series, and needs the database next.
-            while lock_mutex(&cell.unserved_table_ranges).is_empty() && !reader.is_finished() {
+            while !cell
+                .has_read_table
+                .load(std::sync::atomic::Ordering::SeqCst)
+                && !reader.is_finished()
+            {
                 std::thread::yield_now();
             }
             prune_range(&mut database, get_days_ms(1, 2));
@@ -267,9 +271,7 @@ mod tests {
             reader.join().unwrap()
         });
         assert_eq!(cell.lock_state().reopened_ranges, []);
-        let unserved_ms = lock_mutex(&cell.unserved_table_ranges)[&SENSOR].clone();
-        assert_eq!(unserved_ms, get_days_ms(0, 2));
-        assert_eq!(loaded.unknown_ms, collect_ranges([unserved_ms]));
+        assert_eq!(loaded.unknown_ms, collect_ranges([get_days_ms(0, 2)]));
         let expected = Vec::from_iter(stored[48..].iter().map(|facts| context.evaluate(facts)));
         assert_eq!(loaded.readings, expected);
     }

@@ -45,10 +45,21 @@ pub struct LoadedRange {
     pub(crate) as_of_ms: u64,
     /// The parts that have not been read.
     pub unknown_ms: RangeSet<u64>,
+    /// The start of the first of those that the history table cannot serve at present. The follower does not read them.
+    unavailable_from_ms: Option<u64>,
     /// The parts whose readings are not complete as of a recent proof.
     pub(crate) expired_ms: RangeSet<u64>,
     /// Whether a reading is `pending` only until the follower has looked for further evidence.
     pub has_reopened_part: bool,
+}
+
+impl LoadedRange {
+    /// Ends the loaded part where the history table has failed, and returns that time.
+    pub fn end_before_unavailable_part(&mut self) -> Option<u64> {
+        self.until_ms = self.unavailable_from_ms.filter(|it| *it < self.until_ms)?;
+        (self.readings).retain(|reading| reading.timestamp_ms < self.until_ms);
+        Some(self.until_ms)
+    }
 }
 
 /// Returns the reading of `facts`. One without a certificate keeps them, for [`pastnet_client::IndexMerger`].
@@ -192,6 +203,7 @@ impl Snapshot<'_> {
                 break coverage.list_gaps();
             }
         };
+        loaded.unavailable_from_ms = tabled.unavailable_ms.iter().map(|it| it.start).min();
         loaded.unknown_ms.extend(tabled.unavailable_ms);
         gaps_ms.extend(tabled.lost_ms);
         tabled.readings.append(&mut closed);

@@ -14,7 +14,7 @@ use rangemap::RangeSet;
 
 use crate::history::Coverage;
 use crate::series::Series;
-use crate::{Cell, Snapshot, lock_mutex};
+use crate::{Cell, Snapshot};
 
 /// What the archiver has told the replica.
 #[derive(Clone, Default)]
@@ -108,21 +108,6 @@ impl Cell {
         self.poll_request.notify_one();
         Ok(())
     }
-
-    /// Logs the ranges that the table could not serve, so that the change feed sends what it has left out.
-    pub(crate) fn log_unserved_ranges(&self) {
-        let unserved = std::mem::take(&mut *lock_mutex(&self.unserved_table_ranges));
-        if unserved.is_empty() {
-            return;
-        }
-        let mut state = self.lock_state();
-        let now_ms = state.advance_log_time(0);
-        for (sensor, range_ms) in unserved {
-            if let Some(series) = state.edit_series(sensor) {
-                series.log_change(now_ms, range_ms, true);
-            }
-        }
-    }
 }
 
 impl Snapshot<'_> {
@@ -171,6 +156,8 @@ impl Snapshot<'_> {
     ) {
         let mut needed_ms = collect_ranges(table_ms.iter().flat_map(|it| coverage.add_range(it)));
         let reader = self.cell.get_table_reader();
+        #[cfg(test)]
+        (self.cell.has_read_table).store(true, std::sync::atomic::Ordering::SeqCst);
         if self.cell.table.get().is_none() {
             parts.lost_ms.extend(std::mem::take(&mut needed_ms));
         }
@@ -207,12 +194,6 @@ impl Snapshot<'_> {
                 coverage.range_ms.end = coverage.range_ms.end.min(partition_ms.end);
                 break;
             }
-        }
-        let unavailable_ms = collect_ranges(parts.unavailable_ms.iter().cloned());
-        if let Some((first_ms, last_ms)) = unavailable_ms.first().zip(unavailable_ms.last()) {
-            let mut unserved = lock_mutex(&self.cell.unserved_table_ranges);
-            let range_ms = unserved.entry(sensor).or_insert(first_ms.clone());
-            *range_ms = range_ms.start.min(first_ms.start)..range_ms.end.max(last_ms.end);
         }
     }
 }

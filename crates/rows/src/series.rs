@@ -137,6 +137,20 @@ impl SeriesFilter {
         spans
     }
 
+    /// Returns the registry by which to label the rows of `sensor` in a read that applied this filter under `initial`.
+    /// That is `current`, unless a record in it changes which rows the filter's names select.
+    pub fn select_registry<'a>(
+        &self,
+        (initial, current): (&'a Registry, &'a Registry),
+        sensor: SensorId,
+    ) -> &'a Registry {
+        let select_spans = |registry| self.select_spans(&SensorSeries::new(registry, sensor));
+        let is_unchanged = initial.len() == current.len()
+            || self.sites.is_empty() && self.variables.is_empty()
+            || select_spans(initial) == select_spans(current);
+        if is_unchanged { current } else { initial }
+    }
+
     /// Returns the parts of `range_ms` in which `sensor` has selected rows. They ascend, and do not
     /// adjoin.
     pub fn list_ranges(

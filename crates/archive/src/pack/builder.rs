@@ -68,7 +68,7 @@ impl PackBuilder {
             let files = try_join_all(Vec::from_iter(ids.iter().copied().map(&read_file))).await?;
             let files = Vec::from_iter(ids.into_iter().zip(files));
             let add_files = move || builder.add_seals(&files).map(|()| builder);
-            builder = tokio::task::spawn_blocking(add_files).await??;
+            builder = super::run_parallel_task(add_files).await?;
         }
         Ok(builder)
     }

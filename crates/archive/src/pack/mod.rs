@@ -13,6 +13,7 @@ mod tests;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use anyhow::{Result, ensure};
 use pastnet_evidence::Hash;
@@ -21,6 +22,7 @@ use pastnet_protocol::{CellId, SensorId};
 use serde::{Deserialize, Serialize};
 
 pub use builder::PackBuilder;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 pub(crate) use reader::PackedSensors;
 
 use crate::layout::ObjectName;
@@ -67,6 +69,18 @@ struct BlockProof {
     first_leaf_index: u32,
     leaf_hashes: Vec<Hash>,
     nodes: Vec<Hash>,
+}
+
+/// Runs `task`, which uses rayon and waits for nothing else. It gets threads of its own, because the callers that
+/// wait for it can be all the threads of any other pool.
+async fn run_parallel_task<T: Send + 'static>(
+    task: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    static THREADS: LazyLock<ThreadPool> = LazyLock::new(|| {
+        let builder = ThreadPoolBuilder::new().thread_name(|_| "pack".to_owned());
+        builder.build().expect("the process can start threads")
+    });
+    tokio::task::spawn_blocking(|| THREADS.install(task)).await?
 }
 
 impl Archive {

@@ -128,7 +128,7 @@ impl PackedSensors {
                 leaves,
             })
         };
-        tokio::task::spawn_blocking(decode).await?
+        super::run_parallel_task(decode).await
     }
 
     /// Returns the excerpt of `sensor`, if it has one, in the seal `id` whose object has `size_bytes`.

@@ -4,9 +4,11 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use pastnet_evidence::read::{SealedSummary, SealedSummaryBody, SensorRange};
+use pastnet_evidence::read::{
+    EvidenceBundle, Listing, SealedSummary, SealedSummaryBody, SensorRange,
+};
 use pastnet_evidence::test_support::*;
-use pastnet_evidence::{Excerpt, SignatureVerifier, hash_leaf};
+use pastnet_evidence::{Excerpt, SignatureVerifier, StatementKind, hash_leaf};
 use pastnet_storage::Segment;
 use tempfile::TempDir;
 
@@ -112,8 +114,11 @@ impl TestMonth {
 
     /// Adds an ordinary checkpoint of [`SENSOR`] that lists nothing.
     async fn add_checkpoint(&self, range_ms: Range<u64>, as_of_ms: u64) {
-        let summary =
-            (self.cell).sign_summary(0, range_ms.clone(), as_of_ms, &create_listing(&[], &[]));
+        (self.add_listing(range_ms, as_of_ms, &create_listing(&[], &[]))).await
+    }
+
+    async fn add_listing(&self, range_ms: Range<u64>, as_of_ms: u64, listing: &Listing) {
+        let summary = (self.cell).sign_summary(0, range_ms.clone(), as_of_ms, listing);
         let pages = vec![CheckpointPage {
             ranges: vec![SensorRange::new(SENSOR, range_ms.start, range_ms.end)],
             summaries: vec![summary],
@@ -219,6 +224,73 @@ async fn pack_gives_every_excerpt_without_reading_a_seal() {
             excerpts
         );
     }
+}
+
+#[tokio::test]
+async fn a_pack_is_built_and_read_while_every_thread_of_the_global_pool_waits() {
+    let (month, gate) = (TestMonth::new().await, Arc::new(std::sync::RwLock::new(())));
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let (shared_gate, guard) = (gate.clone(), gate.write().unwrap());
+    let (pack, started_sender) = (month.build_pack(), sender.clone());
+    rayon::spawn_broadcast(move |_| {
+        started_sender.send(()).unwrap();
+        drop(shared_gate.read());
+    });
+    receiver
+        .iter()
+        .take(rayon::current_num_threads())
+        .for_each(drop);
+    let use_pack = async move {
+        let (archive, sensors) = (
+            &month.archive,
+            Arc::new(BTreeSet::from_iter(list_sensors())),
+        );
+        let seals = archive.list_packable_seals(CELL, &MONTH_MS).await.unwrap();
+        let read_file = |id| async move { archive.read_segment(CELL, &id).await };
+        PackBuilder::load(&seals, read_file).await.unwrap();
+        PackedSensors::load(archive.clone(), CELL, month.add_pack(pack).await, sensors)
+            .await
+            .unwrap();
+        sender.send(()).unwrap();
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .build()
+        .unwrap();
+    std::thread::spawn(move || runtime.block_on(use_pack));
+    // The timeout only ends a deadlock.
+    let result = receiver.recv_timeout(std::time::Duration::from_secs(120));
+    drop(guard);
+    result.unwrap();
+}
+
+#[tokio::test]
+async fn kept_testimony_does_not_stand_for_a_listed_seal_with_the_same_leaf() {
+    let mut month = TestMonth::new().await;
+    let time_ms = MONTH_MS.end + HOUR_MS;
+    let readings = [
+        TestReading::at_time(100, time_ms),
+        TestReading::at_time(101, time_ms + 10),
+    ];
+    for count in [1, 2] {
+        let leaves = [encode_leaf(SENSOR, &readings[..count])];
+        month.segments.push(Segment::build(CELL, &leaves).unwrap());
+    }
+    let testimony = EvidenceBundle::from(month.cell.sign_testimony(0..5, &readings[..1]));
+    (month
+        .segments
+        .last_mut()
+        .unwrap()
+        .set_testimony(testimony.encode()))
+    .unwrap();
+    for index in [SEAL_COUNT, SEAL_COUNT + 1] {
+        month.sign_seal(index as usize, 5).await;
+    }
+    let seals = [1, 2].map(|count| month.cell.sign_seal(0..5, &readings[..count]));
+    let range_ms = time_ms + 10..time_ms + 11;
+    (month.add_listing(range_ms.clone(), time_ms + 20, &create_listing(&[], &seals))).await;
+    let parts = month.read_parts(&[SENSOR], range_ms).await.unwrap();
+    let kinds = parts[0].excerpts.iter().map(|it| it.statement.kind);
+    assert_eq!(kinds.filter(|it| *it == StatementKind::Seal).count(), 2);
 }
 
 #[tokio::test]

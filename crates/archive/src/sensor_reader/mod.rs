@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::{Result, anyhow};
 
 use pastnet_evidence::read::{SensorRange, SummaryExcerpt, find_day_range_ms};
-use pastnet_evidence::{Excerpt, Hash, Registry, hash_leaf};
+use pastnet_evidence::{Excerpt, Hash, Registry, StatementKind, hash_leaf};
 use pastnet_protocol::{CellId, SensorId};
 use tokio::task::JoinSet;
 
@@ -498,7 +498,8 @@ impl SensorReader {
             let excerpts = self.seals.read_excerpts(sensor, from_ms..to_ms).await?;
             let listed = (evidence.summaries.iter()).flat_map(|summary| &summary.listing.sealed);
             let mut missing: BTreeSet<Hash> = listed.copied().collect();
-            for excerpt in &excerpts {
+            // The testimony that a seal keeps can have the same leaf as another seal.
+            for excerpt in (excerpts.iter()).filter(|it| it.statement.kind == StatementKind::Seal) {
                 missing.remove(&hash_leaf(&excerpt.leaf));
             }
             if missing.is_empty() || !self.seals.distrust_incomplete_packs(sensor, from_ms..to_ms) {

@@ -1,12 +1,39 @@
 //! Objects whose names and contents another crate defines. Paths are relative to the root fingerprint.
 
+use std::fs::{File, TryLockError};
 use std::ops::Range;
+use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use object_store::{Error, ObjectStoreExt, PutMode};
+use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
 
 use super::Store;
 use crate::Archive;
+
+/// A paused process can hold a lock for any time.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Locks the directory or the file at `path` until the result is dropped. It blocks.
+fn lock_path(path: &Path) -> Result<File> {
+    let file = match path.is_dir() {
+        true => File::open(path)?,
+        false => {
+            path.parent().map(std::fs::create_dir_all).transpose()?;
+            File::options().append(true).create(true).open(path)?
+        }
+    };
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                std::thread::sleep(LOCK_POLL_INTERVAL)
+            }
+            result => return Ok(result.map(|()| file)?),
+        }
+    }
+}
 
 impl Store {
     /// See [`Archive::read_object`].
@@ -26,8 +53,63 @@ impl Store {
         .await
         {
             Ok(_) => Ok(true),
-            Err(Error::AlreadyExists { .. }) => Ok(false),
+            // S3 also answers a concurrent request with a conflict, and then stores nothing.
+            Err(Error::AlreadyExists { .. }) if self.reader.head(&location).await.is_ok() => {
+                Ok(false)
+            }
             Err(error) => Err(error).with_context(|| format!("cannot write {path} to the archive")),
+        }
+    }
+
+    /// See [`crate::LogStore::replace_file`].
+    pub async fn replace_object(
+        &self,
+        path: &str,
+        expected: Option<Vec<u8>>,
+        bytes: Vec<u8>,
+    ) -> Result<bool> {
+        let Some(locked_path) = self.lock_path.clone() else {
+            return (self.replace_bucket_object(path, expected, bytes).await)
+                .with_context(|| format!("cannot write {path} to the archive with If-Match"));
+        };
+        let (store, path) = (self.clone(), path.to_owned());
+        // A write goes on if its future is dropped, and so must the lock.
+        let task = tokio::spawn(async move {
+            let context = format!("cannot lock {}", locked_path.display());
+            let lock = tokio::task::spawn_blocking(move || lock_path(&locked_path)).await?;
+            let _lock = lock.context(context)?;
+            if store.find_object(&path).await? != expected {
+                return Ok(false);
+            }
+            store.write_object(&path, bytes).await.map(|()| true)
+        });
+        task.await?
+    }
+
+    async fn replace_bucket_object(
+        &self,
+        path: &str,
+        expected: Option<Vec<u8>>,
+        bytes: Vec<u8>,
+    ) -> Result<bool> {
+        let Some(expected) = expected else {
+            return self.create_object(path, bytes).await;
+        };
+        let location = self.resolve_path(path).await?;
+        let object = match self.reader.get(&location).await {
+            Err(Error::NotFound { .. }) => return Ok(false),
+            result => result?,
+        };
+        let mode = PutMode::Update(UpdateVersion {
+            e_tag: object.meta.e_tag.clone(),
+            version: object.meta.version.clone(),
+        });
+        if object.meta.size != expected.len() as u64 || object.bytes().await? != expected {
+            return Ok(false);
+        }
+        match (self.writer.put_opts(&location, bytes.into(), mode.into())).await {
+            Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(false),
+            result => Ok(result.map(|_| true)?),
         }
     }
 }

@@ -89,11 +89,18 @@ pub async fn get_latest(view: View, mut parameters: Parameters) -> ApiResult {
             } in cell.readings
             {
                 // The reading is in a selected range, so its site needs no filter.
-                writer = writer.with_series(SeriesFilter {
+                let filter = SeriesFilter {
                     variables,
                     ..Default::default()
-                });
-                writer.write_readings(&cell.registry, sensor, &[reading])?;
+                };
+                let readings = [reading];
+                let registry = (selection.catalog).select_registry(
+                    (&filter, &cell.registry),
+                    sensor,
+                    &readings,
+                )?;
+                writer = writer.with_series(filter);
+                writer.write_readings(registry, sensor, &readings)?;
             }
         }
         let (fields, body) = finish_rows(&view, writer, &quorum_status)?;

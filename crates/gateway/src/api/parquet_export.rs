@@ -97,7 +97,11 @@ pub fn write_parts<W: Write + Send>(
                 options.configure_writer(&view, &selection, RowWriter::new_parquet_part()?);
             while let Some(mut chunk) = chunks.read_chunk(&mut quorum_status).await? {
                 (chunk.readings).retain(|reading| options.verdicts.contains(reading.verdict));
-                writer.write_readings(&chunk.registry, chunk.sensor, &chunk.readings)?;
+                selection.write_rows(
+                    &mut writer,
+                    (&chunk.registry, chunk.sensor),
+                    &chunk.readings,
+                )?;
             }
             ApiResult::<(ParquetPart, _)>::Ok((writer.finish_part()?, quorum_status))
         }

@@ -252,6 +252,7 @@ async fn stream_rows(
     permit: ReadPermit,
     request: &Parts,
 ) -> ApiResult {
+    let selection = Arc::new(selection);
     stream_body(request, move |body| {
         let (_permit, mut quorum_status) = (permit, selection.quorum_status.clone());
         // Each write wakes the connection's task, and the Parquet library writes 8 KiB at a time.
@@ -274,7 +275,7 @@ async fn stream_rows(
         if let Some(parts) = parts {
             write_parts(
                 (&view, &body),
-                (&Arc::new(selection), options),
+                (&selection, options),
                 parts,
                 (&mut writer, &mut quorum_status),
             )?;
@@ -284,7 +285,11 @@ async fn stream_rows(
                 body.report_quorum_status(&quorum_status)?;
             }
             (chunk.readings).retain(|reading| options.verdicts.contains(reading.verdict));
-            writer.write_readings(&chunk.registry, chunk.sensor, &chunk.readings)?;
+            selection.write_rows(
+                &mut writer,
+                (&chunk.registry, chunk.sensor),
+                &chunk.readings,
+            )?;
             if chunk.ends_page {
                 writer.flush()?;
             }
@@ -352,7 +357,7 @@ async fn read_limited_rows(
             .last()
             .map(|reading| (sensor, ReadingKey::new(reading))))
         .or(last_key);
-        writer.write_readings(&view.get_registry(), sensor, &readings)?;
+        selection.write_rows(&mut writer, (&view.get_registry(), sensor), &readings)?;
         if has_more || !quorum_status.has_quorum() {
             break;
         }

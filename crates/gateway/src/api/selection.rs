@@ -18,7 +18,8 @@ use crate::error::{ApiError, ApiResult};
 use crate::limits;
 use crate::parameters::{Parameters, Parsed};
 use crate::state::ReadPermit;
-use crate::view::View;
+use crate::view::{ScopedWriter, View};
+use pastnet_evidence::{Reading, Registry};
 
 /// Selects the named sensors and those of the named sites, or else all, and keeps the ones that meet
 /// every other condition.
@@ -321,6 +322,17 @@ impl RowSelection {
                 limits::MAX_EXPECTED_READINGS
             ))),
         }
+    }
+
+    /// Writes the selected rows of `readings`, whose verdicts are those of `current`.
+    pub fn write_rows<W: std::io::Write + Send>(
+        &self,
+        writer: &mut ScopedWriter<W>,
+        (current, sensor): (&Registry, SensorId),
+        readings: &[Reading],
+    ) -> ApiResult<()> {
+        let registry = (self.catalog).select_registry((&self.series, current), sensor, readings)?;
+        Ok(writer.write_readings(registry, sensor, readings)?)
     }
 
     /// Returns the ranges in which `sensor` has selected rows, ascending.

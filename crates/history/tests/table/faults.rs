@@ -368,3 +368,33 @@ fn an_audit_rebuilds_nothing_without_a_declaration_or_a_checkpoint_that_the_snap
         assert_audit_passes(&basin);
     }
 }
+
+#[test]
+fn a_writer_completes_the_logs_of_an_archive_that_was_copied_live() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut basin = create_basin(directory.path(), 8);
+    for _ in 0..3 {
+        basin.advance(48);
+        basin.update_table(&mut basin.create_writer("key"));
+    }
+    let pattern = "/facts/_delta_log/00000000000000000001.json";
+    let (path, bytes) = read_files(directory.path(), pattern).pop_first().unwrap();
+    std::fs::remove_file(&path).unwrap();
+    basin.update_table(&mut basin.create_writer("key"));
+    assert_eq!(std::fs::read(path).ok(), Some(bytes));
+}
+
+#[test]
+fn an_audit_that_misses_a_checkpoint_still_names_a_damaged_seal() {
+    let directory = tempfile::tempdir().unwrap();
+    let basin = create_basin(directory.path(), 8);
+    basin.update_table(&mut basin.create_writer("key"));
+    let find_file = |pattern| read_files(directory.path(), pattern).pop_first().unwrap().0;
+    std::fs::remove_file(find_file(".checkpoint")).unwrap();
+    std::fs::write(find_file(".seal"), "damaged").unwrap();
+    let problems = run_audit(&basin).archive_problems;
+    assert!(
+        problems.iter().any(|it| it.starts_with("the seal")),
+        "{problems:?}"
+    );
+}

@@ -94,6 +94,34 @@ async fn two_writers_append_each_entry_once_in_any_interleaving() {
     }
 }
 
+#[tokio::test]
+async fn a_delayed_write_takes_back_no_tree_head_of_another_writer() {
+    for index in 0.. {
+        let (world, mirror, process) = (World::default(), Files::default(), Process::default());
+        process.0.lock().unwrap().delayed_call = Some(index);
+        let mut writers = [&process, &Process::default()].map(|it| world.start_writer(it, &mirror));
+        let ([delayed, other], is_done) = (&mut writers, std::cell::Cell::new(false));
+        let run_delayed = async {
+            for numbers in [0..3, 0..6] {
+                let _ = run_cycle(delayed, numbers).await;
+            }
+            is_done.set(true);
+        };
+        let run_other = async {
+            while process.0.lock().unwrap().call_count <= index && !is_done.get() {
+                tokio::task::yield_now().await;
+            }
+            run_cycle(other, 0..9).await.unwrap();
+            process.0.lock().unwrap().delayed_call = None;
+        };
+        tokio::join!(run_delayed, run_other);
+        world.check_log(0..9).await;
+        if process.0.lock().unwrap().call_count <= index {
+            return assert!(index > 30, "{index} calls");
+        }
+    }
+}
+
 /// Returns a log of 300 entries with its writer and mirror, and backups of the archive and the mirror at 10.
 async fn create_backups() -> (World, LogWriter, Files, [Files; 2]) {
     let (world, mirror) = (World::default(), Files::default());

@@ -55,6 +55,8 @@ pub struct Faults {
     pub fault: Option<(usize, Fault)>,
     /// Each bit decides whether a call lets another process run first.
     pub schedule: u64,
+    /// The call with this index has its effect only once the field is `None`.
+    pub delayed_call: Option<usize>,
 }
 
 pub type Files = Arc<Mutex<BTreeMap<String, Vec<u8>>>>;
@@ -77,6 +79,9 @@ impl Process {
         for _ in 0..schedule >> 61 {
             tokio::task::yield_now().await;
         }
+        while self.0.lock().unwrap().delayed_call == Some(index) {
+            tokio::task::yield_now().await;
+        }
         match fault {
             Some((at, Fault::Crash { .. })) if index > at => {}
             Some((at, Fault::LostResponse | Fault::Crash { has_effect: true })) if index == at => {
@@ -95,6 +100,23 @@ impl Process {
 
 struct Store(Process, Files);
 
+/// Checks that no write takes anything back.
+fn store_file(files: &mut BTreeMap<String, Vec<u8>>, path: &str, bytes: Vec<u8>) {
+    let Some(old) = files.insert(path.into(), bytes.clone()) else {
+        return;
+    };
+    if path == HEAD_PATH {
+        let [old, new] = [old, bytes].map(|it| SignedHead::parse(it).map_or(0, |it| it.get_size()));
+        assert!(old <= new, "the tree head has shrunk from {old} to {new}");
+    } else if path.starts_with("heads/") {
+        let [old, new] = [old, bytes].map(|it| decode_heads(&it).unwrap_or_default());
+        let is_kept = |old: &SignedHead| new.iter().any(|it| it.get_head() == old.get_head());
+        assert!(old.iter().all(is_kept), "{path} has lost a tree head");
+    } else {
+        assert!(old == bytes || old == b"damaged", "{path} has changed");
+    }
+}
+
 impl LogStore for Store {
     fn read_file<'a>(&'a self, path: &'a str) -> BoxFuture<'a, Result<Option<Vec<u8>>>> {
         Box::pin(
@@ -104,11 +126,23 @@ impl LogStore for Store {
     }
 
     fn write_file<'a>(&'a self, path: &'a str, bytes: Vec<u8>) -> BoxFuture<'a, Result<()>> {
+        Box::pin(
+            self.0
+                .call(move || store_file(&mut self.1.lock().unwrap(), path, bytes)),
+        )
+    }
+
+    fn replace_file<'a>(
+        &'a self,
+        path: &'a str,
+        expected: Option<Vec<u8>>,
+        bytes: Vec<u8>,
+    ) -> BoxFuture<'a, Result<bool>> {
         Box::pin(self.0.call(move || {
-            let old = self.1.lock().unwrap().insert(path.into(), bytes.clone());
-            let is_mutable = path == HEAD_PATH || path.starts_with("heads/");
-            let is_kept = old.is_none_or(|old| old == bytes || old == b"damaged");
-            assert!(is_mutable || is_kept, "{path} has changed");
+            let mut files = self.1.lock().unwrap();
+            (files.get(path) == expected.as_ref())
+                .then(|| store_file(&mut files, path, bytes))
+                .is_some()
         }))
     }
 

@@ -103,10 +103,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let range = (arguments.range).get_zoned_range_ms(registry.get_time_zone())?;
     let sensors = add_refresh_error(list_sensors(&registry, &arguments), &refresh_result)?;
     let home_result = connection.refresh_remote_homes(&sensors);
+    // The homes can have further records of these sensors.
+    let registry = connection.client.get_registry();
+    let sensors = add_refresh_error(list_sensors(&registry, &arguments), &refresh_result)?;
     let query = Query::new(sensors, range.start, range.end);
     let write_all = |output: &mut (dyn Write + Send)| match write_rows(
         &connection,
-        query,
+        (&registry, query),
         &arguments,
         RowWriter::new(format, output)?,
     ) {
@@ -181,15 +184,15 @@ fn list_sensors(registry: &Registry, arguments: &Arguments) -> Result<Vec<Sensor
     Ok(sensors)
 }
 
-/// Writes all pages, and returns the read's error if it is incomplete.
+/// Writes all pages, and returns the read's error if it is incomplete. `registry` has selected the sensors of `query`.
 fn write_rows(
     connection: &Connection,
-    query: Query,
+    (registry, query): (&Registry, Query),
     arguments: &Arguments,
     writer: RowWriter<impl Write + Send>,
 ) -> io::Result<Option<ClientError>> {
-    let mut writer =
-        (writer.with_all_rows(arguments.all_rows)).with_series(arguments.create_series_filter());
+    let series = arguments.create_series_filter();
+    let mut writer = (writer.with_all_rows(arguments.all_rows)).with_series(series.clone());
     if !arguments.verdicts.is_empty() {
         writer = writer.with_verdicts(arguments.verdicts.clone());
     }
@@ -202,7 +205,8 @@ fn write_rows(
         match result {
             Ok(chunk) => {
                 as_of_ms = Some(chunk.as_of_ms.min(as_of_ms.unwrap_or(u64::MAX)));
-                writer.write_readings(&chunk.registry, chunk.sensor, &chunk.readings)?;
+                let registry = series.select_registry((registry, &chunk.registry), chunk.sensor);
+                writer.write_readings(registry, chunk.sensor, &chunk.readings)?;
                 writer.flush()?;
                 progress.inc(u64::from(chunk.to_ms == Some(to_ms)));
             }

@@ -391,8 +391,8 @@ fn read_chunked_body(stream: &mut BufReader<TcpStream>) -> (Vec<u8>, bool) {
     }
 }
 
-#[test]
-fn streamed_rows_show_a_declaration_within_a_page() {
+/// Returns a cluster whose sensor has 50,000 sealed readings, and a time after the last.
+fn start_cluster_with_long_series() -> (Cluster, jiff::Timestamp) {
     let cluster = Cluster::initialize(
         7,
         1,
@@ -417,6 +417,51 @@ fn streamed_rows_show_a_declaration_within_a_page() {
             report.status.slots[0].unsealed_readings == 0
         })
     });
+    (cluster, end_time)
+}
+
+#[test]
+fn a_stream_and_a_query_keep_their_selection_when_its_site_is_renamed() {
+    let (cluster, end_time) = start_cluster_with_long_series();
+    for attempt in 0..MAX_STREAM_COUNT {
+        let target = format!("/api/v1/readings?site=site-{attempt}&format=jsonl");
+        let (mut stream, _) = open_stream(&cluster, &target, end_time);
+        let mut query = cluster.build_command(&["query", "--site", &format!("site-{attempt}")]);
+        let mut query = query.stdout(std::process::Stdio::piped()).spawn().unwrap();
+        (query.stdout.as_mut().unwrap().read_exact(&mut [0; 1000])).unwrap();
+        let table = format!(
+            "id,site,variables,units\nsensor-0,site-{},value,m\n",
+            attempt + 1
+        );
+        std::fs::write(cluster.get_path("renamed.csv"), table).unwrap();
+        let arguments =
+            "add --sensors-file renamed.csv --update --correct-past --reason test --yes";
+        cluster.run_ok(&Vec::from_iter(arguments.split(' ')));
+        wait_until("the gateway has the record", || {
+            send_request(&cluster, &format!("{target}&limit=1")).status == 404
+        });
+        let ((body, is_complete), output) = (
+            read_chunked_body(&mut stream),
+            query.wait_with_output().unwrap(),
+        );
+        // An overloaded machine can abort a read, which the client then notices.
+        if is_complete && output.status.success() {
+            let line_count = output.stdout.iter().filter(|byte| **byte == b'\n').count();
+            assert!(
+                line_count > 49_980,
+                "query has printed {line_count} further lines"
+            );
+            let sites = list_members(&parse_json_lines(&body), "/site");
+            assert!(sites.iter().all(|it| *it == format!("site-{attempt}")));
+            return assert_eq!(sites.len(), 50_000);
+        }
+    }
+    panic!("each of {MAX_STREAM_COUNT} streams was aborted");
+}
+
+#[test]
+fn streamed_rows_show_a_declaration_within_a_page() {
+    let (cluster, end_time) = start_cluster_with_long_series();
     let rows = common::wait_for("a quorum", || super::replica::query_all_rows(&cluster, &[]));
     assert_eq!(rows.len(), 50_000);
     let (indices, at) = (

@@ -489,20 +489,65 @@ fn a_copy_loses_its_rows_when_a_correction_ends_its_site_or_attribute() {
 }
 
 #[test]
+fn a_copy_is_not_complete_while_the_history_table_is_unreadable_and_loses_nothing_at_a_restart() {
+    let (cluster, mut copy) = (start_verified_basin(), FeedCopy::default());
+    let expected = query_all_rows(&cluster, &[]).unwrap();
+    let (root, gateway) = (
+        cluster.open_deployment().get_root_fingerprint(),
+        cluster.get_path("deployment/gateway"),
+    );
+    let table = gateway.join(format!("archive/v1/{root}/history"));
+    let start_gateway = || {
+        cluster.run_ok(&["up", "--timeout", "120s"]);
+        wait_until("the replica is complete", || {
+            (fetch_ok(&cluster, "/metrics").body)
+                .contains("replica_incomplete_sensors{cell=\"0\"} 0")
+        });
+    };
+    wait_until("the table has facts", || {
+        table.join("facts/cell-0").exists() && table.join("snapshots").exists()
+    });
+    // A new replica leaves the table's chains in the table.
+    stop_gateway(&cluster, Signal::TERM);
+    std::fs::remove_dir_all(gateway.join("replica")).unwrap();
+    start_gateway();
+    stop_gateway(&cluster, Signal::TERM);
+    std::fs::rename(&table, gateway.join("offline")).unwrap();
+    std::fs::write(&table, "").unwrap();
+    start_gateway();
+    let address = cluster.open_deployment().get_gateway_address();
+    for _ in 0..8 {
+        let changes = wait_for("a response", || copy.apply_response(address));
+        assert_eq!(
+            changes["has_more"],
+            true,
+            "{} of {} rows",
+            copy.rows.len(),
+            expected.len()
+        );
+    }
+    stop_gateway(&cluster, Signal::KILL);
+    std::fs::remove_file(&table).unwrap();
+    std::fs::rename(gateway.join("offline"), &table).unwrap();
+    start_gateway();
+    copy.assert_rows(&cluster, &expected);
+}
+
+#[test]
 fn a_cursor_of_an_earlier_release_repairs_its_copy() {
     let (cluster, mut copy) = (start_verified_basin(), FeedCopy::default());
     let expected = query_all_rows(&cluster, &[]).unwrap();
     copy.assert_rows(&cluster, &expected);
-    // That of 0.4.0 claims the rows of cell 0 as of the year 2100. That of 0.5.0 has a shorter prefix.
-    for is_release_0_5 in [false, true] {
+    // That of 0.4.0 claims the rows of cell 0 as of the year 2100. Those of 0.5.0 and 0.6.0 have shorter prefixes.
+    for prefix in [None, Some("~~"), Some("~~~")] {
         // One row is missing, one has a wrong verdict, and one does not exist.
         let (mut key, row) = copy.rows.pop_first().unwrap();
         copy.rows.values_mut().nth(1).unwrap()["verdict"] = "tainted".into();
         key.1 = 1000;
         copy.rows.insert(key, row);
-        copy.cursor = match is_release_0_5 {
-            true => format!("~~{}", copy.cursor.trim_start_matches('~')),
-            false => "~AQAAAQABYWJjZGVmgLCP5rJ3gLCP5rJ3BgAA".into(),
+        copy.cursor = match prefix {
+            Some(prefix) => format!("{prefix}{}", copy.cursor.trim_start_matches('~')),
+            None => "~AQAAAQABYWJjZGVmgLCP5rJ3gLCP5rJ3BgAA".into(),
         };
         copy.assert_rows(&cluster, &expected);
     }

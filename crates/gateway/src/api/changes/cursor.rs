@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::Catalog;
 use crate::parameters::decode_cursor;
 
-/// Cursors of earlier releases start with one or two `~`, with `.` or with a letter.
-pub const CURSOR_PREFIX: &str = "~~~";
+/// Cursors of earlier releases start with one to three `~`, with `.` or with a letter.
+pub const CURSOR_PREFIX: &str = "~~~~";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Cursor {
@@ -59,18 +59,19 @@ impl Cursor {
             Vec<(u64, u64, Option<[u8; 8]>)>,
         );
         type Release3 = (u64, Option<[u8; 8]>, BTreeMap<CellId, CopyState>);
-        let (from_ms, cells) = if let Some(text) = text.strip_prefix("~~") {
-            let Self { from_ms, cells, .. } = decode_cursor(text)?;
-            (from_ms, Vec::from_iter(cells.into_keys()))
-        } else if let Some(text) = text.strip_prefix('~') {
-            let (from_ms, _, cells): Release3 = decode_cursor(text)?;
-            (from_ms, Vec::from_iter(cells.into_keys()))
-        } else if let Some(text) = text.strip_prefix('.') {
-            let (from_ms, _, cells): Release2 = decode_cursor(text)?;
-            (from_ms, Vec::from_iter(cells.into_keys()))
-        } else {
-            (decode_cursor::<Release1>(text)?.1, Vec::new())
-        };
+        let (from_ms, cells) =
+            if let Some(text) = (text.strip_prefix("~~~")).or(text.strip_prefix("~~")) {
+                let Self { from_ms, cells, .. } = decode_cursor(text)?;
+                (from_ms, Vec::from_iter(cells.into_keys()))
+            } else if let Some(text) = text.strip_prefix('~') {
+                let (from_ms, _, cells): Release3 = decode_cursor(text)?;
+                (from_ms, Vec::from_iter(cells.into_keys()))
+            } else if let Some(text) = text.strip_prefix('.') {
+                let (from_ms, _, cells): Release2 = decode_cursor(text)?;
+                (from_ms, Vec::from_iter(cells.into_keys()))
+            } else {
+                (decode_cursor::<Release1>(text)?.1, Vec::new())
+            };
         let copied = Some(Version {
             mark: CellCursor::UNKNOWN,
             next_sensor_number: u32::MAX,

@@ -294,10 +294,16 @@ impl Feed<'_> {
                     }
                     let mut loaded =
                         snapshot.load_range(create_range(sensor, &range_ms), max_count - count);
+                    // No change is logged for these rows, so the cursor must not pass them.
+                    let unavailable_from_ms = loaded.end_before_unavailable_part();
                     count += loaded.readings.len().max(1);
                     // The client keeps its rows of an unknown part until the replica has read and logged it.
                     let loaded_ms = range_ms.start..loaded.until_ms;
-                    for known_ms in loaded.unknown_ms.gaps(&loaded_ms).filter(|_| has_removal) {
+                    for known_ms in loaded
+                        .unknown_ms
+                        .gaps(&loaded_ms)
+                        .filter(|it| has_removal && !it.is_empty())
+                    {
                         self.add_removal(sensor, &known_ms);
                     }
                     // A client that ignores `removed` must still learn that a row has lost its verdict.
@@ -315,6 +321,10 @@ impl Feed<'_> {
                         version.selection_digest.take_if(|_| is_moved);
                     }
                     range_ms.start = loaded.until_ms;
+                    if let Some(from_ms) = unavailable_from_ms {
+                        cursor.batch = Some((version, (sensor, from_ms)));
+                        break 'sensors;
+                    }
                 }
             }
         }
