@@ -10,3 +10,4 @@
   connection counts as stalled; 400 and 600 ms do.
 - **Cost.** A station reads `TCP_INFO` of its peers twice a second also while it is idle. With under three active peers there is no median, and one peer can still lower the rate.
 - **Tests.** `new_reader_gets_the_link_after_the_paths_to_the_peers_have_grown` (a share of 0.07 before) and `peer_that_delays_its_acknowledgements_does_not_slow_a_reader` (the figures above).
+- **`declare`.** After the fix it still failed once in five beside a captured member and a `query`, whose write-backs fill the links. It now gives the clocks 60 s once the declaration is in force. Only the tester's case shows that.

@@ -1,6 +1,6 @@
 //! Compares this machine's clock with the stations'.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::StreamExt;
 use futures::future::join_all;
@@ -26,9 +26,13 @@ impl Client {
     ) -> Result<bool, ClientError> {
         let registry = self.get_registry();
         let quorum_size = registry.parameters().quorum.size();
-        let cells = registry.list_cells().into_iter();
-        let mut measurements =
-            FuturesUnordered::from_iter(cells.map(|cell| self.measure_member_offsets(cell)));
+        let (cells, timeout) = (
+            registry.list_cells().into_iter(),
+            Duration::from_millis(self.get_options().quorum_timeout_ms),
+        );
+        let mut measurements = FuturesUnordered::from_iter(
+            cells.map(|cell| self.measure_member_offsets(cell, timeout)),
+        );
         let (mut offsets_ms, mut has_quorum) = (Vec::new(), false);
         while let Some(mut cell_offsets_ms) = measurements.next().await {
             if cell_offsets_ms.len() >= quorum_size && compute_median(&mut cell_offsets_ms) == 0 {
@@ -42,7 +46,8 @@ impl Client {
                 && pastnet_evidence::list_station_cells(&registry, *station).is_empty()
         });
         if offsets_ms.len() < quorum_size {
-            let measurements = join_all(relays.map(|relay| self.measure_offset(relay))).await;
+            let measurements =
+                join_all(relays.map(|relay| self.measure_offset(relay, timeout))).await;
             offsets_ms.extend(measurements.into_iter().flatten());
         }
         match compute_median(&mut offsets_ms) {
@@ -55,26 +60,25 @@ impl Client {
     }
 
     /// Returns the time of `cell` minus this machine's, or 0 if they agree within the clock tolerance.
-    /// It is the median of `q` members, which `k` of them cannot move, and `None` if fewer answer.
-    pub async fn measure_clock_offset_ms(&self, cell: CellId) -> Option<i64> {
-        let mut offsets_ms = self.measure_member_offsets(cell).await;
+    /// It is the median of `q` members, which `k` of them cannot move, and `None` if fewer answer within `timeout`.
+    pub async fn measure_clock_offset_ms(&self, cell: CellId, timeout: Duration) -> Option<i64> {
+        let mut offsets_ms = self.measure_member_offsets(cell, timeout).await;
         (offsets_ms.len() >= self.get_registry().parameters().quorum.size())
             .then(|| compute_median(&mut offsets_ms))
     }
 
-    /// Returns the offsets of the first `q` members of `cell` that answer within `quorum_timeout_ms`.
-    async fn measure_member_offsets(&self, cell: CellId) -> Vec<i64> {
+    /// Returns the offsets of the first `q` members of `cell` that answer within `timeout`.
+    async fn measure_member_offsets(&self, cell: CellId, timeout: Duration) -> Vec<i64> {
         let registry = self.get_registry();
         let members = list_member_stations(&registry, cell).into_iter();
-        FuturesUnordered::from_iter(members.map(|member| self.measure_offset(member)))
+        FuturesUnordered::from_iter(members.map(|member| self.measure_offset(member, timeout)))
             .filter_map(std::future::ready)
             .take(registry.parameters().quorum.size())
             .collect()
             .await
     }
 
-    async fn measure_offset(&self, station: StationId) -> Option<i64> {
-        let timeout = std::time::Duration::from_millis(self.get_options().quorum_timeout_ms);
+    async fn measure_offset(&self, station: StationId, timeout: Duration) -> Option<i64> {
         let sent_ms = get_wall_time_ms();
         let response = tokio::time::timeout(timeout, self.request(station, &Request::Status));
         let Response::Status(json) = response.await.ok()?.ok()? else {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ArgGroup;
@@ -73,6 +74,10 @@ pub struct Arguments {
     yes: bool,
 }
 
+/// How long a busy cell may take to tell its time: before the declaration, which must not wait, and after it.
+const FIRST_CLOCK_TIMEOUT: Duration = Duration::from_secs(8);
+const LAST_CLOCK_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// A device, its compromise time, and when it last ran.
 type Compromise = (Device, u64, Option<u64>);
 
@@ -94,7 +99,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     let mut input = Input::read(&connection, &arguments)?;
     // Without a quorum it is still sent, since the stations that store it spread it later.
-    let refresh_result = input.refresh(&connection);
+    let refresh_result = input.refresh(&connection, FIRST_CLOCK_TIMEOUT);
     let registry = connection.client.get_registry();
     let compromises = add_refresh_error(input.resolve(&registry), &refresh_result)?;
     let declarations = create_declarations(&connection, &compromises, &arguments.reason)?;
@@ -124,7 +129,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     confirm_records(&connection, &records, arguments.yes)?;
     submit_records(&connection, &records)?;
     if !arguments.yes || refresh_result != Ok(true) {
-        let has_clocks = (input.refresh(&connection))
+        let has_clocks = (input.refresh(&connection, LAST_CLOCK_TIMEOUT))
             .context("cannot check that the declaration names the present devices; repeat it")?;
         let current = input.resolve(&connection.client.get_registry());
         ensure!(
@@ -225,7 +230,11 @@ impl<'a> Input<'a> {
     }
 
     /// Fetches the records and the time of the devices' cells. Returns whether each has told its time.
-    fn refresh(&mut self, connection: &Connection) -> Result<bool, ClientError> {
+    fn refresh(
+        &mut self,
+        connection: &Connection,
+        clock_timeout: Duration,
+    ) -> Result<bool, ClientError> {
         let list_cells = |registry: &Registry| {
             let devices = self.resolve(registry).ok()?.into_iter();
             let cells = devices.flat_map(|(device, ..)| list_device_cells(registry, device));
@@ -235,7 +244,10 @@ impl<'a> Input<'a> {
         let mut cells = list_cells(&connection.client.get_registry()).unwrap_or_default();
         cells.retain(|cell| !self.clock_offsets_ms.contains_key(cell));
         let measure_offset = async |cell: &CellId| {
-            let offset_ms = connection.client.measure_clock_offset_ms(*cell).await?;
+            let offset_ms = connection
+                .client
+                .measure_clock_offset_ms(*cell, clock_timeout)
+                .await?;
             Some((*cell, offset_ms))
         };
         let offsets_ms = (connection.runtime).block_on(join_all(cells.iter().map(measure_offset)));
