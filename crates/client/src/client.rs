@@ -51,17 +51,20 @@ impl Client {
 
     /// Creates a client with the registry and the reader key of `store`. It saves each record that
     /// it learns there before it returns a result that rests on it, so that a later run does not
-    /// accept retired stations.
+    /// accept retired stations. A save that fails is repeated with the next.
     pub fn open<S: ReaderStore + Clone>(store: &S) -> Result<Self, S::Error> {
         let key = TransportKey::from_seed(&*store.load_reader_key()?);
         let client = Self::new(store.load_registry()?, RequestClient::new(key));
-        let store = store.clone();
-        let save_records = move |records: &[Record]| {
-            if let Err(error) = store.save_records(records) {
-                tracing::warn!(
+        let (store, unsaved) = (store.clone(), Mutex::new(Vec::new()));
+        let save_records = move |new_records: &[Record]| {
+            let mut records = unsaved.lock().unwrap_or_else(PoisonError::into_inner);
+            records.extend_from_slice(new_records);
+            match store.save_records(&records) {
+                Ok(()) => *records = Vec::new(),
+                Err(error) => tracing::warn!(
                     "cannot store {} new registry records, so a later run may accept retired stations: {error:#}",
                     records.len()
-                );
+                ),
             }
         };
         Ok(Self {

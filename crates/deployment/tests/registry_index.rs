@@ -184,8 +184,10 @@ fn appended_line_is_checked() {
 fn authorized_record_is_refused_without_its_signers_certificate() {
     let fixture = Fixture::new();
     let record = fixture.sign_declaration("sensor-7", "stolen");
+    let id = record.id();
     fixture.deployment.save_records(&[record]).unwrap();
     let registry = fixture.deployment.load_registry().unwrap();
+    assert!(registry.get_record(&id).is_some());
     let mut records = registry.list_records();
     let certificate = records.find(|it| matches!(it.get_body(), RecordBody::Operator(_)));
     fixture.replace_text(&String::from_utf8(encode_records(certificate)).unwrap(), "");
@@ -193,7 +195,8 @@ fn authorized_record_is_refused_without_its_signers_certificate() {
         // It may authorize the remaining global records again.
         let _ = fixture.load_selection(&[name], &[]);
     }
-    assert!(fixture.load_selection(&["sensor-7"], &[]).is_err());
+    let registry = fixture.load_selection(&["sensor-7"], &[]).unwrap();
+    assert!(registry.get_record(&id).is_none());
 }
 
 #[test]

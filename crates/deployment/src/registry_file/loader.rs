@@ -5,7 +5,7 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use pastnet_evidence::{Record, Registry, RootFingerprint, Scope, decode_records};
+use pastnet_evidence::{Error, Record, Registry, RootFingerprint, Scope, decode_records};
 use pastnet_protocol::SensorId;
 use rayon::prelude::*;
 
@@ -114,8 +114,27 @@ fn build_registry(
         }
     }
     let mut registry = Registry::from_authorized_records(root, authorized);
-    (registry.insert_all(others)).context("it holds an invalid record")?;
+    insert_lines(&mut registry, others).context("it holds an invalid record")?;
     Ok(registry)
+}
+
+/// Inserts `records`, except for those whose dependency a failed append has left out. Those are fetched again with it.
+fn insert_lines(registry: &mut Registry, mut records: Vec<Record>) -> Result<(), Error> {
+    match registry.insert_all(records.clone()) {
+        Err(Error::MissingDependency { .. }) => {}
+        result => return result.map(drop),
+    }
+    // An insertion of many records ends after some rejections.
+    let mut previous_count = usize::MAX;
+    while records.len() < std::mem::replace(&mut previous_count, records.len()) {
+        for record in std::mem::take(&mut records) {
+            match registry.insert_all(vec![record.clone()]) {
+                Err(Error::MissingDependency { .. }) => records.push(record),
+                result => drop(result?),
+            }
+        }
+    }
+    Ok(())
 }
 
 fn digest_prefix(root: RootFingerprint, bytes: &[u8]) -> AuthorizedPrefix {
