@@ -101,6 +101,23 @@ fn find_unstored_revocation<'a>(published: &'a Registry, record: &Record) -> Opt
     }
 }
 
+/// Returns whether `record` is not in `published`, which has a later one that sets the same thing. Such records apply
+/// in the order of their attestations, so it would override that one.
+fn is_superseded(published: &Registry, record: &Record) -> bool {
+    let is_later = |other: &Record| {
+        other.get_issued_at_ms() > record.get_issued_at_ms() && published.is_record_effective(other)
+    };
+    published.get_record(&record.id()).is_none()
+        && match record.get_body() {
+            RecordBody::DeliveryLimit(_) => {
+                (published.list_delivery_limits()).any(|(other, _)| is_later(other))
+            }
+            RecordBody::Amendment(body) => (body.sensors.iter())
+                .any(|it| published.list_amendments(it.sensor).iter().any(is_later)),
+            _ => false,
+        }
+}
+
 /// Describes `records` as the kinds of record that they are, such as "2 series, 1 sites".
 fn describe_records(records: &[Record]) -> String {
     let mut kinds = Vec::from_iter(records.iter().map(|record| record.get_body().get_kind()));
@@ -130,6 +147,7 @@ impl Session {
         let result = refresh_result.and_then(|()| self.revise_additions(&published));
         self.client = Client::open(&self.deployment)?;
         self.client.merge_registry(&published);
+        self.merge_records(self.deployment.list_final_records()?)?;
         let mut provisional = self.deployment.list_provisional_records()?;
         match result {
             Ok(more_causes) => causes.extend(more_causes),
@@ -181,8 +199,8 @@ impl Session {
         Ok((client.get_registry(), result))
     }
 
-    /// Discards the records of revoked keys, the revocations of operator keys that no station has, the changes
-    /// whose station or cell ids are in use, and the records that name those ids. Returns a message for each.
+    /// Discards the records of revoked keys, the revocations of operator keys that no station has, superseded settings,
+    /// the changes whose station or cell ids are in use, and the records that name those ids. Returns a message for each.
     fn discard_unusable_records(
         &self,
         published: &Registry,
@@ -202,6 +220,12 @@ impl Session {
                      discarded, and the key may still be valid; repeat `pastnet key revoke`"
                 ));
                 revision.remaining.push(Vec::new());
+                continue;
+            }
+            if !change.is_provisional() && records.iter().any(|it| is_superseded(published, it)) {
+                let cause = "another machine has published a later change of the same thing";
+                let remaining = revision.discard_records(records, |it| !is_stored(it), cause);
+                revision.remaining.push(remaining);
                 continue;
             }
             let topology = Vec::from_iter(records.iter().filter(|it| is_topology_record(it)));
@@ -328,7 +352,7 @@ impl Session {
         (self.editor).revise_outbox(published, &remaining, replacement)
     }
 
-    /// Adds `records`, which the local registry file already holds, to the client's registry.
+    /// Adds `records`, which the outbox holds, to the client's registry.
     pub(crate) fn merge_records(&self, records: Vec<Record>) -> Result<()> {
         if !records.is_empty() {
             let mut registry = Registry::clone(&self.get_registry());

@@ -58,7 +58,7 @@ impl Session {
         let editor = DeploymentEditor::open(deployment)?;
         let runtime = Runtime::new()?;
         let client = Client::open(deployment)?;
-        Ok(Self {
+        let session = Self {
             deployment: deployment.clone(),
             editor,
             client,
@@ -67,7 +67,9 @@ impl Session {
             committed_records: RefCell::default(),
             is_offline: false,
             max_minority_offset_ms: 0,
-        })
+        };
+        session.merge_records(deployment.list_final_records()?)?;
+        Ok(session)
     }
 
     /// Treats this machine's clock as unchecked, instead of failing, if stations that are no quorum

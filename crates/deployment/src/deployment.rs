@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::addresses::{allocate_gateway_address, allocate_station_addresses};
 use crate::coverage::Coverage;
 use crate::issuer::SensorIssuer;
-use crate::outbox::{UnpublishedChange, exclude_records};
+use crate::outbox::exclude_records;
 use crate::planner::{PlanReport, RadioSettings};
 use crate::provision::provision_reproducibly;
 use crate::registry_file::{
@@ -244,38 +244,33 @@ impl Deployment {
 
     /// Reads and verifies the records that this machine knows. The stations may know more.
     pub fn load_registry(&self) -> Result<Registry> {
-        self.load_registry_without(|_| false, None)
+        let mut queued = self.divide_queued_records()?;
+        queued.included.append(&mut queued.excluded);
+        self.load_registry_with(&queued, None)
     }
 
-    /// Like [`Self::load_registry`], without the provisional records. They may yet be discarded, so
+    /// Like [`Self::load_registry`], without the withheld records of the outbox. They may yet be discarded, so
     /// nothing may be read, archived or proved under them.
     pub fn load_published_registry(&self) -> Result<Registry> {
-        self.load_registry_without(UnpublishedChange::is_provisional, None)
+        self.load_registry_with(&self.divide_queued_records()?, None)
     }
 
-    fn load_registry_without(
+    /// The outbox must be read first, because a publication moves records from there to the file.
+    fn load_registry_with(
         &self,
-        is_excluded: fn(&UnpublishedChange) -> bool,
+        queued: &QueuedRecords,
         selection: Option<&NameSelection>,
     ) -> Result<Registry> {
         let path = self.directory.join(REGISTRY_FILE);
-        // The outbox is read first, because a publication moves records from there to the file.
-        let mut queued = QueuedRecords::default();
-        for change in self.list_unpublished_changes()? {
-            match is_excluded(&change) {
-                true => queued.excluded.extend(change.records),
-                false => queued.included.extend(change.records),
-            }
-        }
-        load_registry(&path, self.get_root_fingerprint(), &queued, selection)
+        load_registry(&path, self.get_root_fingerprint(), queued, selection)
             .with_context(|| format!("cannot read {}", path.display()))
     }
 
     /// Durably adds `records` to the local registry, which must then hold all that they depend on.
-    /// It skips the provisional records and what depends on them. Concurrent calls are safe.
+    /// It skips the withheld records of the outbox and what depends on them. Concurrent calls are safe.
     pub fn save_records(&self, records: &[Record]) -> Result<()> {
         let mut records = records.to_vec();
-        exclude_records(&mut records, &self.list_provisional_records()?);
+        exclude_records(&mut records, &self.divide_queued_records()?.excluded);
         append_records(
             &self.directory.join(REGISTRY_FILE),
             &encode_records(&records),
@@ -436,8 +431,8 @@ impl ReaderStore for Deployment {
     }
 
     fn load_registry(&self) -> Result<Registry> {
-        self.load_registry_without(
-            UnpublishedChange::is_provisional,
+        self.load_registry_with(
+            &self.divide_queued_records()?,
             self.reader_selection.as_ref(),
         )
     }

@@ -12,7 +12,7 @@ use crate::confirmation::is_topology_record;
 use crate::deployment::{
     CONFIG_FILE, COVERAGE_FILE, Deployment, assign_local_addresses, write_stations,
 };
-use crate::outbox::{OUTBOX_DIRECTORY, UnpublishedChange, is_change_provisional};
+use crate::outbox::{OUTBOX_DIRECTORY, UnpublishedChange, changes_members};
 use crate::queued_rows::{QUEUED_ROWS_FILE, encode_rows};
 use crate::registry_file::{REGISTRY_FILE, append_records};
 use crate::spec::StationSpec;
@@ -113,8 +113,12 @@ impl DeploymentEditor {
             )?;
         }
         let records = encode_records(&change.records);
-        if !is_change_provisional(&change.records) {
-            staging.replace_file(REGISTRY_FILE, &records)?;
+        if changes_members(&change.records) {
+            let earlier = self.deployment.list_final_records()?;
+            staging.replace_file(
+                REGISTRY_FILE,
+                &encode_records(earlier.iter().chain(&change.records)),
+            )?;
         }
         let queued = list_directory(&self.deployment.get_directory().join(OUTBOX_DIRECTORY))?;
         let last_number = queued.last().and_then(|name| name.parse::<u64>().ok());

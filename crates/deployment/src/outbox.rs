@@ -9,7 +9,7 @@ use pastnet_evidence::{Record, RecordBody, Registry, Scope, decode_records, enco
 use pastnet_protocol::{CellId, SensorId};
 
 use crate::deployment::Deployment;
-use crate::registry_file::{REGISTRY_FILE, append_records};
+use crate::registry_file::{QueuedRecords, REGISTRY_FILE, append_records};
 use crate::signed_additions::list_defined_sensors;
 use pastnet_storage::config_files::{list_directory, read_file};
 
@@ -47,6 +47,11 @@ pub(crate) fn is_change_provisional(records: &[Record]) -> bool {
         || has_new_record(records, defines_stations) && !has_new_record(records, retires_station)
 }
 
+/// Returns whether `records` give a slot to another station.
+pub(crate) fn changes_members(records: &[Record]) -> bool {
+    has_new_record(records, |body| !body.get_slot_changes().is_empty())
+}
+
 impl UnpublishedChange {
     /// Returns whether the change defines new sensors.
     pub fn adds_sensors(&self) -> bool {
@@ -55,8 +60,7 @@ impl UnpublishedChange {
 
     /// Returns whether the change only adds or amends stations, cells and sensors. Another machine may
     /// have published others under their ids, so the registry file, which can be copied without the
-    /// outbox, lacks it. A revocation or a change of members is never provisional, because no reader
-    /// may go on trusting the retired station.
+    /// outbox, lacks it.
     pub fn is_provisional(&self) -> bool {
         is_change_provisional(&self.records)
     }
@@ -107,6 +111,30 @@ impl Deployment {
     pub fn list_provisional_records(&self) -> Result<Vec<Record>> {
         let changes = self.list_unpublished_changes()?.into_iter();
         let changes = changes.filter(UnpublishedChange::is_provisional);
+        Ok(changes.flat_map(|change| change.records).collect())
+    }
+
+    /// Divides the queued records into those that readers use and the withheld ones.
+    ///
+    /// A reader writes records back without checking them against what was published since, and so does a machine
+    /// with a copy of the registry file. Both therefore get only a change of members, since no reader may go on
+    /// trusting a retired station, and the final changes before it.
+    pub(crate) fn divide_queued_records(&self) -> Result<QueuedRecords> {
+        let (changes, mut queued) = (self.list_unpublished_changes()?, QueuedRecords::default());
+        let last_index = changes.iter().rposition(|it| changes_members(&it.records));
+        for (index, change) in changes.into_iter().enumerate() {
+            match change.is_provisional() || Some(index) > last_index {
+                true => queued.excluded.extend(change.records),
+                false => queued.included.extend(change.records),
+            }
+        }
+        Ok(queued)
+    }
+
+    /// Returns the records of the queued changes that are not provisional.
+    pub fn list_final_records(&self) -> Result<Vec<Record>> {
+        let changes = self.list_unpublished_changes()?.into_iter();
+        let changes = changes.filter(|change| !change.is_provisional());
         Ok(changes.flat_map(|change| change.records).collect())
     }
 

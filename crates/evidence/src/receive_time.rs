@@ -199,20 +199,11 @@ impl Deadlines {
                 registry.get_stored_time_ms(record, sensor.cell())?,
             ))
         });
-        let limits = registry
-            .list_delivery_limits()
-            .filter_map(|(record, limit)| {
-                let stored_ms = registry.get_stored_time_ms(record, sensor.cell())?;
-                let is_dated_by_cell = registry.is_dated_by_cell(record, sensor.cell());
-                Some((is_dated_by_cell.then_some(stored_ms), (*limit, stored_ms)))
-            });
-        let mut limits = SmallVec::<[_; 1]>::from_iter(limits);
-        // The sort is stable, so the others keep the order of their issue times.
-        limits.sort_by_key(|(cell_time_ms, _)| *cell_time_ms);
+        let limits = registry.list_attested_limits(sensor.cell());
         Self {
             compromise_time_ms: registry.get_compromise_time_ms(sensor),
             service_ends: ends.collect(),
-            delivery_limits: limits.into_iter().rev().map(|(_, limit)| limit).collect(),
+            delivery_limits: limits.rev().collect(),
         }
     }
 

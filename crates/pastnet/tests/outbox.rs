@@ -10,7 +10,10 @@ use pastnet_deployment::{
     ChangeBuilder, DeploymentEditor, list_defined_sensors, time::get_wall_time_ms,
 };
 use pastnet_evidence::read::{Request, Response};
-use pastnet_evidence::{ReaderStore, Record, RecordBody, Registry, Sensor, SensorBatch};
+use pastnet_evidence::{
+    DeliveryLimit, ReaderStore, Record, RecordBody, Registry, Revocation, Sensor, SensorBatch,
+    encode_records,
+};
 use pastnet_protocol::{CellId, SensorId};
 
 const FAST_PARAMETERS: [&str; 4] = ["--sample-period", "200ms", "--testimony-interval", "500ms"];
@@ -195,6 +198,99 @@ fn change_stays_queued_until_a_quorum_holds_it() {
     office.run_ok(&["publish"]);
     assert_eq!(list_queued_records(&office), []);
     assert!(fetch_registry(&laptop).find_station("station-7").is_some());
+}
+
+/// Commits `body` with the root key, as a command does that is killed before it writes to a station.
+fn queue_root_record(machine: &Cluster, body: RecordBody) -> Record {
+    let deployment = machine.open_deployment();
+    let mut builder = ChangeBuilder::new(
+        deployment.load_registry().unwrap(),
+        deployment.load_coverage().unwrap(),
+        deployment.load_root_key().unwrap(),
+        get_wall_time_ms(),
+    );
+    builder.add_record(body).unwrap();
+    let change = builder.finish();
+    DeploymentEditor::open(&deployment)
+        .unwrap()
+        .commit(&change)
+        .unwrap();
+    change.records[0].clone()
+}
+
+/// Returns the revocation of the deployment's operator key.
+fn create_revocation(machine: &Cluster) -> RecordBody {
+    RecordBody::Revocation(Revocation {
+        key: machine
+            .open_deployment()
+            .load_operator_key()
+            .unwrap()
+            .get_public_key(),
+        reason: "Rotation".to_owned(),
+        retained_records: Vec::new(),
+        record_list_ids: Vec::new(),
+        exempt_cells: Vec::new(),
+        exempt_stations: Vec::new(),
+    })
+}
+
+#[test]
+fn reader_neither_applies_nor_publishes_a_queued_revocation() {
+    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let revocation = queue_root_record(&office, create_revocation(&office));
+    let laptop = office.create_second_machine();
+    // Release 0.6.0 has put a queued revocation into the registry file too.
+    let path = office.open_deployment().get_directory().join("registry");
+    let lines = [fs::read(&path).unwrap(), encode_records([&revocation])].concat();
+    fs::write(path, lines).unwrap();
+    office.run_ok(&["query", "--sensor", "sensor-0"]);
+    laptop.run_ok(&["query", "--sensor", "sensor-0"]);
+    assert_eq!(fetch_registry(&laptop).get_record(&revocation.id()), None);
+    let error = office.run_failing(&["publish"]);
+    assert!(error.contains("repeat `pastnet key revoke`"), "{error}");
+}
+
+#[test]
+fn queued_delivery_limit_does_not_override_a_later_one() {
+    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let limit = DeliveryLimit {
+        max_delay_ms: 60_000,
+        ..DeliveryLimit::default()
+    };
+    let earlier = queue_root_record(&office, RecordBody::DeliveryLimit(limit));
+    let outbox = office.open_deployment().get_directory().join("outbox");
+    fs::rename(&outbox, office.get_path("saved-outbox")).unwrap();
+    office.run_ok(&["configure", "--max-delivery-delay", "14d"]);
+    fs::rename(office.get_path("saved-outbox"), &outbox).unwrap();
+    let error = office.run_failing(&["publish"]);
+    assert!(error.contains("published a later change"), "{error}");
+    assert_eq!(fetch_registry(&office).get_record(&earlier.id()), None);
+
+    // Release 0.6.0 has published it.
+    put_records(&office, CellId(0), &[earlier]);
+    common::wait_for("the limit that verdicts use", || {
+        let output = office.run_ok(&["configure"]);
+        output.contains("delay  1m\n").then_some(()).ok_or(output)
+    });
+    assert_eq!(fetch_registry(&office).get_max_delay_ms(), 14 * 86_400_000);
+}
+
+#[test]
+fn registry_file_that_lacks_a_dependency_is_completed() {
+    let office = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let declaration = "declare --sensor sensor-0 --at now --reason Opened --yes";
+    let output = office.run_ok(&split_words(declaration));
+    let id = output.split_whitespace().next_back().unwrap();
+    office.run_ok(&["withdraw", id, "--reason", "Mistake", "--yes"]);
+    let registry = fetch_registry(&office);
+    let is_declaration = |record: &&Record| matches!(record.get_body(), RecordBody::Declaration(_));
+    let path = office.open_deployment().get_directory().join("registry");
+    fs::write(
+        path,
+        encode_records(registry.list_records().filter(|it| !is_declaration(it))),
+    )
+    .unwrap();
+    assert_eq!(fetch_registry(&office).len(), registry.len());
 }
 
 #[test]

@@ -276,7 +276,7 @@ impl Registry {
         })
     }
 
-    /// Iterates over the delivery limits, attested or not, in ascending order of precedence.
+    /// Iterates over the delivery limits, attested or not, in the order of their issue times.
     pub fn list_delivery_limits(
         &self,
     ) -> impl DoubleEndedIterator<Item = (&Record, &DeliveryLimit)> {
@@ -287,6 +287,22 @@ impl Registry {
                 RecordBody::DeliveryLimit(limit) => Some((record, limit)),
                 _ => None,
             })
+    }
+
+    /// Iterates over the delivery limits that `cell` has stored, each with that time, in ascending order of precedence.
+    pub fn list_attested_limits(
+        &self,
+        cell: CellId,
+    ) -> impl DoubleEndedIterator<Item = (DeliveryLimit, u64)> {
+        let limits = self.list_delivery_limits().filter_map(|(record, limit)| {
+            let stored_ms = self.get_stored_time_ms(record, cell)?;
+            let is_dated_by_cell = self.is_dated_by_cell(record, cell);
+            Some((is_dated_by_cell.then_some(stored_ms), (*limit, stored_ms)))
+        });
+        let mut limits = smallvec::SmallVec::<[_; 1]>::from_iter(limits);
+        // The sort is stable, so the others keep the order of their issue times.
+        limits.sort_by_key(|(cell_time_ms, _)| *cell_time_ms);
+        limits.into_iter().map(|(_, limit)| limit)
     }
 
     /// Returns all withdrawals of `declaration`, effective or not, earliest first.

@@ -48,11 +48,18 @@ impl Exposure {
 }
 
 impl Registry {
-    /// Returns the longest time for which a reading can await a timely certificate under the latest delivery limit.
+    /// Returns the longest time for which a reading can await a timely certificate under the delivery limit of any
+    /// cell, or under the latest one, which may still await its attestation.
     pub fn get_max_delay_ms(&self) -> u64 {
         let limit = self.list_delivery_limits().next_back();
         let limit = limit.map_or_else(DeliveryLimit::default, |(_, limit)| *limit);
-        limit.max_delay_ms.min(self.parameters.witness_retention_ms)
+        let cells =
+            (self.list_delivery_limits().nth(1).into_iter()).flat_map(|_| self.list_cells());
+        let limits = cells.filter_map(|cell| self.list_attested_limits(cell).next_back());
+        let max_delay_ms = limits.fold(limit.max_delay_ms, |max_ms, (it, _)| {
+            max_ms.max(it.max_delay_ms)
+        });
+        max_delay_ms.min(self.parameters.witness_retention_ms)
     }
 
     /// Returns the secrets that the holder of `tenure` may use, latest generation first. A declared

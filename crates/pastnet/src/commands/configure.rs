@@ -1,5 +1,6 @@
 //! `pastnet configure`.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anstream::println;
@@ -41,12 +42,23 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         session.set_time_zone(name)?;
     }
     let registry = session.get_registry();
-    let limit = registry.list_delivery_limits().next_back();
-    let delay = limit.map(|(_, limit)| format_duration(limit.max_delay_ms));
-    println!(
-        "maximum delivery delay  {}",
-        delay.as_deref().unwrap_or("none")
-    );
+    let mut cells_by_delay = BTreeMap::<_, Vec<_>>::new();
+    for cell in registry.list_cells() {
+        let limit = registry.list_attested_limits(cell).next_back();
+        let delay = limit.map_or("none".to_owned(), |(limit, _)| {
+            format_duration(limit.max_delay_ms)
+        });
+        cells_by_delay
+            .entry(delay)
+            .or_default()
+            .push(format!("cell-{}", cell.0));
+    }
+    for (delay, cells) in &cells_by_delay {
+        match cells_by_delay.len() {
+            1 => println!("maximum delivery delay  {delay}"),
+            _ => println!("maximum delivery delay  {delay} in {}", cells.join(", ")),
+        }
+    }
     println!(
         "time zone               {}",
         registry.get_time_zone().unwrap_or("none").escape_debug()
