@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from datetime import date, timedelta
 from fractions import Fraction
-from itertools import accumulate, dropwhile, groupby, pairwise, takewhile
+from itertools import accumulate, chain, dropwhile, groupby, pairwise, takewhile, zip_longest
 from math import inf
 from typing import NamedTuple
 
@@ -18,6 +18,8 @@ DAY_MS = 86_400_000
 HORIZON_MS = DAY_MS
 MARGIN_MS = 4 * DAY_MS
 REGISTER_SCALE = 18
+JUMP_FACTOR = 20
+MAX_JITTER_UNIT_COUNT = 200
 
 
 def list_resets(schedule: str, from_ms: int, to_ms: int) -> Iterator[int]:
@@ -49,7 +51,8 @@ class Facts:
     """The signed facts about one device. A range has its start and its excluded end."""
 
     hold_ms: int
-    register: int  # The first of the loggers that are stated to read its register.
+    register: int  # The number of its meter's replacements that did not keep the register.
+    is_version_6: bool
     # The time, and the last and the first value if both are stated.
     meter_changes: list[tuple[int, tuple[int, int] | None]] = field(default_factory=list)
     # In stored order, in cubic metres per millisecond.
@@ -97,7 +100,9 @@ def find_link(a: Sample, b: Sample) -> Link:
         for start, end, schedule in b.facts.schedules
         for reset_ms in list_resets(schedule, max(start, from_ms), min(end, to_ms))
     }
-    if are_separate(a, b) or (a.facts.register, a.unit) != (b.facts.register, b.unit):
+    stated_count = bool(changes) and not b.facts.is_version_6
+    has_other_register = abs(a.facts.register - b.facts.register) > stated_count
+    if are_separate(a, b) or a.unit != b.unit or has_other_register:
         return Link(None)
     if changes and (resets or len(changes) > 1 or not changes[0]):
         return Link(None)
@@ -347,12 +352,33 @@ def is_long_step(a: Sample, b: Sample) -> bool:
     return b.time_ms - a.time_ms > max(HORIZON_MS, b.facts.hold_ms)
 
 
+def compute_hold_volume(volume: int, duration_ms: int, hold_ms: int) -> int:
+    return volume if duration_ms <= hold_ms else volume // duration_ms * hold_ms
+
+
+def measure_backflow(a: Sample, glitches: list[Sample], b: Sample, limit: int | None) -> int:
+    """Returns the sum of the falls through the glitches that flow and backflow can explain."""
+
+    def can_follow(x: Sample, y: Sample) -> bool:
+        change = find_link(x, y).change
+        if change is None or change < -y.value:
+            return False
+        return limit is None or abs(change) < limit + b.resolution
+
+    possible = [item for item in glitches if can_follow(a, item) and can_follow(item, b)]
+    changes = (find_link(x, y).change or 0 for x, y in pairwise([a, *possible, b]))
+    return -sum(min(change, 0) for change in changes) if possible else 0
+
+
 class Step(NamedTuple):
     a: Sample
     b: Sample
     minimum: int
     maximum: int | None
-    exception: str | None = None  # The kind, or "estimated".
+    exception: str | None  # The kind, or "estimated".
+    limit: int | None
+    backflow: int
+    has_open_context: bool
 
 
 class Register:
@@ -371,6 +397,7 @@ class Register:
         self.departure_times: set[int] = set()  # Of the first values after the known value 0.
         self.daily_fall_times: set[int] = set()
         self.glitches_by_day: dict[int, list[Sample]] = {}
+        self.values_by_day: dict[int, list[Sample]] = {}  # Neither blank nor glitches.
         self.contested: dict[int, bool] = {}  # By time: whether a kept reading is isolated.
         self.contexts_by_day: dict[int, tuple[int, int]] = {}
         times = [item.time_ms for item in self.samples]
@@ -383,6 +410,9 @@ class Register:
             self.contexts_by_day[day] = times[first] if first >= 0 else 0, end_ms
             glitch_times = list_glitch_times(context)
             self.glitches_by_day[day] = [item for item in context if item.time_ms in glitch_times]
+            self.values_by_day[day] = [
+                item for item in context if item.time_ms not in glitch_times and not item.is_blank()
+            ]
             kept = []
             for index in indices:
                 a, b = self.samples[max(index - 1, 0)], self.samples[index]
@@ -450,6 +480,36 @@ class Register:
         later = takewhile(lambda item: item.time_ms < end_ms, self.samples[end:])
         return returns_to_zero(list(later))
 
+    def is_jump(self, a: Sample, b: Sample, size: int) -> bool:
+        if size <= MAX_JITTER_UNIT_COUNT * b.resolution:
+            return False
+        hold_ms, values = b.facts.hold_ms, self.values_by_day[b.time_ms // DAY_MS]
+        hold_volume = compute_hold_volume(size, b.time_ms - a.time_ms, hold_ms)
+        earlier = range(1, bisect_right(values, a.time_ms, key=lambda item: item.time_ms))
+        later = range(
+            bisect_left(values, b.time_ms, key=lambda item: item.time_ms) + 1, len(values)
+        )
+        has_other_rise = False
+        # The nearest pairs come first, because they usually decide.
+        for index in filter(None, chain.from_iterable(zip_longest(reversed(earlier), later))):
+            x, y = values[index - 1], values[index]
+            if (rise := find_link(x, y).change or 0) > 0:
+                other = compute_hold_volume(rise, y.time_ms - x.time_ms, hold_ms)
+                if other * JUMP_FACTOR >= hold_volume:
+                    return False
+                has_other_rise = True
+        lower = min(a.value, b.value)
+        is_shown = any(item.value == lower for item in self.glitches_by_day[b.time_ms // DAY_MS])
+        return has_other_rise or (not is_long_step(a, b) and (size > lower or is_shown))
+
+    def has_open_context(self, end: int) -> bool:
+        """Returns whether later readings can change the step to the sample at index end."""
+        index = end + (self.samples[end].time_ms not in self.kept)
+        return (
+            index == len(self.samples)
+            or self.contexts_by_day[self.samples[index].time_ms // DAY_MS][1] == NEVER
+        )
+
     def create_step(self, start: int, end: int) -> Step:
         a, b = self.samples[start], self.samples[end]
         limit = compute_limit(a, b)
@@ -460,17 +520,33 @@ class Register:
         if any(ends):
             is_unstable = not (is_long_step(a, b) and find_link(a, b).is_rollover)
         is_unstable = is_unstable or self.leaves_zero_briefly(start, end)
+        is_asserted, is_version_6 = minimum > 0 or not kind, b.facts.is_version_6
         if limit is not None and minimum >= limit + b.resolution:
             kind, minimum, maximum, accepted = "excess_flow", 0, minimum, minimum
-        elif is_unstable and (minimum > 0 or not kind):
+        elif is_asserted and is_unstable:
             kind, minimum, accepted = "unstable", min(minimum, 0), minimum
+        elif (
+            is_asserted and limit is None and not is_version_6 and self.is_jump(a, b, abs(minimum))
+        ):
+            kind, minimum, accepted = "jump", min(minimum, 0), minimum
+
+        def has_resolution(name: str) -> bool:
+            ends = [b] if is_version_6 else [a, b]
+            return any(
+                overlaps(item.facts.resolutions[name], a.time_ms, b.time_ms) for item in ends
+            )
+
         if not kind:
-            return Step(a, b, minimum, minimum)
-        if overlaps(b.facts.resolutions["estimate"], a.time_ms, b.time_ms):
-            return Step(a, b, 0, 0, "estimated")
-        if overlaps(b.facts.resolutions["accept"], a.time_ms, b.time_ms):
-            return Step(a, b, accepted, accepted)
-        return Step(a, b, minimum, maximum, kind)
+            maximum = minimum
+        elif has_resolution("estimate"):
+            kind = "estimated"
+            minimum, maximum = (0, 0) if is_version_6 else (min(minimum, 0), maximum)
+        elif has_resolution("accept"):
+            kind, minimum, maximum = None, accepted, accepted
+        glitches = [item for item in self.samples[start + 1 : end] if not item.is_blank()]
+        backflow = max(measure_backflow(a, glitches, b, limit), -minimum)
+        is_open = not is_version_6 and self.has_open_context(end)
+        return Step(a, b, minimum, maximum, kind, limit, backflow, is_open)
 
     def find_doubt(self, start: int, end: int, is_rollover: bool) -> str | None:
         """Returns why the omitted readings of a step could hide a restart, if they could."""
@@ -501,6 +577,7 @@ class Register:
                 previous.value == a.value and 0 < a.time_ms - previous.time_ms <= a.facts.hold_ms
             )
             is_idle = was_idle and b.value == 0 and duration_ms <= b.facts.hold_ms
+            is_idle &= b.facts.is_version_6
             if len(link.resets) == 1 and (link.resets[0] == a.time_ms or is_idle) and not doubt:
                 return None, b.value, b.value
             volume = b.value if b.value < a.value else b.value - a.value

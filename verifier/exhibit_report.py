@@ -15,7 +15,7 @@ from exhibit_voided import VoidedDevices, parse_only_row
 
 TEMPLATE_VERSIONS = {  # The exhibit version of each template, by its hash.
     "ebf2b93bccc469660871f175e760d0d515094b6f3a7c7de6a94c9560b5a1b468": 6,
-    "dbe2caa942aea3ac7f62e713a5720e65fba8ecbe6c85399aa155cf196a31ea74": 7,
+    "67bb93e4608bd29384173992940875c5f6289d1846174d94e2f361934e61128e": 7,
 }
 LABELS = "case_reference", "preparer", "fingerprint_source", "verifier_source"
 ENTITIES = str.maketrans({"&": "&amp;", "<": "&lt;", ">": "&gt;", '"': "&quot;"})
@@ -84,6 +84,28 @@ class RowCounts:
     last_verified_ms: int = -NEVER
 
 
+def describe_totals(totals: SiteTotals) -> dict[str, str]:
+    row = parse_only_row(totals)
+    is_provisional = totals.periods[0].provisional is not None
+    is_least = bool(row["total"]) and row["gap_ms"] != "0"
+    return {name: text or "none" for name, text in row.items()} | {
+        "site": totals.site,
+        "variable": totals.variable,
+        "qualifier": "provisionally " * is_provisional + "at least " * is_least,
+        "stated_total": row["total"] or "an unknown volume",
+        "stated_max": row.get("total_max") or "unlimited",
+    }
+
+
+def list_estimates(totals: SiteTotals) -> Iterator[dict[str, str]]:
+    registry = totals.registry
+    certificates = sorted(registry.list_records("operator"))
+    names = {item.value["key"]: item.value["name"] for item in certificates}
+    for record_id in sorted(totals.list_estimates()):
+        author = names.get(registry.records[record_id].signer, "root")
+        yield {"site": totals.site, "id": record_id[:12], "author": author}
+
+
 class Report:
     """Collects the facts that come from the rows, and renders report.html."""
 
@@ -148,13 +170,14 @@ class Report:
             item._asdict() | {"id": item.sensor, "record_id": (item.record_id or "")[:12]}
             for item in voided.devices
         ]
+        total_rows = [describe_totals(item) for item in totals]
         return {
             "sites": [{"site": site} for site in self.claim.get("sites", [])],
-            "totals": [
-                {name: text or "none" for name, text in parse_only_row(item).items()}
-                | {"site": item.site, "variable": item.variable}
-                for item in totals
+            "totals": [*total_rows],
+            "provisional_totals": [
+                row for row in total_rows if "provisionally" in row["qualifier"]
             ],
+            "estimates": [row for item in totals for row in list_estimates(item)],
             "devices": [*devices],
             "absences": [
                 {

@@ -6,7 +6,8 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from fractions import Fraction
-from itertools import pairwise, permutations
+from itertools import accumulate, pairwise, permutations
+from operator import and_
 from typing import NamedTuple
 
 from exhibit_counter import (
@@ -41,9 +42,27 @@ from exhibit_units import VOLUMES, find_spellings, parse_rate
 
 TOTAL_COLUMNS = "site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps"
 
-# The start of a period, both totals, the covered time, and total_max and estimated.
-Figures = tuple[int, str, str, int, tuple[str, ...]]
+RATE_ASSUMPTIONS = "each rate holds until the next reading; no flow in a gap is negative"
+COUNTER_ASSUMPTIONS = (
+    "each lasting rise is flow; the register misses no flow; "
+    "no restart or turn or backflow is hidden; flow is even within a sample period; "
+    "the signed facts are true"
+)
+
 Intervals = list[tuple[int, int]]  # Each with its start and its excluded end.
+
+
+class Figures(NamedTuple):
+    """What a verifier compares of two results for one period."""
+
+    from_ms: int
+    total: str = ""
+    unannotated: str = ""
+    covered_ms: int = 0
+    total_max: str = ""
+    estimated: str = ""
+    exception_count: int = 0
+    cut_count: int = 0
 
 
 def unite_intervals(intervals: Iterable[tuple[int, int]]) -> Intervals:
@@ -86,6 +105,7 @@ def convert_fixed(number: Number) -> Fraction:
 def format_totals_header(version: int) -> str:
     added = ",total_without_annotations,excluded_ms,outside_rating_ms,decreases"
     added += ",total_max,estimated,exception_count,peak_flow" * (version > 5)
+    added += ",total_min,prorated,assumptions" * (version > 6)
     return f"{TOTAL_COLUMNS}{',partial_ms' * (version > 2)}{added * (version > 3)}\n"
 
 
@@ -109,6 +129,74 @@ def find_modulus(description: Sensor) -> int | None:
     is_valid = re.fullmatch(r"[0-9]+(\.[0-9]+)?", text) and len(text.replace(".", "")) <= 18
     whole, _, places = text.partition(".")
     return Number(int(whole + places), len(places)).rescale(REGISTER_SCALE) if is_valid else None
+
+
+def has_same_register(registry: Registry, sensor: int) -> bool:
+    installed_at_ms = registry.find_sensor(sensor).installed_at_ms
+    return has_flag(registry.find_sensor(sensor, installed_at_ms), "same register")
+
+
+def list_replacements(registry: Registry, sensor: int, site_devices: list[int]) -> list[int]:
+    """Returns sensor and the devices that it replaces, from the newest."""
+    sensors = [sensor]
+    for item in reversed(site_devices[: site_devices.index(sensor)]):
+        if item == registry.find_sensor(sensors[-1]).predecessor:
+            sensors.append(item)
+    return sensors
+
+
+def list_stored_ends(registry: Registry, sensor: int) -> list[int]:
+    return [max(times) for times in registry.list_deadlines(sensor)[0]]
+
+
+def find_service(
+    registry: Registry, sensor: int, site_devices: list[int], version: int
+) -> tuple[int, int]:
+    """Returns the time from the start of the service of sensor to its end or its replacement."""
+    successors = [item for item in site_devices if registry.find_sensor(item).predecessor == sensor]
+    start_ms, *replacements_ms = (
+        registry.find_service_start(key)
+        if version > 5
+        else registry.find_sensor(key).installed_at_ms
+        for key in (sensor, *successors[:1])
+    )
+    return start_ms, select_least(list_stored_ends(registry, sensor) or replacements_ms)
+
+
+def list_counter_entries(
+    totals: "SiteTotals", sensor: int, predecessors: list[tuple[int, bool]]
+) -> list[SeriesEntry]:
+    """Returns the entries that apply to the counter of sensor, in stored order. predecessors are
+    the loggers before it, each with whether it read the same register."""
+    registry, names = totals.registry, (totals.site, totals.variable)
+
+    def list_entries(device: int) -> list[SeriesEntry]:
+        return [
+            item for item in registry.list_series(device) if (item.site, item.variable) == names
+        ]
+
+    entries = list_entries(sensor)
+    own_count = len(entries)
+    for predecessor, is_same in predecessors:
+        for item in list_entries(predecessor):
+            if item.kind == "meter_change":
+                key = item.from_ms, item.kind, item.effect
+                is_new = all((other.from_ms, other.kind, other.effect) != key for other in entries)
+            else:
+                is_new = item.kind == "counter" and is_same
+                is_new &= all(other.record_id != item.record_id for other in entries)
+            entries += [item] * is_new
+    if len(entries) > own_count:
+        order = {
+            record.id: (stored_ms, record)
+            for item in entries
+            for cell in [registry.get_series_cell(item.record_id)]
+            for kind in ("series", "site_series")
+            for stored_ms, record in registry.list_stored(kind, cell)
+            if record.id == item.record_id
+        }
+        entries.sort(key=lambda item: order[item.record_id])
+    return entries
 
 
 class ChannelSpan(NamedTuple):
@@ -141,6 +229,10 @@ class Period:
     estimated: Fraction | None = None
     exception_count: int = 0
     peak: Fraction | None = None
+    cut_correction: Fraction = Fraction(0)  # The least volume minus the prorated volume.
+    provisional: Fraction | None = None  # The part of the least volume that can be removed.
+    lacks_max_flow: bool = False
+    cut_count: int = 0  # The part of exception_count that cut steps cause.
 
 
 class Device:
@@ -166,6 +258,8 @@ class Device:
         self.present: dict[str, Intervals] = {}  # When it has each variable at the site.
         self.spans: list[ChannelSpan] = []
         self.parallel: Intervals = []
+        self.installed = [find_service(registry, sensor, site_devices, totals.version)]
+        service_end_ms = self.installed[0][1] if totals.version > 5 else NEVER
         spans = registry.list_spans(sensor, totals.is_annotated, totals.version == 4)
         for start, end, description, channels in spans:
             if has_flag(description, "parallel meter"):
@@ -180,7 +274,8 @@ class Device:
                     if (
                         self.is_needed(start, end)
                         and definition.installed_at_ms < self.needed.stop
-                        and end > max(0, totals.boundaries[0] - self.hold_ms - DAY_MS)
+                        and min(end, service_end_ms)
+                        > max(0, totals.boundaries[0] - self.hold_ms - DAY_MS)
                     ):
                         raise
                     continue
@@ -198,15 +293,18 @@ class Device:
                 self.meter_changes += [MeterChange(end, None) for end in (item.from_ms, item.to_ms)]
         self.meter: int | None = None
         self.limits: list[int] = []
-        self.installed: Intervals = []
         self.service: Intervals = []
+        # It and the devices that it replaces, from the newest.
+        replacements = list_replacements(registry, sensor, site_devices)
         if totals.version > 2:
-            self.apply_service_records(registry, site_devices, totals.version)
+            self.meter = replacements[-1]
+            self.apply_service_records(registry)
         self.samples: list[Sample] = []
         self.is_finished = False
         self.evidence: tuple[int, int] | None = None  # The extent of its pages.
         self.runs = {span.run for span in self.spans if self.is_needed(*span[:2])}
-        self.facts = Facts(self.hold_ms, sensor)
+        are_same = [has_same_register(registry, item) for item in replacements[:-1]]
+        self.facts = Facts(self.hold_ms, are_same.count(False), totals.version == 6)
         self.estimates: dict[str, tuple[int, int, Fraction]] = {}  # By record, in cubic metres.
         service = intersect_intervals(
             [(self.installed_at_ms, end_ms) for _, end_ms in self.installed],
@@ -217,14 +315,12 @@ class Device:
             if service
             else (0, 0)
         )
-        self.has_same_register = has_flag(
-            registry.find_sensor(sensor, self.installed_at_ms), "same register"
-        )
         self.continued = definition.predecessor
         if totals.has_bounds and totals.is_annotated and self.runs:
-            for item in registry.list_series(sensor):
-                if (item.site, item.variable) == (totals.site, totals.variable):
-                    self.apply_counter_entry(item)
+            predecessors = zip(replacements[1:], accumulate(are_same, and_), strict=True)
+            inherited = list(predecessors) if totals.version > 6 else []
+            for item in list_counter_entries(totals, sensor, inherited):
+                self.apply_counter_entry(item)
 
     def apply_counter_entry(self, entry: SeriesEntry) -> None:
         facts, ends = self.facts, (entry.from_ms, entry.to_ms)
@@ -272,14 +368,7 @@ class Device:
         index = bisect_right(self.spans, time_ms, key=lambda span: span.from_ms) - 1
         return self.spans[index] if index >= 0 and time_ms < self.spans[index].to_ms else None
 
-    def apply_service_records(
-        self, registry: Registry, site_devices: list[int], version: int
-    ) -> None:
-        definitions = {item: registry.find_sensor(item) for item in site_devices}
-        next_sensor: int | None = self.sensor
-        for sensor in reversed(site_devices):
-            if sensor == next_sensor:
-                self.meter, next_sensor = sensor, definitions[sensor].predecessor
+    def apply_service_records(self, registry: Registry) -> None:
         present = unite_intervals(item[:2] for item in self.spans)
         ends = [
             record.value["at_ms"]
@@ -288,14 +377,7 @@ class Device:
             and record.id not in registry.withdrawn_ids
         ]
         self.limits = [*ends, registry.compromise_times[self.sensor], *(end for _, end in present)]
-        stored_ends = [max(times) for times in registry.list_deadlines(self.sensor)[0]]
-        self.limits += stored_ends
-        successors = [key for key, item in definitions.items() if item.predecessor == self.sensor]
-        start_ms, *replacements_ms = (
-            registry.find_service_start(key) if version > 5 else definitions[key].installed_at_ms
-            for key in (self.sensor, *successors[:1])
-        )
-        self.installed = [(start_ms, select_least(stored_ends or replacements_ms))]
+        self.limits += list_stored_ends(registry, self.sensor)
         self.service = intersect_intervals(present, self.installed)
 
     def list_unrated_times(self, rated: list["Device"], variable: str) -> Intervals:
@@ -322,6 +404,7 @@ class SiteTotals:
         self.is_counter: bool = request["kind"] == "counter"
         self.has_bounds = self.is_counter and version > 5
         self.uncertain: Intervals = []
+        self.cut: Intervals = []  # The parts of steps that only a cut makes exceptions.
         self.is_counted = self.lacks_readings = False
         self.boundaries = [get_integer(item) for item in request["boundaries_ms"]]
         is_valid = 2 <= len(self.boundaries) <= 10_001 and self.boundaries[-1] <= MAX_TIME_MS
@@ -336,11 +419,6 @@ class SiteTotals:
             if any(device.is_needed(*span[:2]) for span in device.spans)
         ]
         require(self.devices, f"no sensor of site {site!r} measures {self.variable!r}")
-        registers: dict[int | None, int] = {}
-        for device in reversed(self.devices):
-            if device.has_same_register:
-                device.facts.register = registers.get(device.continued, device.sensor)
-            registers[device.sensor] = device.facts.register
         self.periods = [Period() for _ in self.boundaries[1:]]
         self.rank = 0
         # The start, the end and the rate, which is None outside the rating.
@@ -383,9 +461,18 @@ class SiteTotals:
         expected = [item.value for item in registry.list_series(sensor)]
         return len(remaining) < len(own) and remaining == expected
 
+    def list_adjusting_ids(self, device: Device) -> set[str]:
+        kinds, entries = ("rating", "shift", "offset", "exclude"), self.registry.list_series
+        return {item.record_id for item in entries(device.sensor) if item.kind in kinds}
+
     def describe_unequal_adjustments(self) -> str | None:
         """Describes a device in service whose series records differ from another device's."""
         for device, other in permutations(self.devices, 2):
+            # The same records can have other effects, as in another unit.
+            if self.version > 5 and self.list_adjusting_ids(device) == self.list_adjusting_ids(
+                other
+            ):
+                continue
             installed = [(max(self.boundaries[0], other.installed_at_ms), self.boundaries[-1])]
             compared = intersect_intervals(device.service, installed)
             times = {span.from_ms for span in device.spans + other.spans}
@@ -517,8 +604,7 @@ class SiteTotals:
             while ranks[-1] in continued:
                 ranks.append(continued.index(ranks[-1]))
             self.count_register([self.devices[rank] for rank in ranks])
-        estimates = {key: item for device in self.devices for key, item in device.estimates.items()}
-        for start, end, volume in estimates.values():
+        for start, end, volume in self.list_estimates().values():
             for period, ends in zip(self.periods, pairwise(self.boundaries), strict=True):
                 if duration_ms := measure_intervals([(start, end)], *ends):
                     share = volume * duration_ms / (end - start)
@@ -535,7 +621,7 @@ class SiteTotals:
         self.count_decreases(register.decrease_times)
         exceptions: list[Step] = []
         for step in register.list_steps():
-            if self.add_step(step) and step.exception not in (None, "estimated"):
+            if self.add_step(step, loggers[-1]) and step.exception not in (None, "estimated"):
                 last = exceptions[-1] if exceptions else None
                 if last and (last.exception, last.b.time_ms) == (step.exception, step.a.time_ms):
                     exceptions[-1] = last._replace(b=step.b)
@@ -553,7 +639,7 @@ class SiteTotals:
             lacking = intersect_intervals(needed, invert_intervals([device.evidence or (0, 0)]))
             self.lacks_readings |= bool(lacking)
 
-    def add_step(self, step: Step) -> bool:
+    def add_step(self, step: Step, last_logger: Device) -> bool:
         """Returns whether any of it counts."""
         from_ms, to_ms = step.a.time_ms, step.b.time_ms
         device = self.devices[step.b.rank]
@@ -563,9 +649,36 @@ class SiteTotals:
             return False
         if step.b.rank != self.rank:
             self.select_device(step.b.rank)
-        factor = step.b.unit / (10**REGISTER_SCALE * (to_ms - from_ms))
-        excess = None if step.maximum is None else (step.maximum - step.minimum) * factor
-        return self.add_rate(from_ms, end_ms, step.minimum * factor, bool(step.exception), excess)
+        last_span, maximum, limit = device.spans[-1], step.maximum, step.limit
+        is_provisional = (
+            step.has_open_context
+            and (last_span.run, last_span.to_ms) == (step.b.run, NEVER)
+            and last_logger.usable[1] == NEVER
+        )
+        if is_provisional:
+            maximum = None if maximum is None or limit is None else max(maximum, limit)
+        unit, duration_ms = step.b.unit / 10**REGISTER_SCALE, to_ms - from_ms
+        rate = step.minimum * unit / duration_ms
+        parts = self.add_rate(from_ms, end_ms, rate, bool(step.exception))
+        for index, counted_ms in parts.items():
+            period, share = self.periods[index], Fraction(counted_ms, duration_ms)
+            least, greatest = step.minimum * share, (maximum or 0) * share
+            if share < 1 and duration_ms > device.hold_ms and self.version > 6:
+                period.cut_correction -= (step.backflow + least) * unit
+                least, greatest = Fraction(-step.backflow), Fraction((maximum or 0) + step.backflow)
+                if not step.exception and (step.minimum or step.backflow):
+                    period.exception_count += 1
+                    period.cut_count += 1
+                    start_ms, stop_ms = self.boundaries[index : index + 2]
+                    self.cut.append((max(from_ms, start_ms), min(to_ms, stop_ms)))
+            if maximum is None:
+                period.excess = None
+            elif period.excess is not None:
+                period.excess += (greatest - least) * unit
+            if is_provisional:
+                period.provisional = (period.provisional or 0) + max(least, 0) * unit
+            period.lacks_max_flow |= limit is None
+        return bool(parts)
 
     def count_decreases(self, times_ms: Iterable[int]) -> None:
         for time_ms in times_ms:
@@ -573,46 +686,37 @@ class SiteTotals:
                 self.periods[bisect_right(self.boundaries, time_ms) - 1].decrease_count += 1
 
     def add_rate(
-        self,
-        start_ms: int,
-        end_ms: int,
-        rate: Fraction | None,
-        is_uncertain: bool = False,
-        excess: Fraction | None = Fraction(0),
-    ) -> bool:
-        """Returns whether any of it counts. The rate can be higher by excess, or by any if None."""
+        self, start_ms: int, end_ms: int, rate: Fraction | None, is_uncertain: bool = False
+    ) -> dict[int, int]:
+        """Returns the milliseconds that count, by the index of each period that has some."""
         device = self.devices[self.rank]
         start_ms = max(start_ms, self.boundaries[0])
         end_ms = min(end_ms, device.complete_until_ms)
         if rate is None:
             device.outside_rating.append((start_ms, end_ms))
-            return False
-        is_counted = False
+            return {}
+        counted_ms: dict[int, int] = {}
         first = bisect_right(self.newer, start_ms, key=lambda item: item[1])
         newer = self.newer[first : bisect_left(self.newer, end_ms, key=lambda item: item[0])]
         cuts = self.boundaries[bisect_right(self.boundaries, start_ms) :]
         cuts = [*cuts[: bisect_left(cuts, end_ms)], *(time for item in newer for time in item[:2])]
         cuts = sorted({time for time in [start_ms, end_ms, *cuts] if start_ms <= time <= end_ms})
         for from_ms, to_ms in pairwise(cuts):
-            period = self.periods[bisect_right(self.boundaries, from_ms) - 1]
+            index = bisect_right(self.boundaries, from_ms) - 1
+            period = self.periods[index]
             if ranks := [rank for start, end, rank in newer if start <= from_ms < end]:
                 overlap = period.overlaps.setdefault((ranks[0], self.rank), [from_ms, 0, 0])
                 overlap[1:] = to_ms, overlap[2] + to_ms - from_ms
                 continue
             period.volume += rate * (to_ms - from_ms)
-            is_counted = True
+            counted_ms[index] = counted_ms.get(index, 0) + to_ms - from_ms
             if is_uncertain:
                 self.uncertain.append((from_ms, to_ms))
-                period.excess = (
-                    None
-                    if excess is None or period.excess is None
-                    else period.excess + excess * (to_ms - from_ms)
-                )
             elif period.peak is None or rate > period.peak:
                 period.peak = rate
             is_adjacent = device.counted and device.counted[-1][1] == from_ms
             device.counted.append((device.counted.pop()[0] if is_adjacent else from_ms, to_ms))
-        return is_counted
+        return counted_ms
 
     def measure_coverage(self) -> None:
         """Ends the last device. Raises ValueError if two meters count without being parallel."""
@@ -657,31 +761,56 @@ class SiteTotals:
         outside = intersect_intervals(
             intersect_intervals(gaps, outside), invert_intervals(excluded)
         )
+        gaps = unite_intervals(gaps + self.cut)
         for period, ends in zip(self.periods, pairwise(self.boundaries), strict=True):
             period.excluded_ms = measure_intervals(excluded, *ends)
             period.outside_rating_ms = measure_intervals(outside, *ends)
             period.partial_ms = measure_intervals(partial, *ends)
             period.counted_ms = measure_intervals(counted, *ends)
             period.covered_ms = ends[1] - ends[0] - measure_intervals(gaps, *ends)
+            if self.version > 6 and period.counted_ms - period.partial_ms < ends[1] - ends[0]:
+                period.excess = None
 
     def format_total(self, period: Period) -> str:
         has_total = (
             period.covered_ms or self.version < 3 or (self.version > 4 and period.counted_ms)
         )
-        return format_ratio(period.volume / VOLUMES[self.unit]) if has_total else ""
+        return self.format_volume(period.volume + period.cut_correction if has_total else None)
+
+    def format_volume(self, volume: Fraction | None) -> str:
+        return "" if volume is None else format_ratio(volume / VOLUMES[self.unit])
+
+    def format_qualifiers(self, period: Period) -> str:
+        """Returns the columns total_min, prorated and assumptions."""
+        if not period.counted_ms:
+            return ",,"
+        minimum = period.volume + period.cut_correction - (period.provisional or 0)
+        assumptions = (
+            "later readings confirm the last ones; " * (period.provisional is not None)
+            + "no maximum flow is signed; " * period.lacks_max_flow
+            + (COUNTER_ASSUMPTIONS if self.is_counter else RATE_ASSUMPTIONS)
+        )
+        return f"{self.format_volume(minimum)},{self.format_volume(period.volume)},{assumptions}"
 
     def format_bounds(self, period: Period) -> tuple[str, str, str]:
         """Returns total_max, estimated and peak_flow."""
         is_bounded = period.counted_ms and period.excess is not None
         volumes = (
-            period.volume + (period.excess or 0) if is_bounded else None,
+            period.volume + period.cut_correction + (period.excess or 0) if is_bounded else None,
             period.estimated,
             None if period.peak is None else period.peak * 3_600_000,
         )
-        maximum, estimated, peak = (
-            "" if item is None else format_ratio(item / VOLUMES[self.unit]) for item in volumes
-        )
+        maximum, estimated, peak = map(self.format_volume, volumes)
         return maximum, estimated, peak
+
+    def list_estimates(self) -> dict[str, tuple[int, int, Fraction]]:
+        """Returns the range and the volume of each estimate that overlaps a period, by record."""
+        return {
+            record_id: item
+            for device in self.devices
+            for record_id, item in device.estimates.items()
+            if item[0] < self.boundaries[-1] and self.boundaries[0] < item[1]
+        }
 
     def describe_lacking_readings(self) -> str | None:
         self.count_registers()
@@ -702,12 +831,14 @@ class SiteTotals:
         self.measure_coverage()
         periods = zip(self.boundaries, self.periods, self.unannotated.format_totals(), strict=False)
         return [
-            (
+            Figures(
                 start,
                 self.format_total(item),
                 unannotated,
                 item.covered_ms,
-                self.format_bounds(item)[:2],
+                *self.format_bounds(item)[:2],
+                item.exception_count,
+                item.cut_count,
             )
             for start, item, unannotated in periods
             if item.counted_ms or item.estimated is not None or (self.is_counter and unannotated)
@@ -726,6 +857,7 @@ class SiteTotals:
             added = f",{unannotated},{durations},{period.decrease_count}"
             maximum, estimated, peak = self.format_bounds(period)
             added += f",{maximum},{estimated},{period.exception_count},{peak}" * (self.version > 5)
+            added += f",{self.format_qualifiers(period)}" * (self.version > 6)
             overlaps = "; ".join(
                 f"{self.devices[counted].name} counts instead of {self.devices[ignored].name} "
                 f"from {format_local_time(first_ms)} to {format_local_time(last_ms)}"
@@ -742,18 +874,46 @@ class SiteTotals:
             )
 
 
-def compare_counter_figures(old: list[Figures], new: list[Figures]) -> tuple[bool, bool]:
-    """Returns whether each old total is within its new bounds, and whether no total without
-    annotations changes. An absent total is 0."""
-    by_start = [{item[0]: item for item in figures} for figures in (old, new)]
+def is_within_bounds(old: Figures, new: Figures) -> bool:
+    """An absent total is 0."""
+    maximum = float(new.total_max or ("inf" if new.total else 0))
+    volume, minimum = float(old.total or 0), float(new.total or 0)
+    is_open = new.exception_count > new.cut_count and old.covered_ms <= new.covered_ms
+    return volume == minimum or (minimum < volume <= maximum and is_open)
+
+
+def has_same_bounds(old: Figures, new: Figures) -> bool:
+    return (
+        old.total == new.total
+        and old.exception_count >= new.exception_count
+        and (not old.estimated or old.total_max == new.total_max)
+    )
+
+
+def compare_counter_figures(
+    old: list[Figures], new: list[Figures], version: int
+) -> tuple[bool, bool]:
+    """Returns whether the new bounds confirm each old total of version, and whether no total
+    without annotations changes."""
+    by_start = [{item.from_ms: item for item in figures} for figures in (old, new)]
+    is_confirmed = is_within_bounds if version < 6 else has_same_bounds
     is_allowed = is_same = True
     for start in by_start[0].keys() | by_start[1].keys():
-        before, after = (items.get(start, (start, "", "", 0, ("",))) for items in by_start)
-        maximum = float(after[4][0] or ("inf" if after[1] else 0))
-        volume, minimum = float(before[1] or 0), float(after[1] or 0)
-        is_allowed &= volume == minimum or (minimum < volume <= maximum and before[3] <= after[3])
-        is_same &= float(before[2] or 0) == float(after[2] or 0)
+        before, after = (items.get(start, Figures(start)) for items in by_start)
+        is_allowed &= is_confirmed(before, after)
+        is_same &= float(before.unannotated or 0) == float(after.unannotated or 0)
     return is_allowed, is_same
+
+
+def list_compared_figures(figures: list[Figures] | None, cause: str) -> list[Figures] | None:
+    """Under a corrected rule, it is no change that a rate's gap empties its upper bound."""
+    if figures is None:
+        return None
+    has_bound = cause != "a corrected rule"
+    return [
+        item._replace(total_max=item.total_max * has_bound, exception_count=0, cut_count=0)
+        for item in figures
+    ]
 
 
 class Recalculation:
@@ -764,7 +924,7 @@ class Recalculation:
         self.totals: dict[str, SiteTotals] = {}  # Without the causes that refuse a total.
         for cause, registry in registries.items():
             with suppress(ValueError):
-                self.totals[cause] = SiteTotals(registry, stated.site, stated.request, 6)
+                self.totals[cause] = SiteTotals(registry, stated.site, stated.request, 7)
 
     def add_page(
         self, sensor: int, times_ms: range, as_of_ms: int, verified: dict[str, list[Reading]]
@@ -782,15 +942,20 @@ class Recalculation:
             current = None
             with suppress(KeyError, ValueError):
                 current = self.totals[cause].list_figures()
-            site = self.stated.site
+            site, version = self.stated.site, self.stated.version
             if self.stated.is_counter and cause == "a corrected rule":
                 # A change of the totals without annotations alone is only a notice.
-                is_allowed, is_same = compare_counter_figures(previous or [], current or [])
+                is_allowed, is_same = compare_counter_figures(
+                    previous or [], current or [], version
+                )
+                periods = self.totals[cause].periods if current and version == 6 else []
+                if any(item.provisional is not None for item in periods):
+                    print(f"Notice: later readings can change the total of site {site!r}")
                 if current is None or not is_allowed:
                     yield f"under {cause}, the total of site {site!r} is not confirmed"
                 elif not is_same:
                     figure = f"the total without annotations of site {site!r}"
                     print(f"Notice: {cause} does not confirm {figure}")
-            elif current != previous:
+            elif list_compared_figures(current, cause) != list_compared_figures(previous, cause):
                 yield f"under {cause}, the total of site {site!r} changes"
             previous = current

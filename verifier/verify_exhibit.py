@@ -849,7 +849,7 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
     warnings = exhibit.warnings
     as_of_times: dict[int, list[int]] = defaultdict(list)
     complete_times = exhibit.complete_times
-    causes = {"a corrected rule": exhibit.registry} if exhibit.version in (2, 4, 5) else {}
+    causes = {"a corrected rule": exhibit.registry} if exhibit.version in (2, 4, 5, 6) else {}
     if newer.records.keys() != exhibit.registry.records.keys():
         causes["the newer records"] = newer
     recalculations = [Recalculation(totals, causes) for totals in exhibit.totals]

@@ -9,7 +9,7 @@ use pastnet_client::{Client, Query};
 use pastnet_evidence::Registry;
 use pastnet_protocol::SensorId;
 use pastnet_verify::format::EvidencePage;
-use pastnet_verify::totals::TotalsRequest;
+use pastnet_verify::totals::{Rules, TotalsRequest};
 use pastnet_verify::{
     Header, VoidedDevice, VoidedEvidence, VoidedRecord, list_voided_devices, list_voided_ranges,
     list_voided_records,
@@ -89,6 +89,7 @@ impl EvidenceSource<'_> {
         for (sensor, range_ms) in ranges_ms {
             let check_pages = |pages: Vec<EvidencePage>| {
                 let evidence = VoidedEvidence {
+                    rules: Rules::Current,
                     request,
                     pages: &pages,
                     as_of_ms: 0,
@@ -151,6 +152,7 @@ impl EvidenceSource<'_> {
     pub async fn list_voided(&self, sites: &[String], request: &TotalsRequest) -> Result<Voided> {
         let pages = &self.read_voided_pages(sites, request).await;
         let evidence = VoidedEvidence {
+            rules: Rules::Current,
             request,
             pages,
             as_of_ms: 0,

@@ -204,6 +204,8 @@ impl DailyVolume {
         (total.exact.unannotated).take_if(|it| *it == total.exact.volume);
         let parse_number = |text: Option<String>| text.and_then(|it| it.parse::<f64>().ok());
         let overlap_ms: u64 = total.overlaps.iter().map(|it| it.duration_ms).sum();
+        let [is_start_cut, is_end_cut] = [total.from_ms, total.to_ms]
+            .map(|time_ms| (total.exact.volume.as_ref()).is_some_and(|it| it.is_cut_at(time_ms)));
         let state: VolumeState = (
             total.exact,
             total.overlaps,
@@ -234,6 +236,12 @@ impl DailyVolume {
             total.outside_rating_ms,
             total.decrease_count,
             total.exception_count as u64,
+            parse_number(total.total_min),
+            parse_number(total.prorated),
+            parse_number(total.prorated_max),
+            is_start_cut,
+            is_end_cut,
+            total.assumptions,
             self.error,
             encode_value(&state),
         ]

@@ -206,7 +206,9 @@ impl VolumeJob<'_> {
             ) => {
                 for (day, total) in days.iter().zip(std::mem::take(&mut totals.periods)) {
                     let (mut volume, start_ms) = (create_volume(total), day.range_ms.start);
-                    volume.is_closed = day.is_whole && !day.overlaps_any(&unknown_ms);
+                    volume.is_closed = day.is_whole
+                        && !day.overlaps_any(&unknown_ms)
+                        && !volume.total.is_provisional;
                     // The next reading of a silent counter, whenever it is taken, fills its silence.
                     let is_open = (totals.counter.dependency_ms.as_ref())
                         .is_some_and(|it| it.end == u64::MAX);

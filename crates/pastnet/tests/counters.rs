@@ -49,10 +49,8 @@ fn list_arguments<'a>(options: &[&'a str]) -> Vec<&'a str> {
     .concat()
 }
 
-#[test]
-fn annotations_resolve_the_exceptions_of_a_register_with_two_loggers() {
+fn start_cluster(table: &str) -> Cluster {
     let cluster = Cluster::create_empty();
-    let table = "id,site,variables,units,sample period\na,pump,volume,m3,200ms";
     fs::write(cluster.get_path("sensors.csv"), table).unwrap();
     cluster.run_ok(&[
         "init",
@@ -64,6 +62,108 @@ fn annotations_resolve_the_exceptions_of_a_register_with_two_loggers() {
         "500ms",
     ]);
     cluster.start_stations();
+    cluster
+}
+
+#[test]
+fn max_flow_of_a_parallel_meter_follows_its_register() {
+    let cluster = start_cluster(
+        "id,site,variables,units,sample period,parallel meter\na,pump,volume,m3,1s,yes\nother,pump,volume,m3,1s,yes",
+    );
+    cluster.run_ok(&list_arguments(&[
+        "--from",
+        "now",
+        "--sensor",
+        "a",
+        "--max-flow",
+        "100000 m3/s",
+    ]));
+    replay_values(&cluster, "a", "1000 1005");
+    cluster.run_ok(&[
+        "replace-sensor",
+        "--id",
+        "a",
+        "--new-id",
+        "b",
+        "--same-register",
+    ]);
+    replay_values(&cluster, "b", "1010 9000001015 9000001020");
+    let exceptions = compute_rows(&cluster, &["--list-exceptions"]);
+    assert_eq!(
+        Vec::from_iter(exceptions.iter().map(|row| &row["kind"])),
+        ["excess_flow"]
+    );
+    let row = &compute_rows(&cluster, &[])[0];
+    assert_eq!(row["total"].as_f64(), Some(15.0));
+    assert!(
+        !row["assumptions"]
+            .as_str()
+            .unwrap()
+            .contains("no maximum flow"),
+        "{row}"
+    );
+}
+
+#[test]
+fn meter_change_counts_when_the_logger_is_replaced_too() {
+    let cluster = start_cluster("id,site,variables,units,sample period\na,pump,volume,m3,1s");
+    replay_values(&cluster, "a", "81000 81100 81250");
+    cluster.run_ok(&list_arguments(&[
+        "--from",
+        "now",
+        "--meter-change",
+        "--last",
+        "81400",
+        "--first",
+        "0",
+    ]));
+    cluster.run_ok(&["replace-sensor", "--id", "a", "--new-id", "b"]);
+    replay_values(&cluster, "b", "30 70 100");
+    assert_eq!(
+        compute_figures(&cluster),
+        [Some(500.0), None, None, Some(0.0)]
+    );
+}
+
+#[test]
+fn unit_of_a_retired_device_does_not_stop_later_totals() {
+    let cluster = start_cluster("id,site,variables,units,sample period\na,pump,volume,cfs,1s");
+    cluster.run_ok(&["replace-sensor", "--id", "a", "--new-id", "b"]);
+    fs::write(
+        cluster.get_path("unit.csv"),
+        "id,variables,units\nb,volume,l/s",
+    )
+    .unwrap();
+    cluster.run_ok(&[
+        "add",
+        "--sensors-file",
+        "unit.csv",
+        "--update",
+        "--correct-past",
+        "--reason",
+        "metric",
+        "--yes",
+    ]);
+    cluster.run_ok(&list_arguments(&[
+        "--from",
+        "now",
+        "--to",
+        "2100-01-01T00:00:00Z",
+        "--offset",
+        "2",
+    ]));
+    replay_values(&cluster, "b", "140 140");
+    let output =
+        cluster.run_ok(&[&["total", "--format", "jsonl", "--unit", "l"], &SERIES[..]].concat());
+    assert_eq!(
+        parse_json_lines(output.as_bytes())[0]["peak_flow"].as_f64(),
+        Some(142.0 * 3600.0)
+    );
+}
+
+#[test]
+fn annotations_resolve_the_exceptions_of_a_register_with_two_loggers() {
+    let cluster = start_cluster("id,site,variables,units,sample period\na,pump,volume,m3,200ms");
     replay_values(
         &cluster,
         "a",
@@ -80,7 +180,7 @@ fn annotations_resolve_the_exceptions_of_a_register_with_two_loggers() {
     replay_values(&cluster, "b", "50 51");
     assert_eq!(
         compute_figures(&cluster),
-        [Some(4_999_999_999_142.0), None, None, Some(1.0)]
+        [Some(152.0), None, None, Some(2.0)]
     );
 
     let from = ["--from", "2020-01-01T00:00:00Z"];
@@ -112,7 +212,7 @@ fn annotations_resolve_the_exceptions_of_a_register_with_two_loggers() {
     }
     assert_eq!(
         compute_figures(&cluster),
-        [162.0, 162.0, 7.0, 0.0].map(Some)
+        [Some(162.0), None, Some(7.0), Some(0.0)]
     );
 
     // The attribute is not inherited.
@@ -127,16 +227,16 @@ fn annotations_resolve_the_exceptions_of_a_register_with_two_loggers() {
     ]);
     assert!(error.contains("was added without"), "{error}");
     replay_values(&cluster, "c", "5 6");
-    let [total, total_max, _, exception_count] = compute_figures(&cluster);
+    let [total, _, _, exception_count] = compute_figures(&cluster);
     assert_eq!([total, exception_count], [163.0, 1.0].map(Some));
-    assert!(total_max > total, "{total_max:?}");
     let exception = &compute_rows(&cluster, &["--list-exceptions"])[0];
     assert_eq!(exception["kind"], "meter_change");
+    assert!(exception["maximum"].as_f64() > Some(0.0), "{exception}");
     let [from, to] = ["from", "to"].map(|name| exception[name].as_str().unwrap());
     cluster.run_ok(&list_arguments(&["--from", from, "--to", to, "--accept"]));
     assert_eq!(
         compute_figures(&cluster),
-        [163.0, 163.0, 7.0, 0.0].map(Some)
+        [Some(163.0), None, Some(7.0), Some(0.0)]
     );
 
     cluster.run_ok(&[

@@ -1,17 +1,57 @@
 //! Collects the signed facts about a device's counter from its series records.
 
 use anyhow::{Context, Result};
-use pastnet_evidence::{CounterEffect, Quantity, Registry, SeriesEffect};
+use pastnet_evidence::{CounterEffect, Quantity, Registry, SeriesEffect, StoredSeriesRecord};
+use pastnet_protocol::SensorId;
 use pastnet_rows::{EffectiveEntry, VolumeUnit, parse_rate};
 
 use crate::counter::{CounterFacts, MaxFlow, MeterChange};
 use crate::exceptions::Estimate;
 
+/// Returns the entries in force for `variable` at `site` that apply to the counter of `sensor`, in stored order.
+/// `predecessors` are the loggers before it, each with whether it read the same register.
+pub(super) fn list_counter_entries<'a>(
+    registry: &'a Registry,
+    (site, variable): (&str, &str),
+    sensor: SensorId,
+    predecessors: &[(SensorId, bool)],
+) -> Vec<EffectiveEntry<'a>> {
+    let list_records = |id| {
+        (registry.list_series_records(id).into_iter())
+            .filter(|it| it.is_in_force() && it.entry.site == site && it.entry.variable == variable)
+    };
+    let mut records = Vec::from_iter(list_records(sensor));
+    for &(id, has_same_register) in predecessors {
+        for stored in list_records(id) {
+            let is_equal = |other: &StoredSeriesRecord<'_>| {
+                (other.entry.from_ms, &other.entry.effect)
+                    == (stored.entry.from_ms, &stored.entry.effect)
+            };
+            let is_inherited = match stored.entry.effect {
+                SeriesEffect::MeterChange { .. } => !records.iter().any(is_equal),
+                SeriesEffect::Counter(_) => {
+                    has_same_register
+                        && records
+                            .iter()
+                            .all(|it| it.record.id() != stored.record.id())
+                }
+                _ => false,
+            };
+            records.extend(is_inherited.then_some(stored));
+        }
+    }
+    records.sort_by_key(|it| (it.stored_ms, it.record.get_issued_at_ms(), it.record.id()));
+    Vec::from_iter(records.iter().map(|stored| EffectiveEntry {
+        id: stored.record.id(),
+        entry: stored.entry,
+    }))
+}
+
 /// Adds `entries`, which name the counter's site and variable, to `facts`. Returns their estimates.
 /// Fails if one has an unknown unit.
-pub(super) fn apply_counter_entries<'a>(
+pub(super) fn apply_counter_entries(
     registry: &Registry,
-    entries: impl Iterator<Item = &'a EffectiveEntry<'a>>,
+    entries: &[EffectiveEntry<'_>],
     facts: &mut CounterFacts,
 ) -> Result<Vec<Estimate>> {
     let mut estimates = Vec::new();

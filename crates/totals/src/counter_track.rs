@@ -4,14 +4,15 @@ use std::ops::Range;
 
 use pastnet_rows::intersect_ranges;
 
-use crate::VolumeUnit;
-use crate::counter::{Certainty, CounterFacts, Register, Sample, Step, StepSink};
+use crate::counter::{Certainty, CounterFacts, ExceptionKind, Register, Sample, Step, StepSink};
+use crate::cut_steps::CutStep;
 use crate::device::Device;
 use crate::exceptions::CounterException;
 use crate::ledger::{Ledger, LedgerBuilder};
 use crate::ranges::append_range;
 use crate::sums::{FlowSums, Uncertainty};
 use crate::volume::{Flow, Volume};
+use crate::{Rules, VolumeUnit};
 
 /// The devices of a site, newest first, and the time until which each one's pages are complete.
 #[derive(Clone, Copy)]
@@ -34,9 +35,13 @@ struct Extent {
 struct StepLog {
     is_annotated: bool,
     range_ms: Range<u64>,
+    /// Those of the request.
+    boundaries_ms: Vec<u64>,
     extent: Extent,
     /// Each is the sum of consecutive steps.
     exceptions: Vec<Step>,
+    /// The steps that are exceptions only in the periods that cut them.
+    cut_steps: Vec<Step>,
     /// The steps whose volume an exclusion removes.
     excluded_ms: Vec<Range<u64>>,
     ledger: LedgerBuilder,
@@ -61,7 +66,7 @@ struct Sink<'a> {
 impl CounterTrack {
     pub fn new(
         is_annotated: bool,
-        range_ms: Range<u64>,
+        boundaries_ms: &[u64],
         devices: &[Device],
         ledger: LedgerBuilder,
     ) -> Self {
@@ -74,7 +79,9 @@ impl CounterTrack {
             register: Register::default(),
             log: StepLog {
                 is_annotated,
-                range_ms,
+                range_ms: boundaries_ms[0]..boundaries_ms[boundaries_ms.len() - 1],
+                boundaries_ms: boundaries_ms.to_vec(),
+                cut_steps: Vec::new(),
                 extent: Extent::default(),
                 exceptions: Vec::new(),
                 excluded_ms: Vec::new(),
@@ -181,30 +188,34 @@ impl CounterTrack {
     /// Returns the unresolved exceptions, by time, with their volumes in `unit`.
     pub fn list_exceptions(&self, devices: &[Device], unit: VolumeUnit) -> Vec<CounterException> {
         let describe_step = |step: &Step| {
-            let Certainty::Exception {
-                kind,
-                maximum,
-                accepted,
-            } = step.certainty
-            else {
-                return None;
+            let (kind, minimum, maximum, accepted) = match step.certainty {
+                Certainty::Exception {
+                    kind,
+                    maximum,
+                    accepted,
+                } => (kind, step.volume, maximum, Some(accepted)),
+                _ => {
+                    let maximum = step.volume.saturating_add(step.backflow);
+                    (ExceptionKind::CutStep, -step.backflow, Some(maximum), None)
+                }
             };
             let device = &devices[step.to.device_index];
             let span = &device.spans[step.to.span_index];
             let format_volume = |fixed| Volume::format_fixed(fixed, span.unit_size, unit);
-            Some(CounterException {
+            CounterException {
                 sensor: device.name.clone(),
                 kind,
                 from: step.from,
                 to: step.to,
                 register_unit: span.variable.unit.clone(),
                 reading_count: step.omitted_count,
-                minimum: format_volume(step.volume),
+                minimum: format_volume(minimum),
                 maximum: maximum.map(format_volume),
-                accepted: format_volume(accepted),
-            })
+                accepted: accepted.map(format_volume),
+            }
         };
-        let mut exceptions = Vec::from_iter(self.log.exceptions.iter().filter_map(describe_step));
+        let steps = self.log.exceptions.iter().chain(&self.log.cut_steps);
+        let mut exceptions = Vec::from_iter(steps.map(describe_step));
         exceptions.sort_by_key(|exception| exception.from.timestamp_ms);
         exceptions
     }
@@ -241,7 +252,7 @@ fn merge_exceptions(first: &Step, second: &Step) -> Option<Step> {
 }
 
 impl StepSink for Sink<'_> {
-    fn add_step(&mut self, step: Step) {
+    fn add_step(&mut self, mut step: Step) {
         let (from_ms, to_ms) = (step.from.timestamp_ms, step.to.timestamp_ms);
         let indices = [step.from.device_index, step.to.device_index];
         let counted_ms = from_ms
@@ -256,28 +267,47 @@ impl StepSink for Sink<'_> {
         let limits = device.get_limits(self.log.is_annotated);
         if limits.excluded_ms.overlaps(&(from_ms..to_ms)) {
             append_range(&mut self.log.excluded_ms, counted_ms);
-            return self.log.ledger.add_step(device, step, 0, true);
+            return self.log.ledger.add_step(device, step, (0, false), true);
         }
+        let span = &device.spans[step.to.span_index];
+        // No later reading follows the end of a channel, or of the last logger's service.
+        step.is_provisional = step.is_provisional
+            && span.range_ms.end == u64::MAX
+            && (Device::list_continuations(self.site.devices, step.to.device_index).last())
+                .is_some_and(|index| self.site.devices[index].usable_ms.end == u64::MAX);
         let create_flow = |increase| Flow::Step {
             increase,
-            nanolitres: device.spans[step.to.span_index].unit_size,
+            nanolitres: span.unit_size,
             duration_ms: to_ms - from_ms,
         };
-        let uncertainty = match step.certainty {
-            Certainty::Exact | Certainty::Accepted => None,
-            Certainty::Estimated => Some(Uncertainty::Estimated),
-            Certainty::Exception { maximum: None, .. } => Some(Uncertainty::Unbounded),
-            Certainty::Exception {
-                maximum: Some(maximum),
-                ..
-            } => Some(Uncertainty::Bounded(create_flow(maximum - step.volume))),
+        let excess = step.get_maximum().map(|maximum| maximum - step.volume);
+        let can_be_cut =
+            to_ms - from_ms > device.max_hold_ms && limits.counter.rules != Rules::Version6;
+        let uncertainty = Uncertainty {
+            is_uncovered: !matches!(step.certainty, Certainty::Exact | Certainty::Accepted),
+            excess: excess.filter(|excess| *excess != 0).map(create_flow),
+            is_unbounded: excess.is_none(),
+            provisional: (step.is_provisional).then(|| create_flow(step.get_provisional_volume())),
+            lacks_max_flow: step.limit.is_none(),
+            cut_step: can_be_cut
+                .then(|| CutStep::new(&step, device.id, span.unit_size))
+                .flatten(),
         };
         self.sums
             .select_device(self.site.devices, step.to.device_index);
         let duration_ms =
             self.sums
-                .add_flow(counted_ms, &create_flow(step.volume), uncertainty.as_ref());
-        self.log.ledger.add_step(device, step, duration_ms, false);
+                .add_flow(counted_ms, &create_flow(step.volume), Some(&uncertainty));
+        let is_cut = uncertainty.cut_step.is_some() && (1..to_ms - from_ms).contains(&duration_ms);
+        self.log
+            .ledger
+            .add_step(device, step, (duration_ms, is_cut), false);
+        if duration_ms > 0 && uncertainty.cut_step.is_some_and(|it| it.is_exception) {
+            let count_before = |time_ms| self.log.boundaries_ms.partition_point(|it| *it < time_ms);
+            if is_cut || count_before(from_ms + 1) < count_before(to_ms) {
+                self.log.cut_steps.push(step);
+            }
+        }
         if duration_ms > 0 && matches!(step.certainty, Certainty::Exception { .. }) {
             let exceptions = &mut self.log.exceptions;
             let merged = exceptions

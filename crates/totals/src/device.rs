@@ -13,9 +13,9 @@ use pastnet_rows::{
 use rangemap::{RangeMap, RangeSet};
 
 use super::counter::{CounterFacts, MARGIN_MS};
-use super::counter_records::apply_counter_entries;
+use super::counter_records::{apply_counter_entries, list_counter_entries};
 use super::exceptions::Estimate;
-use super::{TotalKind, TotalsRequest, VolumeUnit, get_max_hold_ms};
+use super::{Rules, TotalKind, TotalsRequest, VolumeUnit, get_max_hold_ms};
 use crate::ranges::{collect_ranges, subtract_ranges};
 
 /// The attribute whose value `yes` or `true` states that a device's flow adds to that of the site's
@@ -68,16 +68,42 @@ fn find_parallel_ms(registry: &Registry, id: SensorId) -> RangeSet<u64> {
     )
 }
 
-/// Returns the first device of the chain of replacements of `id`. `site_devices` are oldest first.
-fn find_meter(id: SensorId, site_devices: &[(SensorId, &Sensor)]) -> SensorId {
+/// Returns `id` and the devices that it replaces, from the newest. `site_devices` are oldest first.
+fn list_replacements(id: SensorId, site_devices: &[(SensorId, &Sensor)]) -> Vec<SensorId> {
     // One pass from the newest device follows only older predecessors, so it ends on a cycle too.
-    let (mut meter, mut next) = (id, Some(id));
+    let (mut ids, mut next) = (Vec::new(), Some(id));
     for (id, device) in site_devices.iter().rev() {
         if next == Some(*id) {
-            (meter, next) = (*id, device.predecessor);
+            ids.push(*id);
+            next = device.predecessor;
         }
     }
-    meter
+    ids
+}
+
+/// Returns the first device of the chain of replacements of `id`.
+fn find_meter(id: SensorId, site_devices: &[(SensorId, &Sensor)]) -> SensorId {
+    list_replacements(id, site_devices).pop().unwrap_or(id)
+}
+
+/// Returns whether `id` is stated to read the register of its predecessor.
+fn has_same_register(registry: &Registry, id: SensorId) -> bool {
+    (registry.get_sensor(id))
+        .and_then(|sensor| registry.get_sensor_at(id, sensor.installed_at_ms))
+        .is_some_and(|description| has_flag(description, SAME_REGISTER_ATTRIBUTE))
+}
+
+/// Returns the devices that `id` replaces, from the newest, each with whether `id` reads its register.
+fn list_predecessors(
+    registry: &Registry,
+    id: SensorId,
+    site_devices: &[(SensorId, &Sensor)],
+) -> Vec<(SensorId, bool)> {
+    let mut is_same = true;
+    Vec::from_iter(list_replacements(id, site_devices).windows(2).map(|pair| {
+        is_same &= has_same_register(registry, pair[0]);
+        (pair[1], is_same)
+    }))
 }
 
 /// Readings until the stored time stay verified, so a backdated `at_ms` costs one hold.
@@ -147,9 +173,8 @@ pub(super) struct Device {
     pub used_ms: Range<u64>,
     /// The extent of `service_ms`, but from the device's installation and until its compromise.
     pub usable_ms: Range<u64>,
-    /// The device that it replaces, and whether it is stated to read the same register.
+    /// The device that it replaces.
     pub continued_id: Option<SensorId>,
-    has_same_register: bool,
     pub installed_at_ms: u64,
     pub estimates: Vec<Estimate>,
     /// Those that overlap `needed_ms`, disjoint and ascending. There is at least one.
@@ -174,7 +199,7 @@ pub(super) struct Device {
 /// channels have the variable, the first one is used.
 fn select_spans<'a>(
     spans: Vec<ChannelSpan<'a>>,
-    sensor: &Sensor,
+    (sensor, service_end_ms): (&Sensor, u64),
     needed_ms: &Range<u64>,
     request: &TotalsRequest,
 ) -> Result<Vec<(ChannelSpan<'a>, u128)>> {
@@ -205,7 +230,7 @@ fn select_spans<'a>(
             _ if intersect_ranges(&span.range_ms, needed_ms).is_empty() => {}
             Some(size) => selected.insert(span.range_ms.clone(), (index, size)),
             None if sensor.installed_at_ms >= needed_ms.end => {}
-            None if span.range_ms.end <= checked_from_ms => {}
+            None if span.range_ms.end.min(service_end_ms) <= checked_from_ms => {}
             None => bail!(
                 "sensor {:?} measures {:?} in {unit:?}; {expectation}",
                 sensor.name,
@@ -231,7 +256,7 @@ impl Device {
     pub fn list_all<'a>(
         registry: &'a Registry,
         site: &str,
-        request: &TotalsRequest,
+        (request, rules): (&TotalsRequest, Rules),
         get_series: &dyn Fn(SensorId) -> SensorSeries<'a>,
     ) -> Result<Vec<(Self, Evaluators<'a>)>> {
         let (filter, range_ms) = (
@@ -247,7 +272,13 @@ impl Device {
                 TotalKind::Counter => (MARGIN_MS, MARGIN_MS),
             };
             let needed_ms = range_ms.start.saturating_sub(before_ms)..range_ms.end;
-            let spans = select_spans(filter.select_spans(&series), sensor, &needed_ms, request)?;
+            let service_end_ms = find_service_ms(registry, id, &site_devices).end;
+            let spans = select_spans(
+                filter.select_spans(&series),
+                (sensor, service_end_ms),
+                &needed_ms,
+                request,
+            )?;
             if spans.is_empty() {
                 continue;
             }
@@ -270,8 +301,6 @@ impl Device {
                 needed_ms,
                 usable_ms: 0..0,
                 continued_id: sensor.predecessor,
-                has_same_register: (registry.get_sensor_at(id, sensor.installed_at_ms))
-                    .is_some_and(|it| has_flag(it, SAME_REGISTER_ATTRIBUTE)),
                 installed_at_ms: sensor.installed_at_ms,
                 estimates: Vec::new(),
                 spans: spans.collect(),
@@ -284,30 +313,38 @@ impl Device {
                 invalid_modulus: None,
                 unrated_devices: Vec::new(),
             };
+            let replacements = list_replacements(id, &site_devices);
+            device.limits.counter.register_index = (replacements.windows(2))
+                .filter(|pair| !has_same_register(registry, pair[0]))
+                .count();
+            device.limits.counter.rules = rules;
             device.limits.counter.hold_ms = max_hold_ms;
             device.limits.counter.unit_sizes =
                 device.spans.iter().map(|span| span.unit_size).collect();
             device.apply_service_records(registry, sensor, &site_devices);
             device.apply_series_records(site, &series, &evaluators);
             if request.kind == TotalKind::Counter {
-                let entries = (series.entries().iter())
-                    .filter(|it| it.entry.site == site && it.entry.variable == request.variable);
-                device.estimates =
-                    apply_counter_entries(registry, entries, &mut device.annotated_limits.counter)?;
+                let predecessors = match rules {
+                    Rules::Version6 => Vec::new(),
+                    Rules::Current => list_predecessors(registry, id, &site_devices),
+                };
+                let entries =
+                    list_counter_entries(registry, (site, &request.variable), id, &predecessors);
+                device.has_annotations |= (entries.iter()).any(|it| {
+                    !predecessors.is_empty()
+                        && matches!(
+                            it.entry.effect,
+                            SeriesEffect::MeterChange { .. } | SeriesEffect::Counter(_)
+                        )
+                });
+                device.estimates = apply_counter_entries(
+                    registry,
+                    &entries,
+                    &mut device.annotated_limits.counter,
+                )?;
             }
             device.find_unrated_devices(registry, site, &site_devices, get_series);
             devices.push((device, evaluators));
-        }
-        for index in (0..devices.len()).rev() {
-            let (device, _) = &devices[index];
-            let register_index = (devices[index + 1..].iter())
-                .find(|(older, _)| {
-                    device.has_same_register && device.continued_id == Some(older.id)
-                })
-                .map_or(index, |(older, _)| older.limits.counter.register_index);
-            let (device, _) = &mut devices[index];
-            device.limits.counter.register_index = register_index;
-            device.annotated_limits.counter.register_index = register_index;
         }
         ensure!(
             !devices.is_empty(),

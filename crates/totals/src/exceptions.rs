@@ -24,8 +24,17 @@ pub struct CounterException {
     /// In the total's unit, for the whole exception. `maximum` is `None` if there is no bound.
     pub minimum: String,
     pub maximum: Option<String>,
-    /// What an acceptance would count.
-    pub accepted: String,
+    /// What an acceptance would count. `None` for a cut step, whose bounds are those of any part of it.
+    pub accepted: Option<String>,
+}
+
+impl CounterException {
+    /// Returns whether it is an exception in any period that overlaps it, and overlaps `range_ms`.
+    pub(crate) fn is_counted_in(&self, range_ms: &Range<u64>) -> bool {
+        self.kind != ExceptionKind::CutStep
+            && self.from.timestamp_ms < range_ms.end
+            && range_ms.start < self.to.timestamp_ms
+    }
 }
 
 /// A volume that an annotation states for the exceptions in its range.
@@ -115,7 +124,7 @@ fn list_rows(sites: &[SiteTotals], zone: &UtcOffsets) -> Vec<[(String, bool); CO
             (exception.reading_count.to_string(), true),
             (exception.minimum.clone(), true),
             (exception.maximum.clone().unwrap_or_default(), true),
-            (exception.accepted.clone(), true),
+            (exception.accepted.clone().unwrap_or_default(), true),
             (site.unit.to_string(), false),
         ]
     };

@@ -18,6 +18,7 @@ const MAX_GAP_ROW_COUNT: usize = 25;
 struct Run {
     step: Step,
     counted_ms: u64,
+    is_cut: bool,
     is_excluded: bool,
     is_gap: bool,
     /// A further difference that ends by this time can join it.
@@ -52,6 +53,8 @@ struct LedgerRow {
     is_excluded: bool,
     /// Whether it is one step that lasts longer than a hold.
     is_gap: bool,
+    /// Whether it lasts longer than a hold and only a part of it counts, so that `volume` is a lower bound.
+    is_cut: bool,
     has_reset: bool,
     /// The number of glitches and blank readings between `from` and `to`.
     omitted_count: u64,
@@ -77,7 +80,13 @@ impl LedgerBuilder {
     }
 
     /// Adds the next `step`, which ends at `device`, overlaps the totals, and of which `counted_ms` count.
-    pub fn add_step(&mut self, device: &Device, step: Step, counted_ms: u64, is_excluded: bool) {
+    pub fn add_step(
+        &mut self,
+        device: &Device,
+        step: Step,
+        (counted_ms, is_cut): (u64, bool),
+        is_excluded: bool,
+    ) {
         let (from_ms, to_ms) = (step.from.timestamp_ms, step.to.timestamp_ms);
         let is_gap = to_ms - from_ms > device.max_hold_ms
             && step.omitted_count == 0
@@ -108,6 +117,7 @@ impl LedgerBuilder {
             self.runs.push(Run {
                 step,
                 counted_ms,
+                is_cut,
                 is_excluded,
                 is_gap,
                 open_until_ms: if can_merge {
@@ -148,6 +158,8 @@ impl Run {
             certainty,
             has_reset,
             omitted_count,
+            backflow,
+            ..
         } = self.step;
         let span = &device.spans[to.span_index];
         let meter_change = facts.get_stated_values(&from, &to);
@@ -169,9 +181,10 @@ impl Run {
                 _ => None,
             },
             is_accepted: certainty == Certainty::Accepted,
-            is_estimated: certainty == Certainty::Estimated,
+            is_estimated: matches!(certainty, Certainty::Estimated { .. }),
             is_excluded: self.is_excluded,
             is_gap: self.is_gap,
+            is_cut: self.is_cut,
             has_reset,
             omitted_count,
             meter_change,
@@ -182,7 +195,10 @@ impl Run {
             unit_litres: format_litres(span.unit_size),
             counted_ms: self.counted_ms,
             whole_volume: Volume::format_fixed(volume, span.unit_size, unit),
-            volume: flow.format_volume(self.counted_ms, unit),
+            volume: match self.is_cut {
+                true => Volume::format_fixed(-backflow, span.unit_size, unit),
+                false => flow.format_volume(self.counted_ms, unit),
+            },
         }
     }
 }

@@ -5,6 +5,7 @@ pub mod chart;
 mod counter;
 mod counter_records;
 mod counter_track;
+mod cut_steps;
 mod device;
 mod exceptions;
 pub mod explanation;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 pub use counter::{ExceptionKind, HORIZON_MS, Sample};
+pub use cut_steps::ProratedVolume;
 pub use device::{PARALLEL_ATTRIBUTE, ValueSpan, is_totals_attribute, list_devices};
 pub use exceptions::{
     CounterException, CounterFindings, Estimate, format_exceptions_csv,
@@ -51,7 +53,7 @@ use self::volume::Volume;
 
 /// The most periods of one request: days in 27 years.
 const MAX_PERIOD_COUNT: usize = 10_000;
-const COLUMN_NAMES: [&str; 20] = [
+const COLUMN_NAMES: [&str; 23] = [
     "site",
     "variable",
     "from",
@@ -72,11 +74,23 @@ const COLUMN_NAMES: [&str; 20] = [
     "estimated",
     "exception_count",
     "peak_flow",
+    "total_min",
+    "prorated",
+    "assumptions",
 ];
 
 /// Returns the longest time for which a reading of `sensor` holds: 1.5 sample periods.
 pub fn get_max_hold_ms(sensor: &Sensor) -> u64 {
     (sensor.sample_period_ms).saturating_add(sensor.sample_period_ms / 2)
+}
+
+/// The definition of totals that applies. `pastnet-verify` has those of earlier exhibit versions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Rules {
+    /// That of exhibit version 6, whose differences `docs/spec/exhibit-versions.md` lists.
+    Version6,
+    #[default]
+    Current,
 }
 
 /// What the values of a totalled variable are.
@@ -178,8 +192,17 @@ pub struct Total {
     /// The least volume that the readings allow, as a decimal in the requested unit. `None` if no
     /// meter has a value.
     pub total: Option<String>,
-    /// The most that they allow. Also `None` if they set no bound.
+    /// The least that later readings can leave of it. It equals `total` unless `is_provisional`.
+    pub total_min: Option<String>,
+    /// The most that the readings allow. Also `None` if they set no bound, as in a gap.
     pub total_max: Option<String>,
+    /// Whether later readings can change the total.
+    pub is_provisional: bool,
+    /// `total` and `total_max` with each cut step shared by time. They are no measurement, and add up over periods.
+    pub prorated: Option<String>,
+    pub prorated_max: Option<String>,
+    /// What the bounds assume. Empty without a total.
+    pub assumptions: String,
     /// The share of the signed estimates, which is in neither bound.
     pub estimated: Option<String>,
     pub exception_count: usize,
@@ -256,6 +279,12 @@ impl fmt::Display for SiteTotals {
                 None => formatter.write_str("no upper bound"),
             }?;
         }
+        if let Some(minimum) = whole.total_min.as_ref().filter(|_| whole.is_provisional) {
+            write!(
+                formatter,
+                ", which later readings can change, down to {minimum} {unit}"
+            )?;
+        }
         if let Some(estimated) = &whole.estimated {
             write!(formatter, ", and an estimated {estimated} {unit} apart")?;
         }
@@ -307,6 +336,9 @@ struct TotalRow<'a> {
     estimated: Option<Box<RawValue>>,
     exception_count: usize,
     peak_flow: Option<Box<RawValue>>,
+    total_min: Option<Box<RawValue>>,
+    prorated: Option<Box<RawValue>>,
+    assumptions: &'a str,
 }
 
 /// The periods of one site, with the labels of their rows.
@@ -385,6 +417,9 @@ fn list_rows<'a>(
         estimated: period.estimated.as_ref().map(create_number),
         exception_count: period.exception_count,
         peak_flow: period.peak_flow.as_ref().map(create_number),
+        total_min: period.total_min.as_ref().map(create_number),
+        prorated: period.prorated.as_ref().map(create_number),
+        assumptions: &period.assumptions,
     })
 }
 
@@ -428,6 +463,9 @@ fn format_csv_row(row: TotalRow<'_>, column_count: usize) -> String {
         format_number(row.estimated),
         row.exception_count.to_string(),
         format_number(row.peak_flow),
+        format_number(row.total_min),
+        format_number(row.prorated),
+        row.assumptions.to_owned(),
     ];
     fields[..column_count].join(",") + "\n"
 }

@@ -2,11 +2,12 @@
 
 mod parts;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Reading, Registry, Verdict};
+use pastnet_evidence::{Hash, Reading, Registry, SeriesEffect, Verdict};
 use pastnet_protocol::{Decimal, Payload, SensorId};
 use pastnet_rows::{
     Adjustments, ChannelEvaluator, Evaluation, Outcome, RatingSide, SensorSeries, intersect_ranges,
@@ -17,7 +18,7 @@ use super::chart::{Charts, list_column_boundaries};
 use super::counter::{HORIZON_MS, Sample};
 use super::counter_track::SiteDevices;
 use super::device::Device;
-use super::exceptions::{CounterException, CounterFindings, Estimate};
+use super::exceptions::{CounterFindings, Estimate};
 use super::explanation::{ExampleFinder, Explanation, MAX_SEGMENT_COUNT, Segment, Treatment};
 use super::fixed::format_litres;
 use super::ledger::LedgerBuilder;
@@ -27,7 +28,7 @@ use super::ranges::{
 use super::sums::Coverage;
 use super::track::{CurrentDevice, Track};
 use super::volume::ExactSums;
-use super::{Overlap, SiteTotals, Total, TotalKind, TotalsRequest};
+use super::{Overlap, Rules, SiteTotals, Total, TotalKind, TotalsRequest};
 
 pub use parts::PartTotal;
 
@@ -43,6 +44,7 @@ const MIN_PARALLEL_SAMPLE_COUNT: usize = 4096;
 pub struct SiteIntegrator<'a> {
     site: String,
     request: TotalsRequest,
+    rules: Rules,
     /// Newest first.
     devices: Vec<Device>,
     /// For each span of each device. `None` if the device has no series records.
@@ -90,10 +92,30 @@ impl SiteCoverage {
     }
 }
 
+/// Returns the ratings, shifts, offsets and exclusions in force for `sensor`. Two devices that have
+/// the same ones lack no copy, even if the records' effects differ, as in another unit.
+fn list_adjusting_ids(registry: &Registry, sensor: SensorId) -> BTreeSet<Hash> {
+    use SeriesEffect::{Exclude, Offset, Rating, Shift};
+    (SensorSeries::new(registry, sensor).entries().iter())
+        .filter(|it| matches!(it.entry.effect, Rating(_) | Shift(_) | Offset(_) | Exclude))
+        .map(|it| it.id)
+        .collect()
+}
+
 impl<'a> SiteIntegrator<'a> {
     /// Fails unless a device of `site` has the variable, and all that do use a unit of its kind.
     pub fn new(registry: &'a Registry, site: &str, request: &TotalsRequest) -> Result<Self> {
-        Self::with_series(registry, site, request, &|sensor| {
+        Self::with_rules(registry, site, request, Rules::Current)
+    }
+
+    /// Like [`Self::new`], under `rules`.
+    pub fn with_rules(
+        registry: &'a Registry,
+        site: &str,
+        request: &TotalsRequest,
+        rules: Rules,
+    ) -> Result<Self> {
+        Self::create(registry, site, (request, rules), &|sensor| {
             SensorSeries::new(registry, sensor)
         })
     }
@@ -147,6 +169,8 @@ impl<'a> SiteIntegrator<'a> {
                 ensure!(
                     stage != other_stage
                         || adjustments.has_same_effect(other_adjustments)
+                        || list_adjusting_ids(registry, device.id)
+                            == list_adjusting_ids(registry, other.id)
                         || !other.service_ms.contains(&time_ms)
                             && crate::has_only_missed_withdrawals(registry, other.id, device.id),
                     "the sensors {:?} and {:?} of site {:?} have different ratings, shifts or annotations \
@@ -168,8 +192,17 @@ impl<'a> SiteIntegrator<'a> {
         request: &TotalsRequest,
         get_series: &dyn Fn(SensorId) -> SensorSeries<'a>,
     ) -> Result<Self> {
+        Self::create(registry, site, (request, Rules::Current), get_series)
+    }
+
+    fn create(
+        registry: &'a Registry,
+        site: &str,
+        (request, rules): (&TotalsRequest, Rules),
+        get_series: &dyn Fn(SensorId) -> SensorSeries<'a>,
+    ) -> Result<Self> {
         let (devices, evaluators): (Vec<_>, Vec<_>) =
-            (Device::list_all(registry, site, request, get_series)?.into_iter()).unzip();
+            (Device::list_all(registry, site, (request, rules), get_series)?.into_iter()).unzip();
         let range_ms = request.get_range_ms();
         let record_times_ms = (devices
             .iter()
@@ -193,11 +226,17 @@ impl<'a> SiteIntegrator<'a> {
         }
         let create_track = |is_annotated| {
             let ledger = LedgerBuilder::new(sort_times(row_boundaries_ms.clone()));
-            Track::new(is_annotated, boundaries_ms.clone(), &devices, ledger)
+            Track::new(
+                is_annotated,
+                (request, boundaries_ms.clone()),
+                &devices,
+                ledger,
+            )
         };
         Ok(Self {
             site: site.to_owned(),
             request: request.clone(),
+            rules,
             complete_until_ms: vec![range_ms.end; devices.len()],
             incomplete_as_of_ms: None,
             evidence_ms: vec![None; devices.len()],
@@ -525,14 +564,10 @@ impl<'a> SiteIntegrator<'a> {
             let ranges_ms = self.annotated.outside_rating_ms.get(&Some(side));
             &collect_ranges(ranges_ms.into_iter().flatten().cloned()) & &coverage.outside_rating_ms
         });
-        let compute_volume = |range_ms: &_| annotated.0.compute_sum(range_ms).volume;
-        let compute_unannotated_volume = |range_ms: &_| {
-            unannotated
-                .unwrap_or(annotated)
-                .0
-                .compute_sum(range_ms)
-                .volume
-        };
+        let (sums, unannotated_sums) = (annotated.0, unannotated.unwrap_or(annotated).0);
+        let compute_volume = |range_ms: &_| sums.compute_sum(range_ms).prorated.volume;
+        let compute_unannotated_volume =
+            |range_ms: &_| unannotated_sums.compute_sum(range_ms).prorated.volume;
         let explanation = Explanation {
             charts: Charts::new(
                 (&compute_volume, annotated.1),
@@ -570,8 +605,11 @@ impl<'a> SiteIntegrator<'a> {
                 .collect(),
             explanation,
             counter,
-            volume: compute_volume(&range_ms),
-            unannotated_volume: compute_unannotated_volume(&range_ms),
+            volume: sums.compute_sum(&range_ms).prorated.compute_total(),
+            unannotated_volume: unannotated_sums
+                .compute_sum(&range_ms)
+                .prorated
+                .compute_total(),
         })
     }
 
@@ -620,7 +658,12 @@ impl<'a> SiteIntegrator<'a> {
     ) -> Total {
         let measure_ms = |set_ms: &_| measure_overlap_ms(set_ms, &range_ms);
 
-        let sum = self.annotated.sums.compute_sum(&range_ms);
+        let mut sum = self.annotated.sums.compute_sum(&range_ms);
+        sum.prorated.set_coverage(&coverage.covered_ms, &range_ms);
+        let partial_ms = measure_ms(&coverage.annotated.partial_ms);
+        let has_gap = partial_ms > 0
+            || measure_ms(&coverage.annotated.counted_ms) < range_ms.end - range_ms.start;
+        sum.margins.is_unbounded |= has_gap && self.rules != Rules::Version6;
         let overlaps =
             (sum.overlaps.iter()).map(|(&(counted, ignored), (extent_ms, duration_ms))| Overlap {
                 counted_sensor: self.devices[counted].name.clone(),
@@ -635,26 +678,30 @@ impl<'a> SiteIntegrator<'a> {
         let unannotated = self.unannotated.as_ref().map(|track| {
             (coverage.unannotated.as_ref())
                 .filter(|coverage| has_total(coverage))
-                .map(|_| track.sums.compute_sum(&range_ms).volume)
+                .map(|_| {
+                    let mut prorated = track.sums.compute_sum(&range_ms).prorated;
+                    prorated.set_coverage(&coverage.covered_ms, &range_ms);
+                    prorated
+                })
         });
         let estimated = Estimate::compute_share(&counter.estimates, &range_ms);
-        let overlaps_range = |exception: &&CounterException| {
-            exception.from.timestamp_ms < range_ms.end && range_ms.start < exception.to.timestamp_ms
-        };
         self.format_total(Total {
-            exception_count: counter.exceptions.iter().filter(overlaps_range).count(),
+            exception_count: counter
+                .exceptions
+                .iter()
+                .filter(|it| it.is_counted_in(&range_ms))
+                .count(),
             from_ms: range_ms.start,
             to_ms: range_ms.end,
             covered_ms,
-            partial_ms: measure_ms(&coverage.annotated.partial_ms),
+            partial_ms,
             excluded_ms: measure_ms(&coverage.excluded_ms),
             outside_rating_ms: measure_ms(&coverage.outside_rating_ms),
             decrease_count: sum.decrease_count,
             overlaps: overlaps.collect(),
             exact: ExactSums {
-                volume: has_total(&coverage.annotated).then_some(sum.volume),
-                excess: sum.excess,
-                is_unbounded: sum.is_unbounded,
+                volume: has_total(&coverage.annotated).then_some(sum.prorated),
+                margins: sum.margins,
                 estimated,
                 unannotated,
                 peak: sum.peak,

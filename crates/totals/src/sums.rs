@@ -7,31 +7,36 @@ use anyhow::{Result, bail};
 use pastnet_rows::format_timestamp;
 use rangemap::RangeSet;
 
+use super::cut_steps::{CutStep, ProratedVolume};
 use super::device::{Device, PARALLEL_ATTRIBUTE};
 use super::ranges::{append_range, collect_ranges, subtract_ranges};
-use super::volume::{Flow, Volume};
+use super::volume::{Flow, Margins};
 
 /// The error of a total in which two meters count at one time, and the registry does not say how they combine.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct OverlappingMeters(pub String);
 
-/// Why a flow is only the least that is possible.
-pub(super) enum Uncertainty {
-    /// It can be larger by this.
-    Bounded(Flow),
-    Unbounded,
-    /// An estimate stands for it, outside both bounds.
-    Estimated,
+/// What a counter's step leaves open. The default is nothing.
+#[derive(Default)]
+pub(super) struct Uncertainty {
+    /// Whether it is an exception, or an estimate stands for it.
+    pub is_uncovered: bool,
+    /// By how much its flow can be larger, unless `is_unbounded`.
+    pub excess: Option<Flow>,
+    pub is_unbounded: bool,
+    /// The part of its flow that later readings can remove, if they can change it.
+    pub provisional: Option<Flow>,
+    pub lacks_max_flow: bool,
+    /// Present if a part of it has only bounds.
+    pub cut_step: Option<CutStep>,
 }
 
 #[derive(Clone, Default)]
 pub(super) struct IntervalSum {
-    pub volume: Volume,
-    /// By how much the volume can be larger, unless `is_unbounded`.
-    pub excess: Volume,
-    pub is_unbounded: bool,
-    /// The highest flow without an uncertainty.
+    pub prorated: ProratedVolume,
+    pub margins: Margins,
+    /// The highest flow outside exceptions.
     pub peak: Option<Flow>,
     /// The extent and the duration, by the indices of the counted and the ignored device.
     pub overlaps: BTreeMap<(usize, usize), (Range<u64>, u64)>,
@@ -39,6 +44,24 @@ pub(super) struct IntervalSum {
 }
 
 impl IntervalSum {
+    fn add_uncertainty(&mut self, uncertainty: &Uncertainty, counted_ms: u64) {
+        let margins = &mut self.margins;
+        if let Some(flow) = &uncertainty.excess {
+            margins.excess.add_flow(flow, counted_ms);
+        }
+        if let Some(flow) = &uncertainty.provisional {
+            margins.provisional.add_flow(flow, counted_ms);
+            margins.is_provisional = true;
+        }
+        margins.is_unbounded |= uncertainty.is_unbounded;
+        margins.lacks_max_flow |= uncertainty.lacks_max_flow;
+        if let Some(step) = &uncertainty.cut_step {
+            let mut part = step.clone();
+            part.counted_ms = counted_ms;
+            self.prorated.add_part(&part);
+        }
+    }
+
     #[inline]
     fn raise_peak(&mut self, flow: &Flow) {
         if self.peak.as_ref().is_none_or(|peak| flow.is_faster(peak)) {
@@ -66,7 +89,7 @@ pub(super) struct Coverage {
 }
 
 impl Coverage {
-    /// Returns when every meter in service has an exact value.
+    /// Returns when every meter in service has an exact value, in a period that cuts no step.
     pub fn compute_covered_ms(&self) -> RangeSet<u64> {
         subtract_ranges(&self.counted_ms, &(&self.partial_ms | &self.uncertain_ms))
     }
@@ -150,17 +173,13 @@ impl FlowSums {
                 }
                 upcoming => {
                     to_ms = upcoming.map_or(to_ms, |(newer_ms, _)| to_ms.min(newer_ms.start));
-                    sum.volume.add_flow(flow, to_ms - from_ms);
-                    match uncertainty {
-                        None => sum.raise_peak(flow),
-                        Some(Uncertainty::Bounded(excess)) => {
-                            sum.excess.add_flow(excess, to_ms - from_ms)
-                        }
-                        Some(Uncertainty::Unbounded) => sum.is_unbounded = true,
-                        Some(Uncertainty::Estimated) => {}
+                    sum.prorated.volume.add_flow(flow, to_ms - from_ms);
+                    if let Some(uncertainty) = uncertainty {
+                        sum.add_uncertainty(uncertainty, to_ms - from_ms);
                     }
-                    if uncertainty.is_some() {
-                        append_range(&mut self.uncertain_ms, from_ms..to_ms);
+                    match uncertainty.is_some_and(|it| it.is_uncovered) {
+                        true => append_range(&mut self.uncertain_ms, from_ms..to_ms),
+                        false => sum.raise_peak(flow),
                     }
                     append_range(
                         &mut self.counted_intervals[self.device_index],
@@ -189,9 +208,8 @@ impl FlowSums {
         });
         let mut whole = IntervalSum::default();
         for sum in &self.sums[first..end] {
-            whole.volume.add_volume(&sum.volume);
-            whole.excess.add_volume(&sum.excess);
-            whole.is_unbounded |= sum.is_unbounded;
+            whole.prorated.add_period(&sum.prorated);
+            whole.margins.add_period(&sum.margins);
             if let Some(peak) = &sum.peak {
                 whole.raise_peak(peak);
             }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use pastnet_rows::{Outcome, RatingSide};
 
+use super::TotalsRequest;
 use super::counter_track::CounterTrack;
 use super::device::{Device, Limits};
 use super::ledger::LedgerBuilder;
@@ -43,7 +44,7 @@ pub(super) struct Track {
 impl Track {
     pub fn new(
         is_annotated: bool,
-        boundaries_ms: Vec<u64>,
+        (request, boundaries_ms): (&TotalsRequest, Vec<u64>),
         devices: &[Device],
         ledger: LedgerBuilder,
     ) -> Self {
@@ -51,12 +52,7 @@ impl Track {
             is_annotated,
             held: None,
             unexcluded_hold_ms: None,
-            counter: CounterTrack::new(
-                is_annotated,
-                boundaries_ms[0]..boundaries_ms[boundaries_ms.len() - 1],
-                devices,
-                ledger,
-            ),
+            counter: CounterTrack::new(is_annotated, &request.boundaries_ms, devices, ledger),
             sums: FlowSums::new(boundaries_ms, devices.len()),
             outside_rating_ms: BTreeMap::new(),
             excluded_ms: Vec::new(),

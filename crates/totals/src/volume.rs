@@ -7,6 +7,7 @@ use pastnet_protocol::{Decimal, MAX_SCALE};
 use pastnet_rows::{DAY_MS, VolumeUnit};
 use serde::{Deserialize, Serialize};
 
+use super::cut_steps::ProratedVolume;
 use super::fixed::FIXED_SCALE;
 
 /// The decimal places of a total and of a coverage.
@@ -78,17 +79,39 @@ impl Flow {
     }
 }
 
+/// How far the real volume of a period can be from its prorated one, apart from its cut steps.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Margins {
+    /// By how much it can be larger, unless `is_unbounded`.
+    pub excess: Volume,
+    pub is_unbounded: bool,
+    /// Whether later readings can change it, and the part that they can remove.
+    pub is_provisional: bool,
+    pub provisional: Volume,
+    /// Whether a step has no maximum flow.
+    pub lacks_max_flow: bool,
+}
+
+impl Margins {
+    /// Adds those of another period.
+    pub(crate) fn add_period(&mut self, other: &Self) {
+        self.excess.add_volume(&other.excess);
+        self.provisional.add_volume(&other.provisional);
+        self.is_unbounded |= other.is_unbounded;
+        self.is_provisional |= other.is_provisional;
+        self.lacks_max_flow |= other.lacks_max_flow;
+    }
+}
+
 /// The unrounded figures of a period, from which those of several periods follow. They are compared by value.
 #[derive(Clone, Debug, Default, Eq, Serialize, Deserialize)]
 pub struct ExactSums {
     /// `None` if no meter has a value.
-    pub volume: Option<Volume>,
-    /// By how much `volume` can be larger, unless `is_unbounded`.
-    pub excess: Volume,
-    pub is_unbounded: bool,
+    pub volume: Option<ProratedVolume>,
+    pub margins: Margins,
     pub estimated: Option<Volume>,
     /// `None` stands for `volume`. `Some(None)` if no meter has a value, or that total is refused.
-    pub unannotated: Option<Option<Volume>>,
+    pub unannotated: Option<Option<ProratedVolume>>,
     pub peak: Option<Flow>,
 }
 
@@ -101,14 +124,12 @@ impl PartialEq for ExactSums {
         has_same_peak
             && (
                 &self.volume,
-                &self.excess,
-                self.is_unbounded,
+                &self.margins,
                 &self.estimated,
                 &self.unannotated,
             ) == (
                 &other.volume,
-                &other.excess,
-                other.is_unbounded,
+                &other.margins,
                 &other.estimated,
                 &other.unannotated,
             )
@@ -178,6 +199,15 @@ impl Volume {
         }
         for (key, numerator) in &other.fractions {
             *self.fractions.entry(*key).or_default() += numerator;
+        }
+    }
+
+    pub(crate) fn subtract_volume(&mut self, other: &Self) {
+        for &(key, product) in &other.terms {
+            self.add_term(key, -product);
+        }
+        for (key, numerator) in &other.fractions {
+            *self.fractions.entry(*key).or_default() -= numerator;
         }
     }
 

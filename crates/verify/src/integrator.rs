@@ -3,11 +3,22 @@
 use anyhow::Result;
 use pastnet_evidence::Registry;
 use pastnet_evidence::read::SensorRange;
-use pastnet_totals::{SiteIntegrator, SiteTotals, TotalsRequest};
+use pastnet_totals::{Rules, SiteIntegrator, SiteTotals, TotalsRequest};
 
 use crate::Header;
 use crate::legacy::totals::{self as legacy, CounterExplanation, TotalsRules};
 use crate::page_check::CheckedPage;
+
+/// The columns of `totals.csv` in version 6.
+const VERSION_6_COLUMN_COUNT: usize = 20;
+
+/// Returns the rules under which [`SiteIntegrator`] computes a volume for an exhibit of `version`.
+pub(crate) fn get_rules(version: u32) -> Rules {
+    match version {
+        ..=6 => Rules::Version6,
+        _ => Rules::Current,
+    }
+}
 
 /// Computes the totals that an exhibit states for one site. The methods are those of [`SiteIntegrator`].
 pub(crate) enum Integrator<'a> {
@@ -23,7 +34,10 @@ impl<'a> Integrator<'a> {
         exhibit_version: u32,
     ) -> Result<Self> {
         Ok(match TotalsRules::from_exhibit_version(exhibit_version) {
-            None => Self::Current(SiteIntegrator::new(registry, site, request)?.into()),
+            None => {
+                let rules = get_rules(exhibit_version);
+                Self::Current(SiteIntegrator::with_rules(registry, site, request, rules)?.into())
+            }
             Some(rules) => {
                 Self::Legacy(legacy::SiteIntegrator::new(registry, site, request, rules)?.into())
             }
@@ -76,6 +90,9 @@ impl<'a> Integrator<'a> {
 /// Returns the content of `totals.csv` in the exhibit with `header`.
 pub(crate) fn format_totals_file(sites: &[SiteTotals], header: &Header) -> String {
     match TotalsRules::from_exhibit_version(header.version) {
+        None if header.version == 6 => {
+            pastnet_totals::format_csv_columns(sites, &header.time_zone, VERSION_6_COLUMN_COUNT)
+        }
         None => pastnet_totals::format_csv(sites, &header.time_zone),
         Some(rules) => {
             pastnet_totals::format_csv_columns(sites, &header.time_zone, rules.count_columns())

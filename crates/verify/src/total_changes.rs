@@ -13,7 +13,7 @@ use crate::page_check::CheckedPage;
 use crate::totals::{
     SiteIntegrator, SiteTotals, Total, TotalKind, TotalsRequest, is_totals_attribute,
 };
-use crate::{ChangeCause, SensorFindings};
+use crate::{ChangeCause, Findings, SensorFindings};
 
 /// A site whose total or coverage in some period is no longer the exhibit's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -79,15 +79,15 @@ impl<'a> TotalsRecalculation<'a> {
         }
     }
 
-    /// Compares each result with the one before it, and the first with `stated`. `has_evidence`
-    /// returns whether the exhibit has all readings of a range. Also returns whether a corrected rule
-    /// changes only the totals without annotations.
-    pub fn list_changes(
+    /// Compares each result with the one before it, and the first with `stated`, which is of an exhibit
+    /// of `version`. `has_evidence` returns whether the exhibit has all readings of a range.
+    pub fn add_changes(
         self,
-        stated: &SiteTotals,
+        (stated, version): (&SiteTotals, u32),
         has_evidence: impl Fn(SensorRange) -> bool,
-    ) -> (Vec<TotalChange>, bool) {
-        let (mut changes, mut previous) = (Vec::new(), Ok(Cow::Borrowed(stated)));
+        findings: &mut Findings,
+    ) {
+        let (changes, mut previous) = (&mut findings.total_changes, Ok(Cow::Borrowed(stated)));
         // It stays set, because newer records add no readings to the exhibit.
         let mut lacks_margin = false;
         let mut has_unannotated_change = false;
@@ -97,6 +97,7 @@ impl<'a> TotalsRecalculation<'a> {
             let is_counter_rule =
                 cause == ChangeCause::CorrectedRule && stated.kind == TotalKind::Counter;
             lacks_margin |= is_counter_rule
+                && version < 6
                 && (integrator.as_ref())
                     .is_ok_and(|it| !it.list_ranges().into_iter().all(&has_evidence));
             let current = (integrator.and_then(SiteIntegrator::finish)).map(Cow::Owned);
@@ -107,7 +108,15 @@ impl<'a> TotalsRecalculation<'a> {
             let is_changed = match (&previous, &current) {
                 (Ok(previous), Ok(current)) if is_counter_rule => {
                     let mut periods = previous.periods.iter().zip(&current.periods);
-                    let is_allowed = periods.clone().all(|(old, new)| is_within_bounds(old, new));
+                    let is_confirmed = if version < 6 {
+                        is_within_bounds
+                    } else {
+                        has_same_bounds
+                    };
+                    let is_allowed = periods.clone().all(|(old, new)| is_confirmed(old, new));
+                    (findings.provisional_sites).extend(
+                        (version == 6 && current.whole.is_provisional).then(|| stated.site.clone()),
+                    );
                     has_unannotated_change |= is_allowed
                         && periods.any(|(old, new)| {
                             parse_volume(&old.total_without_annotations)
@@ -115,7 +124,9 @@ impl<'a> TotalsRecalculation<'a> {
                         });
                     !is_allowed
                 }
-                (Ok(previous), Ok(current)) => list_figures(previous) != list_figures(current),
+                (Ok(previous), Ok(current)) => {
+                    list_figures(previous, cause) != list_figures(current, cause)
+                }
                 _ => previous.is_ok() != current.is_ok(),
             };
             changes.extend(is_changed.then(|| TotalChange {
@@ -129,7 +140,8 @@ impl<'a> TotalsRecalculation<'a> {
             }));
             previous = current;
         }
-        (changes, has_unannotated_change)
+        (findings.unannotated_change_sites)
+            .extend(has_unannotated_change.then(|| stated.site.clone()));
     }
 }
 
@@ -137,8 +149,8 @@ impl<'a> TotalsRecalculation<'a> {
 type Figures<'a> = (u64, [Option<&'a str>; 4], u64);
 
 /// Returns the figures of each period that has a value. Version 2 prints 0 for the others, which is
-/// no change of substance.
-fn list_figures(totals: &SiteTotals) -> Vec<Figures<'_>> {
+/// no change of substance. Nor is it that a rate's upper bound of version 6 leaves out the gaps, as its report says.
+fn list_figures(totals: &SiteTotals, cause: ChangeCause) -> Vec<Figures<'_>> {
     let periods = (totals.periods.iter()).filter(|it| {
         it.covered_ms + it.partial_ms > 0
             || it.exception_count > 0
@@ -149,7 +161,11 @@ fn list_figures(totals: &SiteTotals) -> Vec<Figures<'_>> {
         let volumes = [
             &it.total,
             &it.total_without_annotations,
-            &it.total_max,
+            if cause == ChangeCause::CorrectedRule {
+                &None
+            } else {
+                &it.total_max
+            },
             &it.estimated,
         ];
         (it.from_ms, volumes.map(Option::as_deref), it.covered_ms)
@@ -164,15 +180,24 @@ fn parse_volume(volume: &Option<String>) -> f64 {
         .unwrap_or(0.0)
 }
 
-/// Returns whether the `new` total of a counter allows the `old` one. A greater volume must be within
-/// its bounds, and must not claim that the time of an exception is covered.
+/// Returns whether the `new` total of a counter allows the `old` one. A greater volume needs an exception
+/// other than a cut step, must be within the bounds, and must not claim that the time of an exception is covered.
 fn is_within_bounds(old: &Total, new: &Total) -> bool {
     let [volume, minimum, maximum] = [&old.total, &new.total, &new.total_max].map(parse_volume);
     let is_unbounded = new.total.is_some() && new.total_max.is_none();
     volume == minimum
         || (minimum < volume
+            && new.count_lasting_exceptions() > 0
             && (is_unbounded || volume <= maximum)
             && old.covered_ms <= new.covered_ms)
+}
+
+/// Returns whether the `new` total of a counter confirms the `old` one of version 6, which took the
+/// greatest volume of an estimated exception for 0.
+fn has_same_bounds(old: &Total, new: &Total) -> bool {
+    old.total == new.total
+        && old.exception_count >= new.exception_count
+        && (old.estimated.is_none() || old.total_max == new.total_max)
 }
 
 /// An amendment of a field on which the labels of rows, and totals, depend.

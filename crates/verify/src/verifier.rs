@@ -193,7 +193,7 @@ impl Exhibit {
     ) -> Result<Vec<(Integrator<'a>, TotalsRecalculation<'a>)>> {
         let (registry, header) = (&self.registry, &self.header);
         let mut registries = Vec::from_iter(
-            [2, 4, 5]
+            [2, 4, 5, 6]
                 .contains(&header.version)
                 .then_some((ChangeCause::CorrectedRule, registry)),
         );
@@ -315,11 +315,7 @@ impl Exhibit {
 "the total of site {:?} depends on readings outside the evidence; use a new exhibit from the stations", totals.site)));
             let has_evidence =
                 |range| check_total_range(registry, &header.ranges, cut_range(range)).is_ok();
-            let (changes, has_unannotated_change) =
-                recalculation.list_changes(&totals, has_evidence);
-            findings.total_changes.extend(changes);
-            (findings.unannotated_change_sites)
-                .extend(has_unannotated_change.then(|| totals.site.clone()));
+            recalculation.add_changes((&totals, header.version), has_evidence, &mut findings);
             findings.totals.push(totals);
         }
         findings.other_rating_totals = (other_integrators

@@ -9,7 +9,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{Record, RecordBody, Registry, SeriesEffect, SignatureVerifier};
 use pastnet_protocol::SensorId;
-use pastnet_totals::{SiteIntegrator, SiteTotals, TotalsRequest};
+use pastnet_totals::{Rules, SiteIntegrator, SiteTotals, TotalsRequest};
 use serde::Serialize;
 
 use crate::format::EvidencePage;
@@ -154,6 +154,7 @@ pub fn list_voided_ranges(
 #[derive(Clone, Copy)]
 pub struct VoidedEvidence<'a> {
     pub request: &'a TotalsRequest,
+    pub rules: Rules,
     pub pages: &'a [EvidencePage],
     /// The time until which the pages must be complete, less [`CERTIFICATION_DELAY_MS`].
     pub as_of_ms: u64,
@@ -181,8 +182,9 @@ impl VoidedEvidence<'_> {
         let installed_ms = restored.get_sensor(id).map_or(0, |it| it.installed_at_ms);
         let mut is_proven = first.range.from_ms <= period_ms.start.max(installed_ms)
             && period_ms.end <= last.range.to_ms;
-        let mut integrator =
-            own_site.and_then(|it| SiteIntegrator::new(&restored, it, self.request).ok());
+        let mut integrator = own_site.and_then(|it| {
+            SiteIntegrator::with_rules(&restored, it, self.request, self.rules).ok()
+        });
         let mut verifier = SignatureVerifier::default();
         for page in pages {
             let (readings, as_of_ms) = evaluate_page(&restored, &mut verifier, page.clone())?;
@@ -244,6 +246,7 @@ pub(crate) fn check_voided_devices(
     let pages = &header.voided_pages;
     let evidence = (header.totals.as_ref()).map(|request| VoidedEvidence {
         request,
+        rules: crate::integrator::get_rules(header.version),
         pages,
         as_of_ms,
     });

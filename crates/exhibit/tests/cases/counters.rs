@@ -1,5 +1,8 @@
 //! Exhibits of counters, in the present version and in those whose rules were corrected.
 
+mod bounds;
+mod loggers;
+
 use std::path::Path;
 
 use pastnet_evidence::read::SensorRange;
@@ -36,11 +39,11 @@ const COUNTERS: [CounterCase; 12] = [
     ("first-zero", "", &[0, 81010, 81020, 81030], None, " 20.000000 m3 (coverage 0.027778), a lower bound with 1 exceptions", [false, true]),
     ("disconnected", "", &[0, 0, 0], None, " 0.000000 m3 (coverage 0.000000), a lower bound", [true, true]),
     ("lasting-jump", "", &[81010, 81010, 100_000, 100_000], None, " 18990.000000 m3", [true, false]),
-    ("jump", "", &[1000, 1001, 900_000, 900_001, 1004, 1005], None, " 5.000000 m3 (coverage 0.069444)\n", [false, false]),
-    ("wrapped-jump", "1000000", &[1000, 1001, 900_000, 900_001, 1004, 1005], None, " 5.000000 m3 (coverage 0.069444)\n", [false, false]),
-    ("restart", "", &[700_000, 700_001, 0, 1, 700_004, 700_005], None, " 5.000000 m3 (coverage 0.069444)\n", [false, true]),
+    ("jump", "", &[1000, 1001, 900_000, 900_001, 1004, 1005], None, " 5.000000 m3 (coverage 0.069444), which later", [false, false]),
+    ("wrapped-jump", "1000000", &[1000, 1001, 900_000, 900_001, 1004, 1005], None, " 5.000000 m3 (coverage 0.069444), which later", [false, false]),
+    ("restart", "", &[700_000, 700_001, 0, 1, 700_004, 700_005], None, " 5.000000 m3 (coverage 0.069444), which later", [false, true]),
     ("fast-rollovers", "65536", &[60_000, 21_464, 48_464, 9928, 36_928], None, " 108000.000000 m3", [false, true]),
-    ("rollover-through-zero", "1000", &[970, 980, 990, 0, 10, 10], None, " 40.000000 m3 (coverage 0.069444)\n", [true, true]),
+    ("rollover-through-zero", "1000", &[970, 980, 990, 0, 10, 10], None, " 40.000000 m3 (coverage 0.069444), which later", [true, true]),
     ("reset", "", &[100, 120, 5, 15, 25], None, " 40.000000 m3 (coverage 0.041667), a lower bound", [true, true]),
     ("new-register", "", &[0, 0, 10, 20, 30], Some((0.0, 0, 0)), " 30.000000 m3", [true, true]),
     ("exchange", "", &[81240, 81250, 10, 20], Some((2.0, 81250, 0)), " 30.000000 m3", [true, true]),
@@ -132,7 +135,8 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
         }
     }
     let expected = " 5690.000000 m3 (coverage 0.958333), a lower bound with 2 exceptions and the upper bound \
-                    15710.000000 m3, and an estimated 12.000000 m3 apart, or 20720.000000 m3 without annotations";
+                    21260.000000 m3, which later readings can change, down to 5150.000000 m3, \
+                    and an estimated 12.000000 m3 apart, or 20720.000000 m3 without annotations";
     add_gauge(
         cases,
         "annotated",
@@ -202,6 +206,8 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
     );
     add_margin_cases(cases);
     add_logger_cases(cases);
+    bounds::add_cases(cases);
+    loggers::add_cases(cases);
     for seed in 0..RANDOM_CASE_COUNT {
         let gauge = generate_gauge(cases.history.clone(), &mut ChaCha8Rng::seed_from_u64(seed));
         add_gauge(cases, &format!("random-{seed}"), (0, "Totals of"), &gauge);
@@ -308,7 +314,10 @@ fn add_margin_cases(cases: &mut CaseWriter<'_>) {
     add_gauge(
         cases,
         "long-silence",
-        (0, " 240.000000 m3 (coverage 1.000000)"),
+        (
+            0,
+            " 0.000000 m3 (coverage 0.666667), a lower bound with 1 exceptions and the upper bound 2400.000000 m3",
+        ),
         &gauge,
     );
     gauge.values.truncate(200);

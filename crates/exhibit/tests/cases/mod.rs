@@ -156,7 +156,7 @@ impl CaseWriter<'_> {
             ("v3.zip", "root.txt", 0, "12 unverifiable (conflict)"),
             ("v4-stage.zip", "v4-root.txt", 0, "2385.398173 ft3"),
             ("v4-counter.zip", "v4-root.txt", 0, "6.557101 m3"),
-            ("v5-counter.zip", "root.txt", 0, "670.000000 m3"),
+            ("v5-counter.zip", "root.txt", 3, "670.000000 m3"),
             ("v5-dispute.zip", "root.txt", 0, "190.153306 acre-ft"),
             ("v5-gauge.zip", "root.txt", 0, "950400.000000 m3"),
             ("v5-counter-exchange.zip", "root.txt", 0, "30.000000 m3"),

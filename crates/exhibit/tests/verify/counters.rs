@@ -96,12 +96,22 @@ fn check_range_independence(
 }
 
 #[test]
-fn day_in_a_silence_of_months_has_its_share() {
-    let gauge = create_hourly_gauge(History::new(1), "", 3002, |hour| {
-        [0, 3000].contains(&hour).then_some(5 + 10 * hour as i64)
+fn day_in_a_silence_of_months_has_bounds_and_a_prorated_share() {
+    let gauge = create_hourly_gauge(History::new(1), "", 3100, |hour| {
+        (!(1..3000).contains(&hour)).then_some(5 + 10 * hour as i64)
     });
     let totals = compute_gauge_totals(&gauge, &list_readings(&gauge), 1500..1524);
-    assert_eq!(totals.to_string(), "240.000000 m3 (coverage 1.000000)");
+    assert_eq!(
+        totals.to_string(),
+        "0.000000 m3 (coverage 0.000000), a lower bound with 1 exceptions and the upper bound 30000.000000 m3"
+    );
+    assert_eq!(totals.whole.prorated.as_deref(), Some("240.000000"));
+    let exceptions = format_exceptions_csv(std::slice::from_ref(&totals), &Default::default());
+    assert!(
+        exceptions.contains(",cut_step,")
+            && exceptions.ends_with(",5,30005,m3,0,0.000000,30000.000000,,m3\n"),
+        "{exceptions}"
+    );
     assert_eq!(totals.whole.peak_flow.as_deref(), Some("10.000000"));
 }
 
@@ -140,7 +150,10 @@ fn new_logger_continues_the_register_only_if_that_is_stated() {
         ),
     ] {
         let totals = compute_replacement_totals(text, has_dropout);
-        assert_eq!(totals.to_string(), expected);
+        assert_eq!(
+            totals.to_string(),
+            format!("{expected}, which later readings can change, down to 0.000000 m3")
+        );
     }
 }
 
@@ -159,18 +172,22 @@ fn exceptions_and_estimates_are_in_the_totals_and_the_report() {
     let directory = tempfile::tempdir().unwrap();
     let findings = create_annotated_gauge(History::new(1)).write(directory.path());
     let totals = read_text(directory.path(), "totals.csv");
-    let ends = Vec::from_iter(
-        totals
-            .lines()
-            .map(|line| line.splitn(17, ',').last().unwrap()),
-    );
+    let ends = Vec::from_iter(totals.lines().map(|line| {
+        line.splitn(17, ',')
+            .last()
+            .unwrap()
+            .rsplit_once(',')
+            .unwrap()
+            .0
+    }));
     assert_eq!(
         ends,
         [
-            "total_max,estimated,exception_count,peak_flow",
-            "5240.000000,,0,5010.000000",
-            "230.000000,12.000000,0,10.000000",
-            "10240.000000,,2,10.000000",
+            "total_max,estimated,exception_count,peak_flow,total_min,prorated",
+            // The steps from hour 15 on are provisional, so each can have up to 20 m3.
+            "5330.000000,,0,5010.000000,5150.000000,5240.000000",
+            "5470.000000,12.000000,0,10.000000,0.000000,230.000000",
+            "10460.000000,,2,10.000000,0.000000,220.000000",
         ]
     );
     let exceptions = format_exceptions_csv(&findings.totals, &Default::default());
@@ -178,11 +195,20 @@ fn exceptions_and_estimates_are_in_the_totals_and_the_report() {
         exceptions.contains(",11490,16500,m3,0,0.000000,5010.000000,5010.000000,m3\n"),
         "{exceptions}"
     );
+    let summary = read_text(directory.path(), "report.html");
+    for text in [
+        "totals provisionally at least <b class=\"whole\">5690.000000</b>",
+        "Upper bound: 21260.000000. Estimated apart: 12.000000. Assumptions: later readings confirm",
+        "down to <b>5150.000000</b>",
+        "<b>Estimate:</b> <q>operator",
+    ] {
+        assert!(summary.contains(text), "{text}");
+    }
     let report = render_test_details(directory.path());
     for text in [
-        "totals at least",
+        "totals provisionally at least",
         "the rise exceeds the maximum flow",
-        "The most is <b>15,710",
+        "The most is <b>21,260",
         "<b>Estimate</b> by <q>operator",
     ] {
         assert!(report.contains(text), "{text}");
@@ -215,5 +241,8 @@ fn runs_count_near_a_rollover_and_after_a_rest_of_five_days() {
         Some((999_850 + 100 * run_count) % 1_000_000)
     });
     let totals = compute_gauge_totals(&gauge, &list_readings(&gauge), 0..189);
-    assert_eq!(totals.to_string(), "400.000000 m3 (coverage 1.000000)");
+    assert_eq!(
+        totals.to_string(),
+        "400.000000 m3 (coverage 1.000000), which later readings can change, down to 200.000000 m3"
+    );
 }

@@ -10,10 +10,10 @@ fn totals_count_verified_readings_of_the_newer_device() {
         .write(directory.path())
         .unwrap();
     let expected = "\
-site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps,partial_ms,total_without_annotations,excluded_ms,outside_rating_ms,decreases,total_max,estimated,exception_count,peak_flow
-weir,discharge,2027-01-15T01:30:00.000-07:00,2027-01-16T00:00:00.000-07:00,136800.000000,m3,0.844444,68400000,12600000,0,,0,136800.000000,0,0,0,136800.000000,,0,7200.000000
-weir,discharge,2027-01-16T00:00:00.000-07:00,2027-01-17T00:00:00.000-07:00,104400.000000,m3,1.000000,86400000,0,16200000,new counts instead of old from 2027-01-16T05:00:00.000-07:00 to 2027-01-16T09:30:00.000-07:00,0,104400.000000,0,0,0,104400.000000,,0,7200.000000
-weir,discharge,2027-01-17T00:00:00.000-07:00,2027-01-18T00:00:00.000-07:00,43200.000000,m3,0.500000,43200000,43200000,0,,0,43200.000000,0,0,0,43200.000000,,0,3600.000000
+site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps,partial_ms,total_without_annotations,excluded_ms,outside_rating_ms,decreases,total_max,estimated,exception_count,peak_flow,total_min,prorated,assumptions
+weir,discharge,2027-01-15T01:30:00.000-07:00,2027-01-16T00:00:00.000-07:00,136800.000000,m3,0.844444,68400000,12600000,0,,0,136800.000000,0,0,0,,,0,7200.000000,136800.000000,136800.000000,each rate holds until the next reading; no flow in a gap is negative
+weir,discharge,2027-01-16T00:00:00.000-07:00,2027-01-17T00:00:00.000-07:00,104400.000000,m3,1.000000,86400000,0,16200000,new counts instead of old from 2027-01-16T05:00:00.000-07:00 to 2027-01-16T09:30:00.000-07:00,0,104400.000000,0,0,0,104400.000000,,0,7200.000000,104400.000000,104400.000000,each rate holds until the next reading; no flow in a gap is negative
+weir,discharge,2027-01-17T00:00:00.000-07:00,2027-01-18T00:00:00.000-07:00,43200.000000,m3,0.500000,43200000,43200000,0,,0,43200.000000,0,0,0,,,0,3600.000000,43200.000000,43200.000000,each rate holds until the next reading; no flow in a gap is negative
 ";
     assert_eq!(read_text(directory.path(), "totals.csv"), expected);
     assert_eq!(
@@ -30,15 +30,20 @@ weir,discharge,2027-01-17T00:00:00.000-07:00,2027-01-18T00:00:00.000-07:00,43200
     );
 }
 
-/// Returns the columns from `total` on of the exhibit of `gauge`, without the header.
+/// Returns the columns from `total` to `prorated` of the exhibit of `gauge`, without the header.
 fn write_gauge_totals(gauge: &Gauge) -> Vec<String> {
     let directory = tempfile::tempdir().unwrap();
     gauge.write(directory.path());
     let text = read_text(directory.path(), "totals.csv");
-    (text
-        .lines()
-        .skip(1)
-        .map(|row| row.splitn(5, ',').last().unwrap().to_owned()))
+    (text.lines().skip(1).map(|row| {
+        row.splitn(5, ',')
+            .last()
+            .unwrap()
+            .rsplit_once(',')
+            .unwrap()
+            .0
+            .to_owned()
+    }))
     .collect()
 }
 
@@ -46,9 +51,9 @@ fn write_gauge_totals(gauge: &Gauge) -> Vec<String> {
 #[test]
 fn totals_apply_ratings_shifts_and_annotations() {
     let expected = [
-        "621000.000000,m3,0.958333,82800000,3600000,0,,0,621000.000000,0,3600000,0,621000.000000,,0,27000.000000",
-        "3672000.000000,m3,1.000000,86400000,0,0,,0,3672000.000000,0,0,0,3672000.000000,,0,225000.000000",
-        "5206500.000000,m3,0.854167,73800000,12600000,0,,0,5400000.000000,12600000,0,0,5206500.000000,,0,324000.000000",
+        "621000.000000,m3,0.958333,82800000,3600000,0,,0,621000.000000,0,3600000,0,,,0,27000.000000,621000.000000,621000.000000",
+        "3672000.000000,m3,1.000000,86400000,0,0,,0,3672000.000000,0,0,0,3672000.000000,,0,225000.000000,3672000.000000,3672000.000000",
+        "5206500.000000,m3,0.854167,73800000,12600000,0,,0,5400000.000000,12600000,0,0,,,0,324000.000000,5206500.000000,5206500.000000",
     ];
     assert_eq!(
         write_gauge_totals(&Gauge::with_ratings(History::new(1))),
@@ -65,8 +70,8 @@ fn excluded_time_of_a_rate_includes_the_rest_of_each_hold() {
         gauge.add_record(hours, pastnet_evidence::SeriesEffect::Exclude);
     }
     let expected = [
-        "82800.000000,m3,0.958333,82800000,3600000,0,,0,86400.000000,3600000,0,0,82800.000000,,0,3600.000000",
-        "84600.000000,m3,0.979167,84600000,1800000,0,,0,86400.000000,1800000,0,0,84600.000000,,0,3600.000000",
+        "82800.000000,m3,0.958333,82800000,3600000,0,,0,86400.000000,3600000,0,0,,,0,3600.000000,82800.000000,82800.000000",
+        "84600.000000,m3,0.979167,84600000,1800000,0,,0,86400.000000,1800000,0,0,,,0,3600.000000,84600.000000,84600.000000",
     ];
     assert_eq!(write_gauge_totals(&gauge)[..2], expected);
 }
@@ -76,19 +81,20 @@ fn excluded_time_of_a_rate_includes_the_rest_of_each_hold() {
 fn counter_bridges_gaps_rollovers_dropouts_and_meter_changes() {
     let mut gauge = Gauge::with_counter(History::new(1));
     let expected = [
-        "240.000000,m3,1.000000,86400000,0,0,,0,240.000000,0,0,1,240.000000,,0,10.000000",
-        "240.000000,m3,1.000000,86400000,0,0,,0,216.000000,0,0,1,240.000000,,0,10.000000",
-        "190.000000,m3,0.791667,68400000,18000000,0,,0,209.000000,10800000,0,1,,,1,10.000000",
+        "210.000000,m3,0.875000,75600000,10800000,0,,0,210.000000,0,0,1,,,1,10.000000,150.000000,240.000000",
+        "190.000000,m3,0.791667,68400000,18000000,0,,0,-290.000000,0,0,1,,,1,10.000000,0.000000,240.000000",
+        "190.000000,m3,0.791667,68400000,18000000,0,,0,-240.000000,10800000,0,1,,,1,10.000000,0.000000,190.000000",
     ];
     assert_eq!(write_gauge_totals(&gauge), expected);
 
-    // The readings before and after the range bridge it, and thirds are rounded only at the end.
+    // A step of one sample period is shared by time, and thirds are rounded only at the end.
     gauge.totals.boundaries_ms = [0, 20, 40]
-        .map(|minute| START_MS + 23 * HOUR_MS + minute * 60_000)
+        .map(|minute| START_MS + 3 * HOUR_MS + minute * 60_000)
         .into();
     assert_eq!(
         write_gauge_totals(&gauge),
-        ["3.333333,m3,1.000000,1200000,0,0,,0,3.333333,0,0,0,3.333333,,0,10.000000"; 2]
+        ["3.333333,m3,1.000000,1200000,0,0,,0,3.333333,0,0,0,3.333333,,0,10.000000,3.333333,3.333333";
+            2]
     );
     let directory = tempfile::tempdir().unwrap();
     assert_eq!(
@@ -103,14 +109,14 @@ fn counter_bridges_gaps_rollovers_dropouts_and_meter_changes() {
     gauge.totals.boundaries_ms = vec![START_MS + 33 * HOUR_MS, START_MS + 34 * HOUR_MS];
     assert_eq!(
         write_gauge_totals(&gauge),
-        ["10.000000,m3,1.000000,3600000,0,0,,0,10.000000,0,0,1,10.000000,,0,10.000000"]
+        ["0.000000,m3,0.000000,0,3600000,0,,0,0.000000,0,0,1,,,1,10.000000,0.000000,10.000000"]
     );
 }
 
 #[test]
 fn counter_has_both_totals_for_a_page_that_is_integrated_in_parallel() {
     let mut gauge = Gauge::with_counter(History::new(1));
-    // Each of 4,319 steps is 1 m3. The exclusion removes 121, and without the meter change its step is 396.
+    // Each of 4,319 steps is 1 m3. The exclusion removes 121, and without the meter change its step is a jump.
     let get_value = |minute: i64| (minute + if minute < 2430 { 876 } else { 271 }) % 1000;
     gauge.interval_ms = 60_000;
     gauge.values = Vec::from_iter(
@@ -121,7 +127,7 @@ fn counter_has_both_totals_for_a_page_that_is_integrated_in_parallel() {
     assert_eq!(whole.total.as_deref(), Some("4198.000000"));
     assert_eq!(
         whole.total_without_annotations.as_deref(),
-        Some("4714.000000")
+        Some("4318.000000")
     );
 }
 
@@ -177,7 +183,9 @@ fn report_shows_how_stage_became_volume_and_every_record() {
     );
     let summary = read_text(directory.path(), "report.html");
     assert!(
-        summary.contains("<q>weir</q> totals <b class=\"whole\">9499500.000000</b> (unit: m3)")
+        summary.contains(
+            "<q>weir</q> totals at least <b class=\"whole\">9499500.000000</b> (unit: m3)"
+        )
     );
     assert_eq!(summary.matches("<td>in force</td>").count(), 6);
     let report = render_test_details(directory.path());

@@ -167,10 +167,10 @@ fn assert_volumes_match(basin: &Basin, reader: &HistoryReader) -> usize {
                 .iter()
                 .find(|it| it.from_ms == day.from_ms)
                 .unwrap();
-            let format = |volume: Option<&Volume>| volume.map(|it| Volume::format_sum([it], unit));
+            let format = |volume: Option<Volume>| volume.map(|it| Volume::format_sum([&it], unit));
             assert_eq!(
                 (
-                    format(day.exact.volume.as_ref()),
+                    format(day.exact.volume.as_ref().map(|it| it.compute_total())),
                     day.to_ms,
                     day.covered_ms,
                     day.excluded_ms,
@@ -187,8 +187,15 @@ fn assert_volumes_match(basin: &Basin, reader: &HistoryReader) -> usize {
                 day.from_ms
             );
         }
-        let sum = Volume::format_sum(days.iter().filter_map(|it| it.exact.volume.as_ref()), unit);
-        assert_eq!(sum, expected.whole.total.unwrap_or("0.000000".to_owned()));
+        let sum = Volume::format_sum(
+            days.iter()
+                .filter_map(|it| Some(&it.exact.volume.as_ref()?.volume)),
+            unit,
+        );
+        assert_eq!(
+            sum,
+            expected.whole.prorated.unwrap_or("0.000000".to_owned())
+        );
         day_count += days.len();
     }
     day_count

@@ -33,6 +33,7 @@ struct Counts {
     outdated_days: usize,
     exceptions: usize,
     cut_exceptions: usize,
+    cut_steps: usize,
     irregular_days: usize,
     statistics: usize,
 }
@@ -124,6 +125,7 @@ impl Rows<'_> {
         for (actual, expected) in actual.iter().zip(&expected) {
             assert_eq!(actual, expected, "{site}: {request:?}");
             counts.exceptions += actual.exception_count;
+            counts.cut_steps += actual.exception_count - actual.count_lasting_exceptions();
         }
     }
 
@@ -266,6 +268,7 @@ fn current_rollups_give_the_totals_and_statistics_of_the_rows() {
         outdated_days,
         exceptions,
         cut_exceptions,
+        cut_steps,
         irregular_days,
         statistics,
     } = counts;
@@ -274,6 +277,7 @@ fn current_rollups_give_the_totals_and_statistics_of_the_rows() {
             && outdated_days
                 .min(exceptions)
                 .min(cut_exceptions)
+                .min(cut_steps)
                 .min(irregular_days)
                 > 0
     );

@@ -34,7 +34,9 @@ a gap, which adds nothing and lowers `coverage`. A replacement counts instead of
 replaced. Other devices of one site add up if each has the attribute `parallel meter` with the value `yes`.
 A counter's volume is the difference between readings, also across gaps; the attribute `counter rollover` is its modulus.
 Where readings and annotations do not determine it, `total` is the least volume and `total_max` the most.
-`peak_flow` is in the unit per hour.";
+A gap leaves `total_max` empty. Later readings can lower a counter's newest totals to `total_min`.
+`prorated` shares a silence between periods by time, so it adds up, but is no measurement.
+`assumptions` states what no reading can show. `peak_flow` is in the unit per hour.";
 
 /// An archive whose last checkpoint is older than this is not about to get another.
 const MAX_CHECKPOINT_WAIT_MS: u64 = 60_000;
@@ -248,6 +250,12 @@ fn describe_exception(kind: ExceptionKind) -> &'static str {
         ExceptionKind::Unstable => {
             "it keeps returning to another level, and either can be false; `pastnet annotate --drop` leaves out the false ones"
         }
+        ExceptionKind::Jump => {
+            "the change dwarfs its other flow; `pastnet annotate --max-flow` states what the meter can pass"
+        }
+        ExceptionKind::CutStep => {
+            "a period ends between these readings, and nothing shows how the volume divides; a range with both has all of it"
+        }
     }
 }
 
@@ -319,11 +327,16 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
                 describe_exception(exception.kind)
             );
         }
-        if whole.exception_count > 0 {
+        if !counter.exceptions.is_empty() {
             eprintln!(
-                "At site {site:?}, `total` is only a lower bound. `--list-exceptions` prints its exceptions ({}), and \
-         `pastnet annotate` resolves them with `--accept`, `--drop` or `--estimate`.",
-                whole.exception_count
+                "At site {site:?}, `total` is only a lower bound where `exception_count` is above 0. `--list-exceptions` prints the \
+                 exceptions ({}), and `pastnet annotate` resolves all but `cut_step` with `--accept`, `--drop` or `--estimate`.",
+                counter.exceptions.len()
+            );
+        }
+        if let Some(minimum) = whole.total_min.as_ref().filter(|_| whole.is_provisional) {
+            eprintln!(
+                "At site {site:?}, the total is provisional: the last readings may be a glitch, and later ones can lower it to {minimum}."
             );
         }
         for estimate in &counter.estimates {

@@ -11,6 +11,7 @@ use pastnet_rows::DAY_MS;
 use rangemap::RangeSet;
 
 use super::{HORIZON_MS, Sample};
+use crate::Rules;
 use crate::fixed::convert_to_fixed;
 
 /// The operator's statement that a register was exchanged, or the start or end of an offset.
@@ -71,7 +72,8 @@ pub(super) enum Link {
 #[derive(Clone, Default)]
 pub(crate) struct CounterFacts {
     pub hold_ms: u64,
-    /// Equal for the loggers that are stated to read one register.
+    pub rules: Rules,
+    /// The number of its meter's replacements, up to its own, that are not stated to keep the register.
     pub register_index: usize,
     /// For each span of the device, in nanolitres.
     pub unit_sizes: Vec<u128>,
@@ -215,20 +217,21 @@ impl CounterFacts {
 
     /// `facts` has those of each device. The ones of the device of `to` apply.
     pub(super) fn find_link(facts: &[Self], from: &Sample, to: &Sample) -> Link {
-        let identify_register = |sample: &Sample| {
-            let facts = &facts[sample.device_index];
-            (facts.register_index, facts.unit_sizes[sample.span_index])
-        };
         if Self::are_separate(from, to) {
             return Link::Separate;
-        } else if identify_register(from) != identify_register(to) {
+        }
+        let (earlier, facts) = (&facts[from.device_index], &facts[to.device_index]);
+        let changes = facts.list_meter_changes(from.timestamp_ms + 1..to.timestamp_ms + 1);
+        // A meter change explains one other register.
+        let stated_count = usize::from(!changes.is_empty() && facts.rules != Rules::Version6);
+        if earlier.unit_sizes[from.span_index] != facts.unit_sizes[to.span_index]
+            || earlier.register_index.abs_diff(facts.register_index) > stated_count
+        {
             return Link::UnknownChange;
         }
-        let facts = &facts[to.device_index];
         // A reading at the very time of a reset precedes it, unless it is 0.
         let [start_ms, end_ms] =
             [from, to].map(|it| it.timestamp_ms + u64::from(it.get_value() <= 0));
-        let changes = facts.list_meter_changes(from.timestamp_ms + 1..to.timestamp_ms + 1);
         let (start, end) = (from.get_value(), to.get_value());
         let legs = match (changes, facts.find_reset_ms(start_ms..end_ms)) {
             ([], None) => [end - start, 0],

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use super::tests::{HOUR_MS, START_MS, add_steps, create_facts, list_steps};
+use super::tests::{HOUR_MS, START_MS, add_steps, create_facts, list_steps, round_litres};
 use super::*;
 
 const MODULUS: i64 = 10_000_000;
@@ -34,43 +34,60 @@ struct Reading {
     truth: i64,
 }
 
-/// Checks the bounds of each UTC day of `readings`, from its first reading to that of the next day.
-/// A step holds its volume evenly, so two days are checked as one if `is_near_fault` is true for the
-/// index of the reading between them.
-fn check_days(
-    readings: &[Reading],
+/// Returns the bounds that the product states for the part of `steps` from `from_ms` to `to_ms`, in litres.
+/// With `is_provisional`, they include what later readings can change.
+pub(super) fn compute_bounds(
     steps: &[Step],
-    is_near_fault: impl Fn(usize) -> bool,
-) -> Result<(), String> {
+    (from_ms, to_ms): (u64, u64),
+    is_provisional: bool,
+) -> (i64, Option<i64>) {
+    let (mut minimum, mut maximum) = (0, Some(0));
+    for step in steps {
+        let step = Step {
+            is_provisional: is_provisional && step.is_provisional,
+            ..*step
+        };
+        let (start_ms, end_ms) = (step.from.timestamp_ms, step.to.timestamp_ms);
+        let (least, backflow) = match () {
+            _ if end_ms <= from_ms || to_ms <= start_ms => continue,
+            _ if from_ms <= start_ms && end_ms <= to_ms => {
+                (step.volume - step.get_provisional_volume(), 0)
+            }
+            _ => (-step.backflow, step.backflow),
+        };
+        minimum += least;
+        maximum = maximum
+            .zip(step.get_maximum())
+            .map(|(sum, term)| sum + term + backflow);
+    }
+    (round_litres(minimum), maximum.map(round_litres))
+}
+
+/// Checks the bounds of each UTC day of `readings`, from its first reading to that of the next day.
+/// A false reading that is kept cannot be told from a true one. So two days are checked as one if a
+/// step around the reading between them ends at one of the ascending `false_times_ms`.
+fn check_days(readings: &[Reading], steps: &[Step], false_times_ms: &[u64]) -> Result<(), String> {
+    let is_false = |time_ms: &u64| false_times_ms.binary_search(time_ms).is_ok();
+    let rests_on_false_reading = |index: usize| {
+        let time_ms = readings[index].time_ms;
+        let step = &steps[steps.partition_point(|it| it.to.timestamp_ms < time_ms)];
+        is_false(&step.to.timestamp_ms)
+            || (step.to.timestamp_ms > time_ms && is_false(&step.from.timestamp_ms))
+    };
     let get_day = |index: usize| readings[index].time_ms / DAY_MS;
-    let starts =
-        (1..readings.len()).filter(|it| get_day(it - 1) < get_day(*it) && !is_near_fault(*it));
+    let starts = (1..readings.len())
+        .filter(|it| get_day(it - 1) < get_day(*it) && !rests_on_false_reading(*it));
     let mut boundaries = vec![&readings[0]];
     boundaries.extend(starts.map(|index| &readings[index]));
     boundaries.extend(readings.last());
     for pair in boundaries.windows(2) {
         let (from_ms, to_ms) = (pair[0].time_ms, pair[1].time_ms);
-        let shares = steps.iter().filter_map(|step| {
-            let (start_ms, end_ms) = (step.from.timestamp_ms, step.to.timestamp_ms);
-            let overlap_ms = end_ms.min(to_ms).saturating_sub(start_ms.max(from_ms));
-            let divide = |volume| volume / i128::from(end_ms - start_ms) * i128::from(overlap_ms);
-            (overlap_ms > 0).then(|| {
-                let mut share = Step {
-                    volume: divide(step.volume),
-                    ..*step
-                };
-                if let Certainty::Exception { maximum, .. } = &mut share.certainty {
-                    *maximum = maximum.map(divide);
-                }
-                share
-            })
-        });
-        let (minimum, maximum, kinds) = add_steps(&Vec::from_iter(shares));
+        let (minimum, maximum) = compute_bounds(steps, (from_ms, to_ms), false);
         let truth = pair[1].truth - pair[0].truth;
         if minimum > truth || maximum.is_some_and(|maximum| maximum < truth) {
             let day = (from_ms - START_MS) / DAY_MS;
             return Err(format!(
-                "day {day}: truth {truth}, bounds {minimum} to {maximum:?}, {kinds:?}"
+                "day {day}: truth {truth}, bounds {minimum} to {maximum:?}"
             ));
         }
     }
@@ -83,10 +100,8 @@ struct History {
     readings: Vec<Reading>,
     /// Whether the rule promises a total without an exception.
     is_exact: bool,
-    /// The times of the glitches, and of the readings at which an undeclared event shows.
-    faults_ms: Vec<u64>,
-    /// The number of readings in a day without a silence.
-    day_length: usize,
+    /// The times of the glitches, ascending.
+    false_times_ms: Vec<u64>,
 }
 
 /// Returns the volume of each of `count` sample periods: a pump's short runs, a pivot's long ones, or a leak.
@@ -148,7 +163,7 @@ impl History {
             }
             _ => {}
         }
-        let (mut readings, mut faults_ms, mut truth) = (Vec::new(), Vec::new(), 0);
+        let (mut readings, mut truth) = (Vec::new(), 0);
         for index in 0..count {
             let is_reset = matches!(event, Event::DailyReset { .. }) && index % day_length == 0;
             if is_reset && (index == 0 || flows[index - 1] == 0) {
@@ -174,14 +189,6 @@ impl History {
             }
             let is_blank =
                 event == Event::Disconnection && (event_index..event_end).contains(&index);
-            let is_fault = match event {
-                Event::None | Event::Rollover | Event::NewWell => false,
-                Event::Disconnection => is_blank,
-                Event::LongBackflow | Event::Jump => index == event_index,
-                Event::Exchange { is_declared } => !is_declared && index == event_index,
-                Event::DailyReset { is_declared } => !is_declared,
-            };
-            faults_ms.extend(is_fault.then_some(get_time_ms(index)));
             readings.push(Reading {
                 time_ms: get_time_ms(index),
                 value: if is_blank { 0 } else { value },
@@ -193,8 +200,7 @@ impl History {
             facts,
             readings,
             is_exact: event == Event::None,
-            faults_ms,
-            day_length,
+            false_times_ms: Vec::new(),
         };
         history.is_exact |= has_max_flow && event == Event::Rollover;
         // Glitches and outages follow the other events and the blank readings, and stay out of the ends.
@@ -237,7 +243,7 @@ impl History {
             let (previous, kind) = (self.readings[index - 1].value, random.random_range(0..6));
             let garbage = random.random_range(100 * MAX_FLOW..MODULUS / 4);
             for reading in &mut self.readings[index..index + length] {
-                self.faults_ms.push(reading.time_ms);
+                self.false_times_ms.push(reading.time_ms);
                 reading.value = match kind {
                     0 => 0,
                     1 if has_modulus => (previous + garbage) % MODULUS,
@@ -264,36 +270,51 @@ impl History {
     }
 }
 
-/// Returns whether the total of the history `seed` has no exception.
-fn check_history(seed: u64) -> Result<bool, String> {
+/// Checks the bounds of a total that ends with `readings`, whose last ones can be part of a glitch.
+fn check_provisional_bounds(facts: &CounterFacts, readings: &[Reading]) -> Result<(), String> {
+    let steps = list_steps(facts, readings.iter().map(|it| (it.time_ms, it.value)));
+    let (minimum, maximum) = compute_bounds(&steps, (0, u64::MAX), true);
+    let truth = readings[readings.len() - 1].truth - readings[0].truth;
+    match minimum <= truth && maximum.is_none_or(|maximum| truth <= maximum) {
+        true => Ok(()),
+        false => Err(format!(
+            "{} readings: truth {truth}, bounds {minimum} to {maximum:?}",
+            readings.len()
+        )),
+    }
+}
+
+/// Returns whether the history `seed` has no fault that needs an exception, and the kinds of its exceptions.
+fn check_history(seed: u64) -> Result<(bool, Vec<ExceptionKind>), String> {
     let History {
         event,
         facts,
         readings,
         is_exact,
-        faults_ms,
-        day_length,
+        false_times_ms,
     } = History::generate(seed);
     let steps = list_steps(&facts, readings.iter().map(|it| (it.time_ms, it.value)));
     let truth = readings[readings.len() - 1].truth - readings[0].truth;
     let (minimum, maximum, kinds) = add_steps(&steps);
     if minimum > truth
         || maximum.is_some_and(|maximum| maximum < truth)
-        || (is_exact && !kinds.is_empty())
+        || (is_exact && kinds.iter().any(|kind| *kind != ExceptionKind::Jump))
     {
         let has_max_flow = !facts.max_flows.is_empty();
         return Err(format!(
             "seed {seed}, {event:?}, max flow {has_max_flow}: truth {truth}, bounds {minimum} to {maximum:?}, {kinds:?}"
         ));
     }
-    // A glitch can cost the readings of a horizon on each side, in which a silence takes no time.
-    let is_near_fault = |index: usize| {
-        let [first_ms, last_ms] = [index.saturating_sub(day_length), index + day_length]
-            .map(|it| readings[it.min(readings.len() - 1)].time_ms);
-        (faults_ms.iter()).any(|it| (first_ms..=last_ms).contains(it))
-    };
-    check_days(&readings, &steps, is_near_fault)
-        .map_err(|error| format!("seed {seed}, {event:?}: {error}"))?;
+    // One undeclared reset among irregular days has the readings of a dropout.
+    if event != (Event::DailyReset { is_declared: false }) {
+        check_days(&readings, &steps, &false_times_ms)
+            .map_err(|error| format!("seed {seed}, {event:?}: {error}"))?;
+    }
+    check_provisional_bounds(
+        &facts,
+        &readings[..=2 + seed as usize % (readings.len() - 2)],
+    )
+    .map_err(|error| format!("seed {seed}, {event:?}: {error}"))?;
     // A step is the same in any range that has its context.
     let step = steps[seed as usize % steps.len()];
     let context_ms =
@@ -320,7 +341,7 @@ fn check_history(seed: u64) -> Result<bool, String> {
             "seed {seed}: {step:?} depends on readings outside its context"
         ));
     }
-    Ok(kinds.is_empty())
+    Ok((is_exact, kinds))
 }
 
 /// Checks each step of a register that shows one to three false values for a part of each of several days.
@@ -398,16 +419,11 @@ fn check_new_register(seed: u64) -> Result<(), String> {
     let idle_index = random.random_range(change_index + 1..flow_index);
     let glitch_indices = idle_index..flow_index.min(idle_index + random.random_range(1..6));
     let start = flow_index + random.random_range(1..24);
-    // The last element is the range of the readings that leave the time of a flow unknown.
-    let (indices, fault_value, uncertain_indices) = match random.random_range(0..4) {
-        0 => (0..0, 0, 0..0),
-        1 => (glitch_indices.clone(), -9999, glitch_indices),
-        2 if glitch_indices.end < flow_index => (glitch_indices, MODULUS / 4, 0..0),
-        2 => (glitch_indices.clone(), MODULUS / 4, glitch_indices),
-        _ => {
-            let end = start + random.random_range(1..5 * 24);
-            (start..end, 0, flow_index..end)
-        }
+    let (indices, fault_value) = match random.random_range(0..4) {
+        0 => (0..0, 0),
+        1 => (glitch_indices, -9999),
+        2 => (glitch_indices, MODULUS / 4),
+        _ => (start..start + random.random_range(1..5 * 24), 0),
     };
     let is_exact = fault_value < 0 || indices.is_empty();
     for reading in &mut readings[indices.clone()] {
@@ -415,9 +431,10 @@ fn check_new_register(seed: u64) -> Result<(), String> {
     }
     let steps = list_steps(&facts, readings.iter().map(|it| (it.time_ms, it.value)));
     let (.., kinds) = add_steps(&steps);
-    match is_exact && !kinds.is_empty() {
+    // Without a maximum flow, a lone first run has the readings of a jump.
+    match is_exact && kinds.iter().any(|kind| *kind != ExceptionKind::Jump) {
         true => Err(format!("{kinds:?}")),
-        false => check_days(&readings, &steps, |it| uncertain_indices.contains(&it)),
+        false => check_days(&readings, &steps, &[]),
     }
     .map_err(|error| {
         format!(
@@ -483,9 +500,21 @@ fn truth_lies_between_the_bounds() {
         errors.is_empty(),
         "{} histories fail: {:#?}",
         errors.len(),
-        &errors[..errors.len().min(25)]
+        &errors[..errors.len().min(40)]
     );
-    let exact_count = results.iter().filter(|result| **result == Ok(true)).count();
+    let count_histories = |is_selected: fn(bool, bool) -> bool| {
+        (results.iter().flatten())
+            .filter(|(is_exact, kinds)| is_selected(*is_exact, kinds.is_empty()))
+            .count()
+    };
+    // A first run after days of dripping has the readings of a jump.
+    let false_jump_count = count_histories(|is_exact, has_none| is_exact && !has_none);
+    println!(
+        "{false_jump_count} of {} ordinary histories have a jump",
+        count_histories(|is_exact, _| is_exact)
+    );
+    assert!(false_jump_count < count_histories(|is_exact, _| is_exact) / 100);
+    let exact_count = count_histories(|_, has_none| has_none);
     println!(
         "{exact_count} of {} histories have no exception",
         results.len()

@@ -4,6 +4,7 @@ mod facts;
 mod glitches;
 #[cfg(test)]
 mod histories;
+mod jumps;
 mod rivals;
 mod step;
 #[cfg(test)]
@@ -17,9 +18,8 @@ use serde::Serialize;
 
 use self::facts::Link;
 pub(crate) use self::facts::{CounterFacts, MaxFlow, MeterChange};
-use self::glitches::{
-    Entry, is_daily_fall, is_jitter, list_glitches, list_sequences, returns_to_zero,
-};
+use self::glitches::{Entry, is_daily_fall, list_glitches, list_sequences, returns_to_zero};
+use self::jumps::Context;
 use self::rivals::{Levels, Rivalry};
 use self::step::Course;
 pub use self::step::ExceptionKind;
@@ -91,6 +91,8 @@ pub(crate) struct Register {
     /// The start of the open step, and the last judged sample.
     open_step: Option<(Sample, Sample)>,
     course: Course,
+    /// The glitches after the start of the open step.
+    glitches: Vec<Sample>,
     /// Whether only blank readings follow a kept 0, or a meter change with the first value 0.
     is_at_zero: bool,
 }
@@ -160,23 +162,26 @@ impl Register {
         while self.next_index < self.entries.len() {
             self.judge_day(facts, u64::MAX, sink);
         }
-        self.close_step(facts, sink, &[], &[]);
+        let context = Context {
+            is_open: true,
+            ..Context::default()
+        };
+        self.close_step(facts, sink, context);
     }
 
-    /// Ends the open step at the last judged sample, unless it starts there. `glitches` are indices of `context`.
+    /// Ends the open step at the last judged sample, unless it starts there.
     fn close_step(
         &mut self,
         facts: &[CounterFacts],
         sink: &mut impl StepSink,
-        context: &[Entry],
-        glitches: &[usize],
+        context: Context<'_>,
     ) {
         if let Some((from, to)) = self.open_step.filter(|(from, to)| from != to) {
             let mut course = self.course;
             // The step's own end was counted when it was judged.
             course.omitted_count -= 1;
-            let is_jitter = || is_jitter(context, glitches, &from, &to);
-            let step = Step::new(facts, (from, to), &course, is_jitter);
+            let step = Step::new(facts, (from, to), (&course, &self.glitches), context);
+            self.glitches.clear();
             if let Some(step) = step {
                 sink.add_step(step);
             }
@@ -201,6 +206,11 @@ impl Register {
             entries.partition_point(|it| it.sample.timestamp_ms / DAY_MS <= first_ms / DAY_MS);
         let glitches = list_glitches(facts, &entries);
         let levels = Vec::from_iter(list_sequences(&entries).into_iter().map(Levels::new));
+        let context = Context {
+            entries: &entries,
+            glitches: &glitches,
+            is_open: context_end_ms == u64::MAX,
+        };
         for index in self.next_index - expired_count..day_end {
             let Entry {
                 sample,
@@ -228,12 +238,17 @@ impl Register {
             // Blank readings at the ends of a channel have no value around them, so they end steps.
             let follows_blanks = self.course.has_blank_start && self.course.has_blank_end;
             if is_separate || (follows_blanks && !is_omitted_blank) {
-                self.close_step(facts, sink, &[], &[]);
+                let context = Context {
+                    is_open: context.is_open,
+                    ..Context::default()
+                };
+                self.close_step(facts, sink, context);
             }
             match self.open_step.as_mut().filter(|_| !is_separate) {
                 None => {
                     self.open_step = Some((sample, sample));
                     self.course = Course::new(is_omitted_blank);
+                    self.glitches.clear();
                 }
                 Some((_, last)) => {
                     let course = &mut self.course;
@@ -254,6 +269,8 @@ impl Register {
                             course.has_daily_fall || is_daily_fall(&entries, index);
                     }
                     *last = sample;
+                    self.glitches
+                        .extend((!is_kept && !is_blank).then_some(sample));
                 }
             }
             if is_kept {
@@ -264,7 +281,7 @@ impl Register {
                         levels[it].judge_reading(own_facts, &sample)
                     });
                 self.course.rivalry = self.course.rivalry.max(rivalry);
-                self.close_step(facts, sink, &entries, &glitches);
+                self.close_step(facts, sink, context);
                 self.course.rivalry = rivalry;
                 self.course.starts_idle = previous.is_some_and(|previous| {
                     previous.get_value() == sample.get_value()

@@ -3,8 +3,11 @@
 use serde::Serialize;
 
 use super::facts::{CounterFacts, Link};
+use super::glitches::is_jitter;
+use super::jumps::Context;
 use super::rivals::Rivalry;
 use super::{HORIZON_MS, Sample};
+use crate::Rules;
 use crate::fixed::get_resolution;
 
 /// Why the readings and the signed facts do not determine a volume.
@@ -27,6 +30,10 @@ pub enum ExceptionKind {
     FlowBeforeReset,
     /// The register alternates between two levels, and either can be the false one.
     Unstable,
+    /// No maximum flow is signed, and the change dwarfs the register's other flow.
+    Jump,
+    /// A period has only a part of a step that lasts over a hold. No step itself has this kind.
+    CutStep,
 }
 
 impl ExceptionKind {
@@ -40,6 +47,8 @@ impl ExceptionKind {
             Self::MeterChange => "meter_change",
             Self::FlowBeforeReset => "flow_before_reset",
             Self::Unstable => "unstable",
+            Self::Jump => "jump",
+            Self::CutStep => "cut_step",
         }
     }
 }
@@ -50,8 +59,10 @@ pub(crate) enum Certainty {
     Exact,
     /// An exception that an annotation accepts.
     Accepted,
-    /// An exception that an estimate stands for. It has no volume.
-    Estimated,
+    /// An exception that an estimate stands for. It adds no volume, and keeps its bound.
+    Estimated {
+        maximum: Option<i128>,
+    },
     /// `maximum` is `None` if there is no bound. An acceptance would count `accepted`.
     Exception {
         kind: ExceptionKind,
@@ -71,6 +82,12 @@ pub(crate) struct Step {
     pub has_reset: bool,
     /// The number of readings between them, which are blank or glitches.
     pub omitted_count: u64,
+    /// The most that its maximum flow lets pass.
+    pub limit: Option<i128>,
+    /// By how much the register can have fallen within it. It is at least 0, and at least `-volume`.
+    pub backflow: i128,
+    /// Whether later readings can change it.
+    pub is_provisional: bool,
 }
 
 /// What all readings from the start of a step to its end show.
@@ -90,7 +107,7 @@ pub(super) struct Course {
     /// The greater of those of its two ends.
     pub rivalry: Rivalry,
     pub has_daily_fall: bool,
-    /// Whether the reading before the step, within a hold, has the value of its start.
+    /// Whether the reading before the step, within a hold, has the value of its start. Only version 6 uses it.
     pub starts_idle: bool,
 }
 
@@ -103,17 +120,57 @@ impl Course {
     }
 }
 
+/// Returns the sum of the falls from `from` to `to` through those of `glitches` that flow and backflow can explain,
+/// or 0 without one. `facts` has those of each device.
+fn measure_backflow(
+    facts: &[CounterFacts],
+    (from, to): (&Sample, &Sample),
+    glitches: &[Sample],
+    is_excess: impl Fn(i128) -> bool,
+) -> i128 {
+    let can_follow = |first, second: &Sample| {
+        CounterFacts::find_change(facts, first, second)
+            .is_some_and(|change| change >= -second.get_value() && !is_excess(change.abs()))
+    };
+    let possible = (glitches.iter()).filter(|it| can_follow(from, it) && can_follow(it, to));
+    let (mut previous, mut backflow) = (from, 0_i128);
+    for sample in possible.clone().chain(possible.take(1).map(|_| to)) {
+        let change = CounterFacts::find_change(facts, previous, sample).unwrap_or(0);
+        (previous, backflow) = (sample, backflow.saturating_sub(change.min(0)));
+    }
+    backflow
+}
+
 impl Step {
-    /// Returns `None` if the readings are of different channels. `is_jitter` judges a fall.
+    /// Returns its greatest volume, or `None` if there is no bound.
+    pub fn get_maximum(&self) -> Option<i128> {
+        let maximum = match self.certainty {
+            Certainty::Exact | Certainty::Accepted => self.volume,
+            Certainty::Estimated { maximum } | Certainty::Exception { maximum, .. } => maximum?,
+        };
+        match self.is_provisional {
+            true => Some(maximum.max(self.limit?)),
+            false => Some(maximum),
+        }
+    }
+
+    /// Returns the part of `volume` that later readings can remove.
+    pub fn get_provisional_volume(&self) -> i128 {
+        self.volume.max(0) * i128::from(self.is_provisional)
+    }
+
+    /// Returns `None` if the readings are of different channels. `glitches` are those between them.
     pub(super) fn new(
         all_facts: &[CounterFacts],
         (from, to): (Sample, Sample),
-        course: &Course,
-        is_jitter: impl FnOnce() -> bool,
+        (course, glitches): (&Course, &[Sample]),
+        context: Context<'_>,
     ) -> Option<Self> {
         use ExceptionKind::*;
         let link = CounterFacts::find_link(all_facts, &from, &to);
         let facts = &all_facts[to.device_index];
+        let is_version_6 = facts.rules == Rules::Version6;
+        let is_jitter = || is_jitter(context.entries, context.glitches, &from, &to);
         let (start, end) = (from.get_value(), to.get_value());
         let range_ms = from.timestamp_ms..to.timestamp_ms;
         let duration_ms = range_ms.end - range_ms.start;
@@ -153,7 +210,8 @@ impl Step {
                 is_at_start,
                 is_repeated,
             } => {
-                let is_idle = course.starts_idle && end == 0 && duration_ms <= facts.hold_ms;
+                let is_idle =
+                    is_version_6 && course.starts_idle && end == 0 && duration_ms <= facts.hold_ms;
                 let is_exact = (is_at_start || is_idle) && !is_repeated && doubt.is_none();
                 // Without a fall, the reset may have come late.
                 let volume = if is_exact || end < start {
@@ -192,7 +250,14 @@ impl Step {
                 (kind, volume, accepted)
             }
         };
-        let is_unstable = (volume > 0 || kind.is_none())
+        let is_asserted = volume > 0 || kind.is_none();
+        let is_jump = || {
+            is_asserted
+                && limit.is_none()
+                && !is_version_6
+                && context.is_jump(all_facts, &from, &to, volume)
+        };
+        let is_unstable = is_asserted
             && match course.rivalry {
                 _ if course.returns_to_zero => true,
                 Rivalry::None => false,
@@ -203,12 +268,23 @@ impl Step {
         let (kind, volume, maximum, accepted) = match () {
             _ if is_excess(volume) => (Some(ExcessFlow), 0, Some(volume), volume),
             _ if is_unstable => (Some(Unstable), volume.min(0), maximum, volume),
+            _ if is_jump() => (Some(Jump), volume.min(0), maximum, volume),
             _ => (kind, volume, maximum, accepted),
         };
+        // The step between two loggers can be resolved for either.
+        let owners = [
+            &all_facts[if is_version_6 { to } else { from }.device_index],
+            facts,
+        ];
+        let is_estimated = || owners.iter().any(|it| it.estimated_ms.overlaps(&range_ms));
+        let is_accepted = || owners.iter().any(|it| it.accepted_ms.overlaps(&range_ms));
         let (volume, certainty) = match kind {
             None => (volume, Certainty::Exact),
-            Some(_) if facts.estimated_ms.overlaps(&range_ms) => (0, Certainty::Estimated),
-            Some(_) if facts.accepted_ms.overlaps(&range_ms) => (accepted, Certainty::Accepted),
+            Some(_) if is_version_6 && is_estimated() => {
+                (0, Certainty::Estimated { maximum: Some(0) })
+            }
+            Some(_) if is_estimated() => (volume.min(0), Certainty::Estimated { maximum }),
+            Some(_) if is_accepted() => (accepted, Certainty::Accepted),
             Some(kind) => (
                 volume,
                 Certainty::Exception {
@@ -225,6 +301,9 @@ impl Step {
             certainty,
             has_reset: matches!(link, Link::Reset { .. }),
             omitted_count: course.omitted_count,
+            limit,
+            backflow: measure_backflow(all_facts, (&from, &to), glitches, is_excess).max(-volume),
+            is_provisional: context.is_open && !is_version_6,
         })
     }
 }

@@ -2,9 +2,10 @@
 
 use pastnet_rows::parse_rate;
 
+use super::histories::compute_bounds;
 use super::*;
 use ExceptionKind::{
-    Blank, ExcessFlow, Fall, FlowBeforeReset, HiddenRollover, PossibleReset, Unstable,
+    Blank, ExcessFlow, Fall, FlowBeforeReset, HiddenRollover, Jump, PossibleReset, Unstable,
 };
 
 pub(super) const HOUR_MS: u64 = 3_600_000;
@@ -76,8 +77,11 @@ pub(super) fn list_steps(
 /// The least and the greatest volume in litres, and the kinds of the exceptions.
 type Outcome = (i64, Option<i64>, Vec<ExceptionKind>);
 
+pub(super) fn round_litres(fixed: i128) -> i64 {
+    (fixed + UNIT / 2).div_euclid(UNIT) as i64
+}
+
 pub(super) fn add_steps(steps: &[Step]) -> Outcome {
-    let round_litres = |fixed: i128| (fixed + UNIT / 2).div_euclid(UNIT) as i64;
     let (mut maximum, mut kinds) = (Some(0), Vec::new());
     for step in steps {
         let step_maximum = match step.certainty {
@@ -171,13 +175,13 @@ fn glitch_next_to_a_silence_is_left_out() {
 fn spike_does_not_move_the_flow_of_later_hours() {
     let readings = (START_MS..)
         .step_by(HOUR_MS as usize)
-        .zip([500, 9000, 520, 520, 9500]);
+        .zip([500, 9000, 520, 520, 9500, 18_000]);
     let volumes = Vec::from_iter(
         list_steps(&create_facts(HOUR_MS), readings)
             .iter()
             .map(|it| it.volume / UNIT),
     );
-    assert_eq!(volumes, [20, 0, 8980]);
+    assert_eq!(volumes, [20, 0, 8980, 8500]);
 }
 
 #[test]
@@ -263,6 +267,26 @@ fn garbage_of_two_values_adds_no_volume() {
 }
 
 #[test]
+fn jump_is_an_exception_without_a_max_flow() {
+    let facts = create_facts(HOUR_MS);
+    for (values, expected) in [
+        (&[100_300, 400_300, 400_400][..], (100, None, vec![Jump])),
+        (&[100, 200, 300, 400, 90_400], (300, None, vec![Jump])),
+        (&[3, 50_000, 50_000], (0, None, vec![Jump])),
+        (&[50_000, 50_000, 53_000, 53_000], create_exact(3000)),
+        (&[100, 101, 3101, 6101], create_exact(6001)),
+        (&[1, 2, 202], create_exact(201)),
+    ] {
+        assert_eq!(evaluate_values(&facts, values), expected, "{values:?}");
+    }
+    let facts = facts.with_max_flow(100_000);
+    assert_eq!(
+        evaluate_values(&facts, &[100, 200, 90_200]),
+        create_exact(90_100)
+    );
+}
+
+#[test]
 fn max_flow_exposes_jumps_and_bounds_exceptions() {
     let facts = create_facts(HOUR_MS).with_max_flow(100);
     assert_eq!(
@@ -318,14 +342,18 @@ fn modulus_explains_only_a_rollover() {
 }
 
 #[test]
-fn daily_reset_is_exact_only_with_its_schedule() {
+fn daily_reset_is_exact_only_with_its_schedule_and_a_reading_at_that_time() {
     let (facts, runs) = (create_facts(HOUR_MS), [(0, 3), (500, 21)].repeat(3));
     assert_eq!(
         evaluate_runs(&facts, &runs),
         (0, None, vec![Blank, PossibleReset])
     );
     let facts = facts.with_daily_reset();
-    assert_eq!(evaluate_runs(&facts, &runs), create_exact(1500));
+    // A pump can start after the last reading of an idle register.
+    assert_eq!(
+        evaluate_runs(&facts, &runs),
+        (1500, None, vec![FlowBeforeReset])
+    );
     // The reading at midnight shows the day's volume, or 0.
     assert_eq!(
         evaluate_runs(&facts, &[(0, 23), (10, 1), (20, 1), (30, 1)]),
@@ -424,26 +452,25 @@ fn new_register_that_idles_at_zero_has_no_flow_meanwhile() {
     );
 }
 
-/// Returns the least volume in litres of the steps that end by `end_ms`.
-fn add_steps_until(steps: &[Step], end_ms: u64) -> i64 {
-    let count = steps.partition_point(|step| step.to.timestamp_ms <= end_ms);
-    add_steps(&steps[..count]).0
-}
-
 #[test]
-#[should_panic(expected = "the day before the backflow")]
-fn backflow_after_midnight_leaves_the_previous_day_whole() {
+fn backflow_after_midnight_leaves_both_days_within_their_bounds() {
     let pumping = (0..=24).map(|hour| 500_000 + 1000 * hour);
     let values = pumping.chain([523_500; 72]);
     let readings = (START_MS..).step_by(HOUR_MS as usize).zip(values);
     let steps = list_steps(&create_facts(HOUR_MS), readings);
     assert_eq!(add_steps(&steps), create_exact(23_500));
-    let volume = add_steps_until(&steps, START_MS + DAY_MS);
-    assert_eq!(volume, 24_000, "the day before the backflow");
+    let midnight_ms = START_MS + DAY_MS;
+    assert_eq!(
+        compute_bounds(&steps, (0, midnight_ms), false),
+        (22_500, Some(24_000))
+    );
+    assert_eq!(
+        compute_bounds(&steps, (midnight_ms, u64::MAX), false),
+        (-500, Some(1000))
+    );
 }
 
 #[test]
-#[should_panic(expected = "flow is spread over readings of 0")]
 fn register_that_jitters_at_zero_has_no_flow_while_it_idles() {
     let values = [1000, 0, 0, 1].into_iter().chain([0; 10]);
     let readings = (START_MS..).step_by(HOUR_MS as usize);
@@ -451,12 +478,12 @@ fn register_that_jitters_at_zero_has_no_flow_while_it_idles() {
         &create_exchange_facts(),
         readings.zip(values.chain([6000; 72])),
     );
-    let first_run = steps.iter().find(|step| step.volume > UNIT).unwrap();
-    assert_eq!(
-        first_run.from.timestamp_ms,
-        START_MS + 13 * HOUR_MS,
-        "flow is spread over readings of 0"
+    let (minimum, _) = compute_bounds(
+        &steps,
+        (START_MS + 4 * HOUR_MS, START_MS + 13 * HOUR_MS),
+        false,
     );
+    assert_eq!(minimum, 0, "flow is spread over readings of 0");
 }
 
 /// Returns the facts of a register that is exchanged after its first reading, at 1000, for one at 0.

@@ -5,26 +5,27 @@ use std::ops::Range;
 
 use super::{HOUR_MS, SiteIntegrator};
 use crate::counter::MARGIN_MS;
+use crate::cut_steps::ProratedVolume;
 use crate::exceptions::Estimate;
 use crate::ranges::{list_intervals, sort_times};
-use crate::volume::{ExactSums, Volume, format_ratio};
+use crate::volume::{ExactSums, Margins, Volume, format_ratio};
 use crate::{Overlap, SiteTotals, Total, TotalKind, TotalsRequest};
 
 /// The total of a part of one period. Its decimal strings are not used.
 #[derive(Clone, Debug)]
 pub struct PartTotal {
     pub total: Total,
-    /// The part of `total.exception_count` that began earlier.
+    /// The part of `total.exception_count` that began earlier, without cut steps.
     pub continued_exception_count: usize,
     /// Whether its integration started with it. That cuts an exception which has a reading at that very time.
     pub is_first: bool,
 }
 
 impl SiteTotals {
-    /// Returns the number of exceptions that enclose `time_ms`.
+    /// Returns the number of exceptions that enclose `time_ms`, without cut steps.
     pub fn count_exceptions_at(&self, time_ms: u64) -> usize {
         (self.counter.exceptions.iter())
-            .filter(|it| it.from.timestamp_ms < time_ms && time_ms < it.to.timestamp_ms)
+            .filter(|it| it.is_counted_in(&(time_ms..time_ms)))
             .count()
     }
 
@@ -40,10 +41,42 @@ impl SiteTotals {
     }
 }
 
-fn add_optional_volume(sum: &mut Option<Volume>, volume: &Option<Volume>) {
-    if let Some(volume) = volume {
-        sum.get_or_insert_default().add_volume(volume);
+impl Total {
+    /// Returns the number of exceptions that its cut steps cause, and the covered time that they remove.
+    fn measure_cuts(&self) -> (usize, u64) {
+        (self.exact.volume.as_ref()).map_or((0, 0), ProratedVolume::measure_exceptions)
     }
+
+    /// Returns the number of its exceptions that a longer period has too.
+    pub fn count_lasting_exceptions(&self) -> usize {
+        self.exception_count - self.measure_cuts().0
+    }
+}
+
+fn add_optional_volume(sum: &mut Option<ProratedVolume>, volume: &Option<ProratedVolume>) {
+    if let Some(volume) = volume {
+        sum.get_or_insert_default().add_period(volume);
+    }
+}
+
+/// Returns what the bounds of a total assume, because no reading shows it.
+fn describe_assumptions(kind: TotalKind, margins: &Margins) -> String {
+    if kind == TotalKind::Rate {
+        return "each rate holds until the next reading; no flow in a gap is negative".to_owned();
+    }
+    let clauses = [
+        (
+            margins.is_provisional,
+            "later readings confirm the last ones",
+        ),
+        (margins.lacks_max_flow, "no maximum flow is signed"),
+        (true, "each lasting rise is flow"),
+        (true, "the register misses no flow"),
+        (true, "no restart or turn or backflow is hidden"),
+        (true, "flow is even within a sample period"),
+        (true, "the signed facts are true"),
+    ];
+    Vec::from_iter(clauses.iter().filter(|it| it.0).map(|it| it.1)).join("; ")
 }
 
 impl SiteIntegrator<'_> {
@@ -118,8 +151,8 @@ impl SiteIntegrator<'_> {
         let is_cut = |index: &usize| {
             let (earlier, later) = (&parts[index - 1], &parts[*index]);
             later.is_first
-                && earlier.total.exception_count > later.continued_exception_count
-                && later.total.exception_count > later.continued_exception_count
+                && earlier.total.count_lasting_exceptions() > later.continued_exception_count
+                && later.total.count_lasting_exceptions() > later.continued_exception_count
                 && self
                     .request
                     .boundaries_ms
@@ -178,8 +211,7 @@ impl SiteIntegrator<'_> {
                     .unwrap_or(&total.exact.volume);
                 add_optional_volume(&mut unannotated, volume);
             }
-            exact.excess.add_volume(&total.exact.excess);
-            exact.is_unbounded |= total.exact.is_unbounded;
+            exact.margins.add_period(&total.exact.margins);
             let is_peak = |flow: &_| {
                 exact
                     .peak
@@ -187,12 +219,12 @@ impl SiteIntegrator<'_> {
                     .is_none_or(|peak| crate::volume::Flow::is_faster(flow, peak))
             };
             exact.peak = total.exact.peak.filter(is_peak).or(exact.peak);
-            sum.covered_ms += total.covered_ms;
+            sum.covered_ms += total.covered_ms + total.measure_cuts().1;
             sum.partial_ms += total.partial_ms;
             sum.excluded_ms += total.excluded_ms;
             sum.outside_rating_ms += total.outside_rating_ms;
             sum.decrease_count += total.decrease_count;
-            sum.exception_count += total.exception_count;
+            sum.exception_count += total.count_lasting_exceptions();
             if index > 0 {
                 sum.exception_count -= continued_exception_count;
             }
@@ -209,6 +241,12 @@ impl SiteIntegrator<'_> {
                     .or_insert_with(|| overlap.clone());
             }
         }
+        // Time in which no device has the variable has no part.
+        let parts_ms: u64 = parts
+            .iter()
+            .map(|it| it.total.to_ms - it.total.from_ms)
+            .sum();
+        exact.margins.is_unbounded |= parts_ms < range_ms.end - range_ms.start;
         (exact.estimated, exact.unannotated) =
             (estimated, self.unannotated.is_some().then_some(unannotated));
         (sum.from_ms, sum.to_ms) = (range_ms.start, range_ms.end);
@@ -216,22 +254,44 @@ impl SiteIntegrator<'_> {
         self.format_total(sum)
     }
 
-    /// Sets the decimal strings of `total` from its exact figures.
-    pub(super) fn format_total(&self, total: Total) -> Total {
+    /// Sets the decimal strings of `total` from its exact figures, and applies its cut steps to its counts.
+    pub(super) fn format_total(&self, mut total: Total) -> Total {
+        let (cut_count, cut_ms) = total.measure_cuts();
+        total.exception_count += cut_count;
+        total.covered_ms -= cut_ms;
         let (exact, unit) = (&total.exact, self.request.unit);
         let format_volume = |volume: &Volume| Volume::format_sum([volume], unit);
-        let text = exact.volume.as_ref().map(format_volume);
-        let bounded_volume = exact.volume.as_ref().filter(|_| !exact.is_unbounded);
+        let format_least = |prorated: &ProratedVolume| format_volume(&prorated.compute_total());
+        let (prorated, margins) = (exact.volume.as_ref(), &exact.margins);
+        let text = prorated.map(format_least);
+        // Most periods have one figure, which is then rounded once.
+        let is_plain = prorated.is_none_or(|it| it.cut_steps.is_empty())
+            && !margins.excess.has_terms()
+            && !margins.is_provisional;
+        let format_figure = |compute: &dyn Fn(&ProratedVolume) -> String| match is_plain {
+            true => text.clone(),
+            false => prorated.map(compute),
+        };
         Total {
-            total_max: bounded_volume.and_then(|volume| match exact.excess.has_terms() {
-                true => Some(Volume::format_sum([volume, &exact.excess], unit)),
-                false => text.clone(),
+            total_min: format_figure(&|it| {
+                format_volume(&it.compute_minimum(&margins.provisional))
             }),
+            total_max: format_figure(&|it| format_volume(&it.compute_maximum(&margins.excess)))
+                .filter(|_| !margins.is_unbounded),
+            prorated: format_figure(&|it| format_volume(&it.volume)),
+            prorated_max: format_figure(&|it| {
+                Volume::format_sum([&it.volume, &margins.excess], unit)
+            })
+            .filter(|_| !margins.is_unbounded),
+            assumptions: prorated
+                .map(|_| describe_assumptions(self.request.kind, margins))
+                .unwrap_or_default(),
+            is_provisional: margins.is_provisional,
             estimated: exact.estimated.as_ref().map(format_volume),
             peak_flow: exact.peak.map(|peak| peak.format_volume(HOUR_MS, unit)),
             total_without_annotations: match &exact.unannotated {
                 None => text.clone(),
-                Some(volume) => volume.as_ref().map(format_volume),
+                Some(volume) => volume.as_ref().map(format_least),
             },
             total: text,
             coverage: format_ratio(

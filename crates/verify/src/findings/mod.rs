@@ -113,6 +113,9 @@ pub struct Findings {
     /// The sites at which a corrected rule changes only a counter's totals without annotations.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unannotated_change_sites: Vec<String>,
+    /// The sites whose total an earlier version states without saying that later readings can change it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub provisional_sites: Vec<String>,
     pub other_rating_totals: Vec<OtherRatingTotals>,
     /// The ids of the activations whose time no cell attests and no migration lists.
     pub unattested_activations: Vec<String>,
@@ -314,6 +317,7 @@ impl<'a> FindingsBuilder<'a> {
             legacy_explanations: BTreeMap::new(),
             total_changes: Vec::new(),
             unannotated_change_sites: Vec::new(),
+            provisional_sites: Vec::new(),
             other_rating_totals: Vec::new(),
             unattested_activations: Vec::new(),
             incompleteness: BTreeSet::new(),

@@ -84,7 +84,13 @@ fn count_period_rows(sensors: &[SensorFindings]) -> BTreeMap<&'static str, u64> 
 fn describe_totals(totals: &SiteTotals) -> Row {
     let whole = &totals.whole;
     let format_number = |number: &Option<String>| number.clone().unwrap_or("none".to_owned());
+    let is_least = whole.total.is_some() && whole.covered_ms < whole.to_ms - whole.from_ms;
     create_row! {
+        qualifier = "provisionally ".repeat(whole.is_provisional.into()) + &"at least ".repeat(is_least.into()),
+        stated_total = whole.total.as_deref().unwrap_or("an unknown volume"),
+        stated_max = whole.total_max.as_deref().unwrap_or("unlimited"),
+        total_min = format_number(&whole.total_min),
+        assumptions = Some(&*whole.assumptions).filter(|it| !it.is_empty()).unwrap_or("none"),
         site = totals.site,
         variable = totals.variable,
         unit = totals.unit,
@@ -96,6 +102,13 @@ fn describe_totals(totals: &SiteTotals) -> Row {
         peak_flow = format_number(&whole.peak_flow),
         coverage = whole.coverage,
     }
+}
+
+/// Lists the estimates of `totals` by id.
+fn list_estimates(totals: &SiteTotals) -> impl Iterator<Item = Row> {
+    let estimates = totals.counter.estimates.iter();
+    (BTreeMap::from_iter(estimates.map(|it| (&it.record_id, &it.author))).into_iter())
+        .map(|(id, author)| create_row!(site = totals.site, id = id[..12], author = author))
 }
 
 /// Lists, by id, the series records that concern a range of the exhibit, without effective withdrawals.
@@ -216,6 +229,16 @@ fn collect_lists(
         (
             "totals",
             findings.totals.iter().map(describe_totals).collect(),
+        ),
+        (
+            "provisional_totals",
+            (findings.totals.iter().filter(|it| it.whole.is_provisional))
+                .map(describe_totals)
+                .collect(),
+        ),
+        (
+            "estimates",
+            findings.totals.iter().flat_map(list_estimates).collect(),
         ),
         ("devices", list_sensors(&describe_device)),
         ("absences", absences.collect()),

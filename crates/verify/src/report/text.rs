@@ -200,6 +200,13 @@ impl fmt::Display for Findings {
         }
         for totals in &self.totals {
             writeln!(output, "  {:<20} {totals}", format!("{:?}", totals.site))?;
+            if !totals.whole.assumptions.is_empty() {
+                writeln!(
+                    output,
+                    "  {:<20} assuming: {}",
+                    "", totals.whole.assumptions
+                )?;
+            }
         }
         for change in &self.total_changes {
             writeln!(output, "  {:<20} {change}", get_label(change.cause))?;
@@ -208,6 +215,13 @@ impl fmt::Display for Findings {
             writeln!(
                 output,
                 "  {:<20} a corrected rule does not confirm the total without annotations of site {site:?}",
+                "Notice"
+            )?;
+        }
+        for site in &self.provisional_sites {
+            writeln!(
+                output,
+                "  {:<20} later readings can change the total of site {site:?} and its upper bound",
                 "Notice"
             )?;
         }
