@@ -20,6 +20,9 @@ use crate::segments::is_near_replacement;
 /// Added to two seal intervals, the age at which a seal with no successor gets its checkpoint.
 const SETTLING_DELAY_MS: u64 = 10_000;
 
+/// A checkpoint's name is not signed, so one whose as-of time is further ahead delays no other.
+const MAX_AS_OF_WAIT_MS: u64 = 86_400_000;
+
 /// A stolen operator key can have defined any number of devices.
 const MAX_COVERED_VOID_SENSORS: usize = 1024;
 
@@ -97,7 +100,7 @@ impl Archiver {
             covered_until_ms = self
                 .cover_ranges(
                     cell,
-                    seal.root,
+                    (seal.root, !seal.is_signed),
                     &leaves,
                     (covered_until_ms, overlap_ms),
                     proof,
@@ -137,7 +140,13 @@ impl Archiver {
             let overlap_ms =
                 (range.to_ms - range.from_ms) * u64::from(range.to_ms > covered_until_ms);
             covered_until_ms = self
-                .cover_ranges(cell, name, &[range], (covered_until_ms, overlap_ms), proof)
+                .cover_ranges(
+                    cell,
+                    (name, true),
+                    &[range],
+                    (covered_until_ms, overlap_ms),
+                    proof,
+                )
                 .await?;
         }
         Ok(())
@@ -150,10 +159,13 @@ impl Archiver {
     }
 
     /// Takes the checkpoints that [`plan_reads`] plans, and returns the new `covered_until_ms`.
+    ///
+    /// Readers see unsealed readings only in the checkpoint with the latest as-of time, and a member with a wrong clock
+    /// states an early one. With `is_unsealed`, a read that they would pass over is left to the next pass.
     async fn cover_ranges(
         &self,
         cell: CellId,
-        root: Hash,
+        (root, is_unsealed): (Hash, bool),
         ranges: &[SensorRange],
         (covered_until_ms, overlap_ms): (u64, u64),
         proof: &mut RecordProof,
@@ -162,16 +174,30 @@ impl Archiver {
         let create_query =
             |range: &SensorRange| Query::new(vec![range.sensor], range.from_ms, range.to_ms);
         let late_queries = late.iter().map(create_query).collect();
+        let take_checkpoint = async |root, queries: Vec<Query>| {
+            let min_as_of_ms = match is_unsealed {
+                true => self.find_latest_as_of_ms(cell, &queries).await? + 1,
+                false => 0,
+            };
+            (self.take_checkpoint_since(cell, root, queries, min_as_of_ms)).await
+        };
         if main_range_ms.is_empty() {
-            self.take_checkpoint(cell, root, late_queries).await?;
+            take_checkpoint(root, late_queries).await?;
             return Ok(covered_until_ms);
         }
         // Only the last checkpoint written names `root`, so an interrupted call is repeated.
-        (self.take_checkpoint(cell, Hash::default(), late_queries)).await?;
+        if take_checkpoint(Hash::default(), late_queries)
+            .await?
+            .is_none()
+        {
+            return Ok(covered_until_ms);
+        }
         let registry = self.client.get_registry();
         let sensors = list_covered_sensors(&registry, cell).into_keys().collect();
         let query = Query::new(sensors, main_range_ms.start, main_range_ms.end);
-        let checkpoint = self.take_checkpoint(cell, root, vec![query]).await?;
+        let Some(checkpoint) = take_checkpoint(root, vec![query]).await? else {
+            return Ok(covered_until_ms);
+        };
         if main_range_ms.end >= covered_until_ms {
             *proof = self.create_record_proof(&checkpoint);
         }
@@ -228,12 +254,42 @@ impl Archiver {
         seal_root: Hash,
         queries: Vec<Query>,
     ) -> Result<Checkpoint> {
+        let checkpoint = (self.take_checkpoint_since(cell, seal_root, queries, 0)).await?;
+        Ok(checkpoint.unwrap_or_default())
+    }
+
+    /// Like [`Self::take_checkpoint`], but stores nothing and returns `None` if the as-of time precedes `min_as_of_ms`.
+    async fn take_checkpoint_since(
+        &self,
+        cell: CellId,
+        seal_root: Hash,
+        queries: Vec<Query>,
+        min_as_of_ms: u64,
+    ) -> Result<Option<Checkpoint>> {
         if queries.iter().all(|query| query.sensors.is_empty()) {
-            return Ok(Checkpoint::default());
+            return Ok(Some(Checkpoint::default()));
         }
         let (id, checkpoint) = self.read_checkpoint(cell, seal_root, queries).await?;
+        if id.as_of_ms < min_as_of_ms {
+            return Ok(None);
+        }
         self.save_checkpoint(cell, &id, &checkpoint).await?;
-        Ok(checkpoint)
+        Ok(Some(checkpoint))
+    }
+
+    /// Returns the latest as-of time of the checkpoints that overlap the span of `queries`, or 0.
+    async fn find_latest_as_of_ms(&self, cell: CellId, queries: &[Query]) -> Result<u64> {
+        let Some(range_ms) = find_span_ms(queries) else {
+            return Ok(0);
+        };
+        let ids = self.archive.list_usable_checkpoints(cell, range_ms).await?;
+        let max_ms = get_wall_time_ms() + MAX_AS_OF_WAIT_MS;
+        Ok((ids
+            .iter()
+            .map(|id| id.as_of_ms)
+            .filter(|it| *it <= max_ms)
+            .max())
+        .unwrap_or(0))
     }
 
     /// Runs `queries`, of which there must be one, and archives the seals that their summaries list.
@@ -243,9 +299,10 @@ impl Archiver {
         seal_root: Hash,
         queries: Vec<Query>,
     ) -> Result<(CheckpointId, Checkpoint)> {
-        let (first_ms, to_ms) = (queries.iter().map(|query| query.from_ms).min())
-            .zip(queries.iter().map(|query| query.to_ms).max())
-            .context("a checkpoint needs a query")?;
+        let Range {
+            start: first_ms,
+            end: to_ms,
+        } = find_span_ms(&queries).context("a checkpoint needs a query")?;
         let (mut checkpoint, mut as_of_ms, mut needed_roots) =
             (Checkpoint::default(), u64::MAX, BTreeSet::new());
         for query in queries {
@@ -348,6 +405,11 @@ impl Archiver {
         }
         Ok(false)
     }
+}
+
+fn find_span_ms(queries: &[Query]) -> Option<Range<u64>> {
+    let from_ms = queries.iter().map(|query| query.from_ms).min()?;
+    Some(from_ms..queries.iter().map(|query| query.to_ms).max()?)
 }
 
 fn list_leaf_ranges(segment_file: &[u8]) -> Result<Vec<SensorRange>> {

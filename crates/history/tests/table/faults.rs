@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use pastnet_archive::CheckpointId;
 use pastnet_evidence::Subject;
 use pastnet_evidence::test_support::{CELL, START_MS};
 use pastnet_history::{DamagedObject, HistoryReader};
@@ -385,7 +386,7 @@ fn a_writer_completes_the_logs_of_an_archive_that_was_copied_live() {
 }
 
 #[test]
-fn an_audit_that_misses_a_checkpoint_still_names_a_damaged_seal() {
+fn a_lost_checkpoint_hides_no_damaged_seal_and_a_month_checkpoint_stands_for_it() {
     let directory = tempfile::tempdir().unwrap();
     let basin = create_basin(directory.path(), 8);
     basin.update_table(&mut basin.create_writer("key"));
@@ -397,4 +398,18 @@ fn an_audit_that_misses_a_checkpoint_still_names_a_damaged_seal() {
         problems.iter().any(|it| it.starts_with("the seal")),
         "{problems:?}"
     );
+    let is_missing = |problem: &String| problem.ends_with("is missing");
+    assert!(problems.iter().any(is_missing), "{problems:?}");
+    let id = CheckpointId {
+        first_ms: 0,
+        last_ms: basin.covered_ms,
+        seal_root: CheckpointId::MONTH_ROOT,
+        as_of_ms: basin.now_ms,
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .build()
+        .unwrap();
+    (runtime.block_on(basin.archive.save_month_checkpoint(CELL, id, &[]))).unwrap();
+    let problems = run_audit(&basin).archive_problems;
+    assert!(!problems.iter().any(is_missing), "{problems:?}");
 }

@@ -235,17 +235,11 @@ fn a_voided_certificate_that_only_another_interval_refutes_is_unverifiable_in_th
     wait_for_archived_counts(&cluster, &root, [verified_count, 0, 2]);
 }
 
-#[test]
-fn certificates_that_no_seal_can_replace_are_archived_and_restored() {
-    let cluster = start_cluster();
-    let root = cluster.open_deployment().get_root_fingerprint().to_string();
-    wait_until_archived(&cluster, &root);
-    let query_counts = || count_rows(&cluster.run_ok(&["query", "--sensor", "a"]));
-    let [verified_count, ..] = query_counts();
-    // A certificate's checkpoint covers one aligned seal interval, and shows only the conflicts in it.
-    let deployment = cluster.open_deployment();
-    let registry = deployment.load_registry().unwrap();
-    let refuting_ms = (query_stage_rows(&cluster).iter())
+/// Returns the timestamp of a reading of `a` that does not start a seal interval. A certificate's checkpoint covers
+/// one aligned seal interval, and shows only the conflicts in it.
+fn find_refuting_ms(cluster: &Cluster) -> u64 {
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    (query_stage_rows(cluster).iter())
         .map(|row| {
             row["timestamp"]
                 .as_str()
@@ -254,7 +248,50 @@ fn certificates_that_no_seal_can_replace_are_archived_and_restored() {
         })
         .map(|timestamp| timestamp.unwrap().as_millisecond() as u64)
         .find(|timestamp_ms| timestamp_ms % registry.parameters().seal_interval_ms != 0)
+        .unwrap()
+}
+
+#[test]
+fn a_kept_certificate_is_archived_although_an_earlier_checkpoint_has_a_later_as_of_time() {
+    let cluster = start_cluster();
+    let root = cluster.open_deployment().get_root_fingerprint().to_string();
+    let (verified_count, refuting_ms) = (
+        wait_until_archived(&cluster, &root),
+        find_refuting_ms(&cluster),
+    );
+    stop_gateway(&cluster, common::Signal::TERM);
+    // For the next 20 s, the members state earlier times than these checkpoints have.
+    let as_of_ms = pastnet_deployment::time::get_wall_time_ms() + 20_000;
+    for path in super::archive_repair::list_archived_files(&cluster, "checkpoint") {
+        fs::rename(
+            &path,
+            path.with_extension("")
+                .with_extension(format!("{as_of_ms}.checkpoint")),
+        )
         .unwrap();
+    }
+    cluster.run_ok(&["up", "--timeout", "120s"]);
+    declare_three_stations(&cluster);
+    write_back_reading(&cluster, 1000, refuting_ms - 1);
+    cluster.kill_station("station-5");
+    cluster.kill_station("station-6");
+    wait_for("the archive to have the certificate", || {
+        let result = verify_archived_exhibit(&cluster, &root);
+        let rows = fs::read_to_string(cluster.get_path("exhibit/readings.csv")).unwrap_or_default();
+        (count_rows(&rows) == [verified_count, 2, 0])
+            .then_some(())
+            .ok_or(format!("{result:?}"))
+    });
+}
+
+#[test]
+fn certificates_that_no_seal_can_replace_are_archived_and_restored() {
+    let cluster = start_cluster();
+    let root = cluster.open_deployment().get_root_fingerprint().to_string();
+    wait_until_archived(&cluster, &root);
+    let query_counts = || count_rows(&cluster.run_ok(&["query", "--sensor", "a"]));
+    let [verified_count, ..] = query_counts();
+    let (deployment, refuting_ms) = (cluster.open_deployment(), find_refuting_ms(&cluster));
 
     // Three of the five signers of each certificate are declared, so no signer would seal it.
     declare_three_stations(&cluster);

@@ -35,7 +35,7 @@ fn list_files(directory: PathBuf, extension: &str) -> Vec<PathBuf> {
     paths
 }
 
-fn list_archived_files(cluster: &Cluster, extension: &str) -> Vec<PathBuf> {
+pub(super) fn list_archived_files(cluster: &Cluster, extension: &str) -> Vec<PathBuf> {
     list_files(cluster.get_path("deployment/gateway/archive"), extension)
 }
 
