@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use pastnet_evidence::push_varint;
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
-use pastnet_protocol::{MAX_PAYLOAD_BYTES, ReadingRef};
+use pastnet_protocol::{MAX_PAYLOAD_BYTES, ReadingRef, WindowLayout};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -78,13 +78,47 @@ pub struct Coverage {
     pub window_length: u8,
     /// The certified or sealed indices, from the first that a held witness can cover to the last held one.
     pub settled: IndexRuns,
-    /// The result of [`hash_readings`] for those that the relay holds, in its form, because a thief can fork them.
+    /// Shows whether those that the relay holds are the cell's, because a thief can fork them. A member gets the
+    /// result of [`hash_readings`] for them, in its form. Any other relay gets that of [`hash_witnesses`].
     pub digest: [u8; 8],
 }
 
-pub fn hash_readings<'a>(readings: impl IntoIterator<Item = ReadingRef<'a>>) -> [u8; 8] {
-    let hash = pastnet_evidence::hash_leaf(&encode_value(&Vec::from_iter(readings)));
+fn hash_value(value: &impl Serialize) -> [u8; 8] {
+    let hash = pastnet_evidence::hash_leaf(&encode_value(value));
     std::array::from_fn(|offset| hash[offset])
+}
+
+pub fn hash_readings<'a>(readings: impl IntoIterator<Item = ReadingRef<'a>>) -> [u8; 8] {
+    hash_value(&Vec::from_iter(readings))
+}
+
+/// Hashes one slot's `witnesses` of the windows of [`CoverageQuery::list_compared_windows`]. Only a holder of
+/// those blocks can compute that. With the times of `query`, two answers do not show when a reading was taken.
+pub fn hash_witnesses(query: &CoverageQuery, witnesses: &[u128]) -> [u8; 8] {
+    hash_value(&(query.first_ms, query.span_ms, witnesses))
+}
+
+impl CoverageQuery {
+    /// Returns the windows of `slot` that are `settled`, lie within the held indices, and whose witnesses
+    /// are in held blocks. Plain blocks may defer their witnesses, so their windows are double ones.
+    pub fn list_compared_windows(
+        &self,
+        (layout, slot): (WindowLayout, u8),
+        settled: &[Range<u32>],
+    ) -> Vec<Range<u32>> {
+        let (held, length) = (self.held.to_ranges(), u32::from(layout.window_length));
+        let is_double = self.key_epoch.is_none() && layout.has_double_windows();
+        let find_window = |last_index: u32| {
+            let start = (last_index + 1).saturating_sub(length << u8::from(is_double));
+            let has_middle = || contains_index(&held, last_index - length);
+            let has_witness = layout.get_due_slots(last_index).contains(&slot)
+                && (!is_double || (!layout.can_defer(last_index) && has_middle()));
+            let is_settled = || (start..=last_index).all(|index| contains_index(settled, index));
+            (has_witness && start >= held[0].start && is_settled()).then_some(start..last_index + 1)
+        };
+        let indices = held.iter().cloned().flatten().take(MAX_STRETCH_READINGS);
+        indices.filter_map(find_window).collect()
+    }
 }
 
 /// Returns `readings` with their payloads changed in place by `transform`. `buffer` holds those.

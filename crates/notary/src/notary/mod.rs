@@ -261,8 +261,11 @@ impl Notary {
             | PeerMessage::Orphaned { token, frames, .. } => {
                 let frames = expand_backlog(frames).unwrap_or_default();
                 let mut frames = Vec::from_iter(iterate_items(&frames).flat_map(Frame::parse));
-                let certified = Some(BlockState::Certified);
-                frames.retain(|frame| self.find_block_state(frame, context.now) != certified);
+                frames.retain(|it| {
+                    !self
+                        .saver
+                        .is_redundant_frame((context, &self.store), peer, it)
+                });
                 let (origins, io) = &mut self.split_origins(context, peer);
                 origins[1].handle_spooled(io, token, &frames);
             }
@@ -271,13 +274,14 @@ impl Notary {
                 let Some(frames) = expand_backlog(frames) else {
                     return Ok(());
                 };
-                let certified = Some(BlockState::Certified);
                 let frames = iterate_items(&frames).map(|bytes| Frame::parse(bytes).ok());
                 let frames =
                     Vec::from_iter((0..u16::MAX).zip(frames).filter_map(|(index, frame)| {
                         let frame = frame?;
-                        (self.find_block_state(&frame, context.now) != certified)
-                            .then_some((index, frame))
+                        (!self
+                            .saver
+                            .is_redundant_frame((context, &self.store), peer, &frame))
+                        .then_some((index, frame))
                     }));
                 let has_backlog = self.testifier.has_backlog(context);
                 let (origins, io) = &mut self.split_origins(context, peer);

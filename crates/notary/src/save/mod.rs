@@ -6,6 +6,7 @@ pub mod frame_columns;
 mod gaps;
 mod intake;
 mod origin;
+mod outside_relay;
 mod pacing;
 mod rekey;
 mod saver;

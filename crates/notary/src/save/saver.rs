@@ -3,12 +3,13 @@
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{SlotId, is_certified};
 use pastnet_protocol::{
-    Frame, FrameDigest, MAX_SLOTS, RangeDigest, Run, Share, WindowLayout, compute_digests,
-    compute_shares,
+    Frame, FrameDigest, MAX_SLOTS, RangeDigest, Run, Share, StationId, WindowLayout,
+    compute_digests, compute_shares,
 };
 use pastnet_storage::Leaf;
 
 use super::backlog_gate::{BacklogGate, HOLD_QUARTERS, REFUSAL_QUARTERS, has_spooled_capacity};
+use super::outside_relay::is_member;
 use super::pacing::Pacing;
 use super::rekey::Rekeys;
 use super::split::decode_saved_blocks;
@@ -16,7 +17,7 @@ use super::streamed::StreamedBlocks;
 use super::{MIN_CHALLENGE, SPOOL_REFUSAL};
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S};
 use crate::clock::MAX_CLOCK_OFFSET_MS;
-use crate::context::{Actions, SlotIo};
+use crate::context::{Actions, Context, SlotIo};
 use crate::ledger::{Admission, Arrival, Ledger, Row, RowAccess, Series, Source, list_run_rows};
 use crate::message::{CellMessage, SaveBatch};
 use crate::packed::{iterate_items, push_item};
@@ -314,6 +315,26 @@ impl Saver {
         self.blocks.iter().map(get_state).min()
     }
 
+    /// Returns true if the spooled `frame` of `relay` would add nothing, and `relay` may learn that.
+    pub fn is_redundant_frame(
+        &mut self,
+        (context, store): (&Context<'_>, &Store),
+        relay: StationId,
+        frame: &Frame<'_>,
+    ) -> bool {
+        let ledger = store.ledger();
+        self.backlog_gate
+            .update_sensors(ledger, context.now.wall_ms);
+        let is_authentic = || {
+            frame.origin() == context.membership.slot.0
+                && self.rekeys.has_own_keys(frame)
+                && (ledger.get_series(frame.sensor()))
+                    .is_some_and(|series| frame.verify_link_tag(series.link_key()))
+        };
+        (is_member(context, relay) || is_authentic())
+            && self.find_block_state(store, frame, context.now) == Some(BlockState::Certified)
+    }
+
     fn admit_frame(&mut self, store: &mut Store, frame: &Frame<'_>, arrival: Arrival) -> Admission {
         let (sensor, now_ms) = (frame.sensor(), arrival.monotonic_ms);
         let is_valid = store.ledger().get_series(sensor).is_some_and(|series| {
@@ -323,9 +344,9 @@ impl Saver {
         });
         if let Some(series) = store.ledger().get_series(sensor).filter(|_| is_valid) {
             self.attach_run(store.ledger(), series, frame);
+            store.ledger_mut().record_frame_version(frame);
         }
         if is_valid && frame.is_version_3() {
-            store.ledger_mut().record_frame_version(frame);
             let mut record = Vec::new();
             for row in store
                 .ledger_mut()

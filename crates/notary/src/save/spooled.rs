@@ -36,11 +36,13 @@ pub fn remove_request(ledger: &Ledger, frame: &Frame<'_>, use_frame: impl FnMut(
 pub fn is_misdirected(context: &Context<'_>, ledger: &Ledger, frame: &Frame<'_>) -> bool {
     let (sensor, origin) = (frame.sensor(), SlotId(frame.origin()));
     let needs_block = || {
-        let plain_bytes = ledger.decrypt_frame(frame);
-        let plain = &Frame::parse(&plain_bytes).unwrap_or(*frame);
-        decode_blocks(ledger, plain).is_some_and(|(_, blocks)| {
-            (blocks.iter()).any(|block| ledger.has_competing_block(sensor, origin, *block))
-        })
+        let mut has_competitor = false;
+        if let Some(series) = ledger.get_series(sensor) {
+            _ = frame.split_blocks(&series.layout(), |block| {
+                has_competitor |= ledger.has_competing_block(sensor, origin, block.reading.index)
+            });
+        }
+        has_competitor
     };
     origin != context.membership.slot
         && context.live_slots.contains(origin)
@@ -56,7 +58,7 @@ pub fn is_misdirected(context: &Context<'_>, ledger: &Ledger, frame: &Frame<'_>)
 pub fn classify_rechecked_frame(
     ledger: &Ledger,
     frame: &Frame<'_>,
-    plain: &Frame<'_>,
+    (plain, is_comparable): (&Frame<'_>, bool),
     has_backlog: bool,
 ) -> Option<OrphanOutcome> {
     let sensor = frame.sensor();
@@ -64,7 +66,7 @@ pub fn classify_rechecked_frame(
         return Some(OrphanOutcome::Contested);
     }
     let blocks = decode_blocks(ledger, plain).map_or(Vec::new(), |(_, blocks)| blocks);
-    if (blocks.iter()).all(|block| ledger.offers_block(sensor, *block)) {
+    if (blocks.iter()).all(|block| is_comparable && ledger.offers_block(sensor, *block)) {
         return Some(OrphanOutcome::Confirmed);
     }
     let is_needed = |block: &BlockRef<'_>| {
@@ -76,18 +78,28 @@ pub fn classify_rechecked_frame(
 
 /// Passes to `use_frame` the blocks to store of a `frame` whose link tag this slot cannot check. A run is
 /// dropped, because its sensor keeps it until an ack.
+///
+/// At an index with a binding reading only the witnesses are of use. They are stored with that reading, so
+/// that the outcome does not tell whether the frame has it.
 pub fn convert_orphaned_frame(
     context: &Context<'_>,
     ledger: &Ledger,
-    frame: &Frame<'_>,
+    (frame, is_comparable): (&Frame<'_>, bool),
     use_frame: impl FnMut(&Frame<'_>),
 ) -> OrphanOutcome {
     let mut outcome = OrphanOutcome::Confirmed;
     let Some((series, mut blocks)) = decode_blocks(ledger, frame) else {
         return outcome;
     };
+    let find_binding =
+        |it: &BlockRef<'_>| ledger.find_binding_row(frame.sensor(), it.reading.index);
+    let binding_rows = Vec::from_iter(blocks.iter().map(find_binding));
+    for (block, row) in blocks.iter_mut().zip(&binding_rows) {
+        block.reading = row.as_ref().map_or(block.reading, |row| row.reading());
+    }
     blocks.retain(|block| {
-        let action = ledger.classify_orphan(frame.sensor(), *block, context.now.wall_ms);
+        let candidate = (*block, is_comparable);
+        let action = ledger.classify_orphan(frame.sensor(), candidate, context.now.wall_ms);
         outcome = outcome.max(match action {
             OrphanAction::Store | OrphanAction::Discard => OrphanOutcome::Confirmed,
             OrphanAction::Refuse => OrphanOutcome::Contested,

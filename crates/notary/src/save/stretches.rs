@@ -4,15 +4,16 @@ use std::collections::{BTreeMap, HashMap};
 
 use pastnet_evidence::is_certified;
 use pastnet_evidence::read::SensorRange;
-use pastnet_protocol::{ReadingRef, StationId, ValueKey};
+use pastnet_protocol::{ReadingRef, SensorId, StationId, ValueKey};
 
+use super::outside_relay::{is_member, may_compare_readings};
 use crate::context::{Actions, SlotIo};
 use crate::ledger::{Series, StretchOutcome};
 use crate::message::PeerMessage;
 use crate::store::Store;
 use crate::stretch::{
     Coverage, CoverageQuery, MAX_STRETCH_READINGS, MIN_STRETCH_WITNESS_BYTES, Stretch, StretchList,
-    contains_index, decode_list, encode_list, hash_readings, transform_payloads,
+    contains_index, decode_list, encode_list, hash_readings, hash_witnesses, transform_payloads,
 };
 
 /// The work per second and relay that leads to no vouch. A unit is a chain step, or about the same time.
@@ -71,12 +72,21 @@ impl StretchReceiver {
         let mut plain_payloads = Vec::new();
         for stretch in stretches.into_iter().flatten() {
             let mut stretch: Stretch<'_> = stretch;
+            let ledger = io.store.ledger();
+            let last_ms = (stretch.readings.iter()).fold(0, |last, it| it.timestamp_ms.max(last));
+            // A certificate would tell the relay that its guessed values fit a witness that it has heard.
+            let is_comparable = |sensor: &SensorId| {
+                let form = (stretch.key_epoch, last_ms);
+                may_compare_readings((context, ledger), relay, *sensor, form)
+            };
+            let series = ledger.list_series().get(stretch.sensor_number as usize);
+            let Some(sensor) = series.map(Series::sensor).filter(is_comparable) else {
+                *work += READING_WORK * stretch.readings.len() as u64;
+                continue;
+            };
             if let Some(key_epoch) = stretch.key_epoch {
                 *work += CIPHER_WORK * stretch.readings.len() as u64;
-                let series = (io.store.ledger().list_series()).get(stretch.sensor_number as usize);
-                let Some(key) =
-                    series.and_then(|it| io.store.ledger().find_value_key(it.sensor(), key_epoch))
-                else {
+                let Some(key) = ledger.find_value_key(sensor, key_epoch) else {
                     continue;
                 };
                 stretch.readings = transform_payloads(
@@ -120,18 +130,14 @@ impl StretchReceiver {
             let series = (io.store.ledger().list_series()).get(query.sensor_number as usize);
             let series = series.filter(|series| series.is_defined());
             coverages.push(series.map_or_else(Coverage::default, |series| {
-                let sensor = series.sensor();
                 let key = (query.key_epoch)
-                    .and_then(|epoch| io.store.ledger().find_value_key(sensor, epoch));
-                // With a digest of plain readings, a relay could confirm guesses of encrypted values.
-                let is_private = io.store.ledger().may_encrypt(sensor)
-                    && io.context.membership.find_slot(relay).is_none();
-                match key.is_none() && (is_private || query.key_epoch.is_some()) {
-                    true => {
-                        compute_coverage(io.store, series, &CoverageQuery::default(), None, work)
-                    }
-                    false => compute_coverage(io.store, series, &query, key, work),
-                }
+                    .and_then(|epoch| io.store.ledger().find_value_key(series.sensor(), epoch));
+                let (query, digest) = match (key, query.key_epoch) {
+                    _ if !is_member(io.context, relay) => (query, Digest::Witnesses),
+                    (None, Some(_)) => (CoverageQuery::default(), Digest::Readings(None)),
+                    (key, _) => (query, Digest::Readings(key)),
+                };
+                compute_coverage(io.store, series, &query, digest, work)
             }));
         }
         let message = PeerMessage::Coverage {
@@ -149,11 +155,18 @@ impl StretchReceiver {
     }
 }
 
+/// What [`Coverage::digest`] is computed from.
+enum Digest {
+    /// The readings, encrypted with the key if there is one. Anyone can search such a digest.
+    Readings(Option<ValueKey>),
+    Witnesses,
+}
+
 fn compute_coverage(
     store: &Store,
     series: &Series,
     query: &CoverageQuery,
-    key: Option<ValueKey>,
+    digest: Digest,
     work: &mut u64,
 ) -> Coverage {
     let (layout, quorum) = (series.layout(), store.ledger().rules().quorum);
@@ -194,16 +207,43 @@ fn compute_coverage(
         .map(|(reading, _)| reading);
     let certified = (rows.iter().filter(|row| row.is_settled(quorum))).map(|row| row.reading());
     let readings: BTreeMap<u32, ReadingRef<'_>> = (sealed.chain(certified))
-        .filter(|reading| contains_index(&held, reading.index))
         .map(|reading| (reading.index, reading))
         .collect();
-    let (mut readings, mut buffer) = (Vec::from_iter(readings.into_values()), Vec::new());
-    if let Some(key) = key {
-        *work += CIPHER_WORK * readings.len() as u64;
-        readings = transform_payloads(&readings, &mut buffer, |index, timestamp_ms, payload| {
-            key.encrypt_payload(index, timestamp_ms, payload)
-        });
-    }
-    coverage.digest = hash_readings(readings);
+    coverage.digest = match digest {
+        Digest::Readings(key) => {
+            let is_held = |reading: &ReadingRef<'_>| contains_index(&held, reading.index);
+            let mut readings = Vec::from_iter(readings.into_values().filter(is_held));
+            let mut buffer = Vec::new();
+            if let Some(key) = key {
+                *work += CIPHER_WORK * readings.len() as u64;
+                readings = transform_payloads(&readings, &mut buffer, |index, time_ms, payload| {
+                    key.encrypt_payload(index, time_ms, payload)
+                });
+            }
+            hash_readings(readings)
+        }
+        Digest::Witnesses => {
+            let slot = store.ledger().rules().slot.0;
+            let windows =
+                query.list_compared_windows((layout, slot), &coverage.settled.to_ranges());
+            // The substitute for a reading outside the query's times gives a digest like any other.
+            let mut timestamp_ms = 0;
+            let compared = Vec::from_iter(windows.iter().cloned().flatten().map(|index| {
+                let reading = readings.get(&index).copied().unwrap_or(ReadingRef {
+                    index,
+                    timestamp_ms,
+                    payload: &[],
+                });
+                timestamp_ms = reading.timestamp_ms;
+                reading
+            }));
+            let lengths = windows.iter().map(|window| window.len());
+            let (witnesses, step_count) =
+                (store.ledger()).compute_witnesses(series, &compared, lengths);
+            let held_count: usize = held.iter().map(|range| range.len()).sum();
+            *work += step_count + held_count.min(MAX_STRETCH_READINGS) as u64;
+            witnesses.map_or([0; 8], |witnesses| hash_witnesses(query, &witnesses))
+        }
+    };
     coverage
 }

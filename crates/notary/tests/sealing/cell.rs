@@ -71,6 +71,8 @@ pub struct TestCell {
     heartbeats: BTreeMap<(usize, usize), Heartbeat>,
     /// The bytes of the copies and seal messages that each station has received.
     pub copied_bytes: [usize; STATION_COUNT],
+    /// The messages to stations that are off, other than those between slots.
+    pub undelivered_messages: Vec<Vec<u8>>,
     queue: VecDeque<(usize, Output)>,
 }
 
@@ -90,10 +92,19 @@ impl TestCell {
     }
 
     pub fn start_with_class(parameters: Parameters, class: SensorClass) -> Self {
+        Self::start_with_stations(parameters, class, STATION_COUNT)
+    }
+
+    /// The stations beyond [`STATION_COUNT`] have no slot.
+    pub fn start_with_stations(
+        parameters: Parameters,
+        class: SensorClass,
+        station_count: usize,
+    ) -> Self {
         let sensor_count = class.count;
         let spec = DeploymentSpec {
             parameters,
-            ..DeploymentSpec::generate_with_classes(STATION_COUNT, &[class])
+            ..DeploymentSpec::generate_with_classes(station_count, &[class])
         };
         let provisioned = provision(&spec, &mut ChaCha8Rng::seed_from_u64(0), START_MS).unwrap();
         let create_sensor = |number| {
@@ -118,7 +129,7 @@ impl TestCell {
         };
         let mut cell = Self {
             sensors: (0..sensor_count as u32).map(create_sensor).collect(),
-            stations: (0..STATION_COUNT as u16).map(create_station).collect(),
+            stations: (0..station_count as u16).map(create_station).collect(),
             provisioned,
             now_ms: START_MS,
             filter: Box::new(|_, _, _| true),
@@ -132,9 +143,10 @@ impl TestCell {
             tokens: BTreeMap::new(),
             heartbeats: BTreeMap::new(),
             copied_bytes: [0; STATION_COUNT],
+            undelivered_messages: Vec::new(),
             queue: VecDeque::new(),
         };
-        (0..STATION_COUNT).for_each(|station_index| cell.restart(station_index));
+        (0..station_count).for_each(|station_index| cell.restart(station_index));
         // The notaries catch up before a test installs its filter.
         cell.deliver_outputs();
         cell
@@ -486,6 +498,12 @@ impl TestCell {
             {
                 *count += bytes.len();
             }
+        } else if self
+            .stations
+            .get(receiver)
+            .is_some_and(|it| it.node.is_none())
+        {
+            self.undelivered_messages.push(bytes.to_vec());
         }
         let station = StationId(sender as u16);
         self.handle_input(

@@ -1,5 +1,7 @@
 //! A long spool drains in stretches, and the holes that a lost relay leaves hold no other reading back.
 
+mod outside_relay;
+
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -37,6 +39,10 @@ struct Outage {
 
 impl Outage {
     fn new(reading_count: u32, defers_witnesses: bool) -> Self {
+        Self::with_stations(STATION_COUNT, reading_count, defers_witnesses)
+    }
+
+    fn with_stations(station_count: usize, reading_count: u32, defers_witnesses: bool) -> Self {
         let class = SensorClass {
             count: 1,
             window_length: Some(LAYOUT.window_length),
@@ -46,7 +52,7 @@ impl Outage {
             seal_interval_ms: 6 * INTERVAL_MS,
             ..Parameters::default()
         };
-        let mut cell = TestCell::start_with_class(parameters, class);
+        let mut cell = TestCell::start_with_stations(parameters, class, station_count);
         cell.sensors.clear();
         (cell.stations.iter_mut()).for_each(|station| station.node = None);
         let mut outage = Self {
@@ -124,7 +130,7 @@ impl Outage {
     }
 
     fn restart_stations(&mut self) {
-        (0..STATION_COUNT).for_each(|index| self.cell.restart(index));
+        (0..self.cell.stations.len()).for_each(|index| self.cell.restart(index));
     }
 
     /// Returns the indices for which `q` slots have a whole window among the frames that `is_heard`.

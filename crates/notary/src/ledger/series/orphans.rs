@@ -28,9 +28,9 @@ pub enum OrphanAction {
     Store,
     /// The sensor may still send an authentic block for its index, or this slot's quota is used up.
     Defer,
-    /// This slot has passed on another reading for its index, or too many other witnesses.
+    /// This slot has passed on another block for its index, or too many other witnesses of a binding reading.
     Refuse,
-    /// It contradicts a binding reading or is dated in the future, so it can never be vouched for.
+    /// All that it can witness is certified, or it is out of order or dated in the future.
     Discard,
 }
 
@@ -122,23 +122,21 @@ impl Ledger {
                 && lower.take_while(|it| !is_settled(it)).any(is_stranded))
     }
 
-    /// Returns true if `origin` has supplied another block for the index of `block`. That uses up its
-    /// limit for the index, so the slots refuse `block` from it.
-    pub fn has_competing_block(
-        &self,
-        sensor: SensorId,
-        origin: SlotId,
-        block: BlockRef<'_>,
-    ) -> bool {
-        let is_competing = |row: &Row| {
-            row.source == Source::Origin(origin)
-                && (row.reading() != block.reading
-                    || (!row.has(flag::PARTIAL)
-                        && row.witnesses().is_some_and(|it| it != block.witnesses)))
-        };
+    /// Returns true if `origin` has supplied a block for `index`, and the cell may still need another. That
+    /// uses up its limit for the index, so the slots refuse any other block from it.
+    pub fn has_competing_block(&self, sensor: SensorId, origin: SlotId, index: u32) -> bool {
         self.get_series(sensor).is_some_and(|series| {
-            (series.get_index_rows(block.reading.index).iter()).any(is_competing)
+            let rows = series.get_index_rows(index);
+            rows.iter().any(|row| row.source == Source::Origin(origin))
+                && !(rows.iter()).any(|row| series.is_row_redundant(row, self.rules().quorum))
         })
+    }
+
+    /// Returns a copy of the row that excludes every other reading of `sensor` at `index`.
+    pub fn find_binding_row(&self, sensor: SensorId, index: u32) -> Option<Row> {
+        let view = self.get_series(sensor)?.view_indices(index, index);
+        let mut rows = view.get_index_rows(index).iter();
+        rows.find(|row| self.rules().is_binding(row)).cloned()
     }
 
     /// Returns true if an origin has supplied the whole `block`, so that this slot passes it on in repairs.
@@ -164,10 +162,13 @@ impl Ledger {
 
     /// Admits only a `block` that fills a gap or follows a silent sensor's last one, so that a forger
     /// adds nothing to a series that arrives whole. `wall_ms` must be confirmed.
+    ///
+    /// If its index has a binding row, `block` must have that reading. Otherwise the result depends on its
+    /// payload only together with its witnesses, and only if it `is_comparable`.
     pub fn classify_orphan(
         &self,
         sensor: SensorId,
-        block: BlockRef<'_>,
+        (block, is_comparable): (BlockRef<'_>, bool),
         wall_ms: u64,
     ) -> OrphanAction {
         let (reading, rules) = (block.reading, self.rules());
@@ -182,27 +183,25 @@ impl Ledger {
         let min_ms = min_ms.max(series.last_reading_ms * u64::from(is_last));
         let max_ms = max_ms.min(wall_ms + BACKLOG_AGE_MS);
         let silence_ms = BACKLOG_AGE_MS + SILENCE_PERIODS * series.sample_period_ms;
-        let own_rows = rows.iter().filter(|row| {
+        let is_other_own_row = |row: &&Row| {
             row.source == Source::Repair(rules.slot)
-                && (row.reading(), row.witnesses()) != (reading, Some(block.witnesses))
-        });
-        let has_other_reading = own_rows.clone().any(|row| row.reading() != reading);
-        let store_action = match own_rows.count() >= rules.quorum.k.into() {
-            true => OrphanAction::Refuse,
-            false => OrphanAction::Store,
+                && !((is_comparable || binding.is_some())
+                    && (row.reading(), row.witnesses()) == (reading, Some(block.witnesses)))
         };
+        let other_count = rows.iter().filter(is_other_own_row).count();
         match binding {
-            Some(row) if row.reading() == reading => store_action,
-            Some(_) => OrphanAction::Discard,
+            Some(row) if view.is_row_redundant(row, rules.quorum) => OrphanAction::Discard,
+            Some(_) if other_count >= rules.quorum.k.into() => OrphanAction::Refuse,
+            Some(_) => OrphanAction::Store,
             None if series.is_closed(reading.index)
                 || !(min_ms..=max_ms).contains(&reading.timestamp_ms) =>
             {
                 OrphanAction::Discard
             }
             None if is_last && reading.timestamp_ms + silence_ms > wall_ms => OrphanAction::Defer,
-            None if has_other_reading => OrphanAction::Refuse,
+            None if other_count > 0 => OrphanAction::Refuse,
             None if !self.has_spare_repair_capacity(rules.slot, sensor) => OrphanAction::Defer,
-            None => store_action,
+            None => OrphanAction::Store,
         }
     }
 }

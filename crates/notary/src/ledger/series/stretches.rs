@@ -54,11 +54,7 @@ impl Ledger {
             return StretchOutcome::Skipped;
         };
         let witnessed = &stretch.readings[stretch.witnessed.clone()];
-        let count_steps = |pair: &[ReadingRef<'_>]| {
-            let distance_ms = pair[1].timestamp_ms.abs_diff(pair[0].timestamp_ms);
-            2 + (distance_ms / KEY_PERIOD_MS).min(MAX_SEEK_STEPS)
-        };
-        let step_count = MAX_SEEK_STEPS + witnessed.windows(2).map(count_steps).sum::<u64>();
+        let step_count = count_steps(witnessed);
         let is_valid = step_count <= MAX_STRETCH_STEPS
             && stretch.readings.iter().copied().all(is_valid_reading)
             && (stretch.readings).is_sorted_by_key(|reading| reading.timestamp_ms)
@@ -75,6 +71,38 @@ impl Ledger {
             false => StretchOutcome::Failed(step_count.min(MAX_STRETCH_STEPS)),
         }
     }
+
+    /// Returns this slot's witnesses of consecutive groups of the ascending `readings`, which have the sizes
+    /// `window_lengths`, and the chain steps spent. Returns no witness if those would be too many.
+    pub fn compute_witnesses(
+        &self,
+        series: &Series,
+        readings: &[ReadingRef<'_>],
+        window_lengths: impl Iterator<Item = usize>,
+    ) -> (Option<Vec<u128>>, u64) {
+        let (step_count, state, sensor) = (count_steps(readings), &self.state, series.sensor);
+        let Some(first) = readings.first().filter(|_| step_count <= MAX_STRETCH_STEPS) else {
+            return (readings.is_empty().then(Vec::new), 0);
+        };
+        let mut cursor = series.cursors.find_nearest(first, &state.secret, sensor);
+        let mut tags =
+            (readings.iter()).map(|it| cursor.compute_tag(state.rules.slot.0, sensor, it));
+        let witnesses = window_lengths.map(|length| {
+            let sum = (tags.by_ref().take(length)).try_fold(0, |sum, tag| Some(sum ^ tag?))?;
+            Some(series.layout.truncate_tag(sum))
+        });
+        (witnesses.collect(), step_count)
+    }
+}
+
+/// Returns the chain steps that the tags of the ascending `readings` take at most.
+fn count_steps(readings: &[ReadingRef<'_>]) -> u64 {
+    let count_pair = |pair: &[ReadingRef<'_>]| {
+        let distance_ms = pair[1].timestamp_ms.abs_diff(pair[0].timestamp_ms);
+        1 + u64::from(pair[1].index - pair[0].index).min(MAX_SEEK_STEPS)
+            + (distance_ms / KEY_PERIOD_MS).min(MAX_SEEK_STEPS)
+    };
+    MAX_SEEK_STEPS + readings.windows(2).map(count_pair).sum::<u64>()
 }
 
 /// Returns the readings of `stretch` that are both certifiable and witnessed.

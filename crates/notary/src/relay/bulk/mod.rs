@@ -390,7 +390,8 @@ impl Batch {
         let (mut sent_edges, mut is_awaiting) = (Vec::new(), false);
         for (job_index, job) in jobs.iter().enumerate() {
             let blocks = job.decode_blocks().expect("every job has a layout");
-            let reports = blocks.check_coverages(self.answers.values().map(|it| &it[job_index]));
+            let coverages = (self.answers.iter()).map(|(slot, it)| (*slot, &it[job_index]));
+            let reports = blocks.check_coverages(coverages, parameters.quorum.k.into());
             let plan = |witness_count, holder_count| {
                 blocks.plan_stretches(&reports, (live_slots, witness_count), holder_count)
             };

@@ -5,7 +5,9 @@ use std::ops::Range;
 use pastnet_evidence::{SlotId, SlotSet};
 use pastnet_protocol::{BlockRef, Frame, WindowLayout};
 
-use crate::stretch::{Coverage, CoverageQuery, IndexRuns, Stretch, contains_index, hash_readings};
+use crate::stretch::{
+    Coverage, CoverageQuery, IndexRuns, Stretch, contains_index, hash_readings, hash_witnesses,
+};
 
 /// The blocks of one sensor's frames.
 pub struct Blocks<'a> {
@@ -19,12 +21,32 @@ pub struct Blocks<'a> {
     frame_indices: Vec<Option<Range<u32>>>,
 }
 
+/// What one slot has reported.
+struct Report {
+    settled: Vec<Range<u32>>,
+    /// The indices at which its digest shows the relay's readings, or `None` if the digest differs.
+    compared: Option<Vec<Range<u32>>>,
+}
+
 /// The certified indices that each slot has reported.
-pub struct Reports(Vec<Vec<Range<u32>>>);
+pub struct Reports {
+    reports: Vec<Report>,
+    k: usize,
+}
 
 impl Reports {
+    fn count_comparisons(&self, index: u32) -> usize {
+        let compared = self.reports.iter().flat_map(|report| &report.compared);
+        compared.filter(|it| contains_index(it, index)).count()
+    }
+
+    /// A successor's digest differs for witnesses of earlier keys. It counts once an honest slot has compared
+    /// the reading, because an index has only one certified reading.
     fn count_slots(&self, index: u32) -> usize {
-        (self.0.iter().filter(|ranges| contains_index(ranges, index))).count()
+        let holders = (self.reports.iter()).filter(|it| contains_index(&it.settled, index));
+        let is_counted =
+            |it: &&Report| it.compared.is_some() || self.count_comparisons(index) > self.k;
+        holders.filter(is_counted).count()
     }
 }
 
@@ -90,15 +112,37 @@ impl<'a> Blocks<'a> {
         }
     }
 
-    /// Keeps those of the slots' `coverages` that are about these very readings.
-    pub fn check_coverages<'b>(&self, coverages: impl Iterator<Item = &'b Coverage>) -> Reports {
-        let reports = coverages.filter_map(|coverage| {
-            let ranges = coverage.settled.to_ranges();
+    /// Finds out which of the slots' `coverages` are about these very readings. `k` slots may be captured.
+    pub fn check_coverages<'b>(
+        &self,
+        coverages: impl Iterator<Item = (SlotId, &'b Coverage)>,
+        k: usize,
+    ) -> Reports {
+        let query = self.create_query();
+        let reports = coverages.map(|(slot, coverage)| {
+            let settled = coverage.settled.to_ranges();
             let readings = self.blocks.iter().map(|block| block.reading);
-            let digest = hash_readings(readings.filter(|it| contains_index(&ranges, it.index)));
-            (digest == coverage.digest).then_some(ranges)
+            let digest = hash_readings(readings.filter(|it| contains_index(&settled, it.index)));
+            let compared = (digest == coverage.digest).then(|| settled.clone());
+            let compared = compared.or_else(|| {
+                let windows = query.list_compared_windows((self.layout, slot.0), &settled);
+                let witnesses =
+                    Vec::from_iter(windows.iter().map(|it| self.sum_witnesses(slot, it)));
+                (hash_witnesses(&query, &witnesses) == coverage.digest).then_some(windows)
+            });
+            Report { settled, compared }
         });
-        Reports(reports.collect())
+        let reports = reports.collect();
+        Reports { reports, k }
+    }
+
+    /// Returns the XOR of the witnesses of `slot` in the blocks at `indices`.
+    fn sum_witnesses(&self, slot: SlotId, indices: &Range<u32>) -> u128 {
+        let layout = &self.layout;
+        let blocks = indices.clone().filter_map(|index| self.find_block(index));
+        blocks
+            .filter_map(|block| layout.get_witness(slot.0, block.reading.index, block.witnesses))
+            .fold(0, |sum, witness| sum ^ layout.read_witness(witness))
     }
 
     /// Returns for each frame whether `quorum_size` slots hold a certificate of all that its witnesses cover,
@@ -120,6 +164,7 @@ impl<'a> Blocks<'a> {
             let first_index = index.saturating_sub((length << u32::from(is_double)) - 1);
             self.find_block(index).is_some()
                 && !contains_index(&needed, index)
+                && reports.count_comparisons(index) > 0
                 && (first_index..=index).all(|index| reports.count_slots(index) >= quorum_size)
         };
         let indices = self.frame_indices.iter().cloned();
