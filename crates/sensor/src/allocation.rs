@@ -3,7 +3,7 @@
 //! A reading that no run retains, and the `L - 1` blocks with its witnesses, stay in the queue until a
 //! station has them. A retained reading displaces the blocks before them, or else stays out of the queue. If
 //! the runs need their space too, the newest go first, because the oldest hold the witnesses of spooled readings.
-//! See `journal/retained-runs.md`.
+//! While stations answer, a sample at the full rate is skipped instead. See `journal/retained-runs.md`.
 
 use pastnet_protocol::ReadingRef;
 
@@ -17,6 +17,8 @@ use crate::{Error, Result, Sensor};
 pub(crate) enum Storage {
     /// In a run, and in the queue if it fits. Without space in the runs, as [`Self::BestEffort`].
     Retained,
+    /// Like [`Self::Retained`]. While stations answer, it is refused rather than cost an unretained reading its proof.
+    FullRate,
     /// In the queue, and only while stations answer. It displaces only blocks in custody.
     BestEffort,
     /// In the free space of the queue.
@@ -39,15 +41,16 @@ impl Sensor {
         storage: Storage,
     ) -> Result<Allocation> {
         let entry_bytes = self.buffer.get_entry_bytes(reading, &self.config.layout());
-        let retention = (storage == Storage::Retained)
+        let retention = matches!(storage, Storage::Retained | Storage::FullRate)
             .then(|| self.prepare_retention(reading))
             .filter(|retention| retention.get_used_bytes() <= self.get_run_capacity());
+        let is_answered = self.stream.has_recent_receipt() || self.stream.has_flag(HAS_RECENT_ACK);
         if let Some(retention) = retention {
-            return self.allocate_retained(reading, &retention, entry_bytes);
+            let may_refuse = is_answered && storage == Storage::FullRate;
+            return self.allocate_retained(reading, &retention, entry_bytes, may_refuse);
         }
         // The witnesses of the largest layouts can leave no space for any run.
         let is_best_effort = storage != Storage::Queued && self.runs.used_bytes > 0;
-        let is_answered = self.stream.has_recent_receipt() || self.stream.has_flag(HAS_RECENT_ACK);
         let needed_bytes = usize::from(self.runs.used_bytes) + entry_bytes;
         if !is_best_effort {
             self.make_space(needed_bytes, Eviction::Never)?;
@@ -79,12 +82,14 @@ impl Sensor {
         (entry_bytes + GAP_BYTES + growth_bytes).min(queue_bytes.saturating_sub(entry_bytes) / 2)
     }
 
-    /// Retention comes first, so that it depends on no receipt.
+    /// Retention comes first, so that it depends on no receipt. Only if the sensor `may_refuse` the reading
+    /// do the unretained ones and their witnesses, because the queue then drains.
     fn allocate_retained(
         &mut self,
         reading: &ReadingRef<'_>,
         retention: &Retention,
         entry_bytes: usize,
+        may_refuse: bool,
     ) -> Result<Allocation> {
         let end_index = self.runs.best_effort_end_index;
         let start_index = match end_index > self.buffer.front.next_index {
@@ -103,6 +108,10 @@ impl Sensor {
             let (layout, max_bytes) =
                 (self.config.layout(), self.get_buffer_capacity() - run_bytes);
             let (buffer, bytes) = self.split_queue();
+            if may_refuse && buffer.find_first_omitted_index(bytes, &layout, max_bytes) < end_index
+            {
+                return Err(Error::BufferFull);
+            }
             let gap_index = buffer.omit(bytes, &layout, (reading, max_bytes));
             self.record_eviction(gap_index..reading.index + 1);
             // No block follows the streamed ones, whose request would cover them.

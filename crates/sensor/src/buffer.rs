@@ -305,6 +305,39 @@ impl Buffer {
         self.back = context;
     }
 
+    /// Returns the end and the first index of the gap that follows the entries which fit in `max_bytes` with it.
+    fn find_final_gap(
+        &self,
+        memory: &[u8],
+        layout: &WindowLayout,
+        max_bytes: usize,
+    ) -> (Cursor, u32) {
+        let mut cursor = self.get_front_cursor();
+        let (mut kept, mut gap_index) = (cursor, self.front.next_index);
+        while let Some(entry) = cursor.read_entry(&memory[..self.used_bytes.into()], layout) {
+            let has_gap = entry.index + 1 < cursor.context.next_index;
+            let offset = cursor.offset + GAP_BYTES * usize::from(!has_gap);
+            if offset > max_bytes {
+                break;
+            }
+            (kept, gap_index) = (Cursor { offset, ..cursor }, entry.index + 1);
+        }
+        (kept, gap_index)
+    }
+
+    /// The first index whose block [`Self::omit`] would evict or leave out.
+    pub fn find_first_omitted_index(
+        &self,
+        memory: &[u8],
+        layout: &WindowLayout,
+        max_bytes: usize,
+    ) -> u32 {
+        self.find_final_gap(memory, layout, max_bytes)
+            .0
+            .context
+            .next_index
+    }
+
     /// Like [`Self::push`], but stores only that `reading` has been taken. Evicts the newest entries until the
     /// queue has at most `max_bytes`, and returns the first index of its final gap.
     pub fn omit(
@@ -314,16 +347,7 @@ impl Buffer {
         (reading, max_bytes): (&ReadingRef<'_>, usize),
     ) -> u32 {
         let used_bytes = usize::from(self.used_bytes);
-        let mut cursor = self.get_front_cursor();
-        let (mut kept, mut gap_index) = (cursor, self.front.next_index);
-        while let Some(entry) = cursor.read_entry(&memory[..used_bytes], layout) {
-            let has_gap = entry.index + 1 < cursor.context.next_index;
-            let offset = cursor.offset + GAP_BYTES * usize::from(!has_gap);
-            if offset > max_bytes {
-                break;
-            }
-            (kept, gap_index) = (Cursor { offset, ..cursor }, entry.index + 1);
-        }
+        let (kept, gap_index) = self.find_final_gap(memory, layout, max_bytes);
         memory[kept.offset.min(used_bytes)..used_bytes].fill(0);
         (self.back, self.used_bytes) = (kept.context, kept.offset as u16);
         self.back.next_index = reading.index + 1;

@@ -54,7 +54,7 @@ impl Sensor {
         let rate = self.get_sample_rate(timestamp_ms, get_payload_bytes);
         self.stream.set_flag(IS_THINNING, rate != SampleRate::Full);
         let result = match rate {
-            SampleRate::Full => self.append_values(now, timestamp_ms, values, Storage::Retained),
+            SampleRate::Full => self.append_values(now, timestamp_ms, values, Storage::FullRate),
             SampleRate::Thinned { is_due } => {
                 let storage = if is_due {
                     Storage::Retained
@@ -84,7 +84,7 @@ impl Sensor {
             now,
             self.clock.get_estimate_ms(now),
             values,
-            Storage::Retained,
+            Storage::FullRate,
         )
     }
 

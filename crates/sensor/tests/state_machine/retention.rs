@@ -356,3 +356,32 @@ fn no_changed_bit_of_a_run_leaves_other_readings_with_a_valid_witness() {
         );
     }
 }
+
+#[test]
+fn retained_readings_after_an_outage_displace_no_witness_of_an_unretained_one() {
+    fn read_channels<const COUNT: u64>(wall_ms: u64) -> Vec<Option<Decimal>> {
+        let read_channel = |channel| read_gauge(40 * wall_ms + channel * HOUR_MS);
+        Vec::from_iter((0..COUNT).flat_map(read_channel))
+    }
+    let sources: [ValueSource; 3] = [read_channels::<3>, read_channels::<8>, read_channels::<16>];
+    for (read_values, silence_ms) in sources
+        .into_iter()
+        .flat_map(|it| [(it, 5_000), (it, 25_000), (it, 40_000)])
+    {
+        for reply_delay_ms in [120, 600, 1500] {
+            let config = SensorConfig {
+                max_frame_bytes: 51,
+                ..SensorConfig::new(create_config().sensor, Quorum::default(), 250)
+            };
+            let mut harness = create_harness(config, read_values, 0);
+            harness.cell.is_spooling = true;
+            harness.run_for(70_000);
+            (harness.cell.is_spooling, harness.loss) = (false, 1.0);
+            harness.run_for(silence_ms);
+            (harness.loss, harness.reply_delay_ms) = (0.0, reply_delay_ms);
+            harness.run_for(35_000);
+            harness.shut_down();
+            assert_eq!(list_proved_timestamps(&harness).len(), harness.taken.len());
+        }
+    }
+}
