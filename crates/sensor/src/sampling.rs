@@ -240,6 +240,7 @@ impl Sensor {
             payload: &payload,
         };
         self.advance_time_chains(timestamp_ms);
+        self.update_time_proof(now);
 
         let allocation = self.allocate_block(&reading, storage)?;
 
@@ -248,7 +249,7 @@ impl Sensor {
         let witness_length = usize::from(layout.witness_length);
         // Without tags, a reading whose payload cannot bound its time keeps its values and never verifies.
         let is_dated = clock_error != ClockError::UNKNOWN
-            || self.clock.is_lower_bound(now, timestamp_ms, &self.config);
+            || (self.is_time_proved && self.clock.is_lower_bound(now, timestamp_ms, &self.config));
         let unproven_slots = if is_dated {
             self.clock.unproven_slots
         } else {

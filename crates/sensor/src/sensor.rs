@@ -43,6 +43,9 @@ pub struct Sensor {
     pub(crate) rekey_chain: RekeyChain,
     /// The position of the time chains. That of the index chains is `buffer.back.next_index`.
     pub(crate) time_period: u32,
+    /// Whether an ack has shown that the time from which a restart continues has come. That of a new state is
+    /// only its issuer's.
+    pub(crate) is_time_proved: bool,
     pub(crate) skipped_count: u32,
     /// The number of further blocks after which every reading with values has all its witnesses.
     pub(crate) open_block_count: u8,
@@ -122,6 +125,7 @@ impl Sensor {
             key_epoch: 0,
         },
         time_period: 0,
+        is_time_proved: false,
         skipped_count: 0,
         open_block_count: 0,
         save_count: U48::new(0),
@@ -194,6 +198,7 @@ impl Sensor {
         self.advance_link(now);
         self.advance_pause(now);
         self.erase_time_keys(now);
+        self.update_time_proof(now);
         self.emit_key_proof(now);
         self.emit_closing_blocks(now);
     }
@@ -218,19 +223,29 @@ impl Sensor {
         }
     }
 
-    /// Restarts the unknown clock at a time that the state proves to have come. With
-    /// `erases_keys_ahead` the time chains are up to one sample period later, and a clock that
-    /// started there would gain that period with every reset.
-    pub(crate) fn reset_clock(&mut self, now: u64) {
-        let earliest_ms = self.get_earliest_timestamp_ms();
-        let proven_ms = if self.config.erases_keys_ahead {
+    /// The time from which a restart continues. With `erases_keys_ahead` the time chains are up to one sample
+    /// period later, and a clock that started there would gain that period with every reset.
+    fn get_restart_time_ms(&self) -> u64 {
+        if self.config.erases_keys_ahead {
             (u64::from(self.time_period) * KEY_PERIOD_MS)
                 .saturating_sub(self.config.sample_period_ms)
         } else {
-            earliest_ms
-        };
-        self.clock = Clock::new_unknown(now, proven_ms);
-        self.schedule_sample(earliest_ms);
+            self.get_earliest_timestamp_ms()
+        }
+    }
+
+    pub(crate) fn reset_clock(&mut self, now: u64) {
+        self.clock = Clock::new_unknown(now, self.get_restart_time_ms());
+        self.schedule_sample(self.get_earliest_timestamp_ms());
+    }
+
+    /// Compares [`Self::get_restart_time_ms`] with a known clock.
+    pub(crate) fn update_time_proof(&mut self, now: u64) {
+        if self.clock.is_known {
+            let is_proved =
+                (self.clock).is_lower_bound(now, self.get_restart_time_ms(), &self.config);
+            self.is_dirty |= core::mem::replace(&mut self.is_time_proved, is_proved) != is_proved;
+        }
     }
 
     /// The index of the next block.

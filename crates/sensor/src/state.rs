@@ -14,14 +14,16 @@ use crate::{Error, Result, Sensor, SensorConfig};
 /// The limit on both the size of a [`Sensor`] in memory and its stored form.
 pub const MAX_STATE_BYTES: usize = 4_096;
 
-const VERSION: u8 = 5;
-/// A state that needs none of the last [`RUN_FIELD_COUNT`] fields, such as a new one without a value key, has this version,
+const VERSION: u8 = 6;
+/// Lacks the last field, `is_time_proved`. A state has this or an earlier version while [`implies_time_proof`] gives that.
+const RUN_VERSION: u8 = 5;
+/// A state that also needs none of the [`RUN_FIELD_COUNT`] fields before that, such as a new one without a value key, has this version,
 /// so that released firmware loads it. Version 2 also lacks the field before them, and version 1 the two
 /// before that and the last four settings.
 const RELEASED_VERSION: u8 = 3;
 /// Version 3 in [`TamperState::RelativeService`].
 const RELATIVE_SERVICE_VERSION: u8 = 4;
-const FIELD_COUNT: usize = 37;
+const FIELD_COUNT: usize = 38;
 const RUN_FIELD_COUNT: usize = 7;
 const CHECKSUM_BYTES: usize = 4;
 const _: () = assert!(1 + FIELD_COUNT * 10 + 16 + MEMORY_BYTES + CHECKSUM_BYTES <= MAX_STATE_BYTES);
@@ -100,6 +102,7 @@ impl Sensor {
             self.has_unretained_blocks.into(),
             self.unproved_key_slots.into(),
             self.has_value_key.into(),
+            self.is_time_proved.into(),
         ];
         let used_bytes = get_secret_bytes(&config.layout()) + self.get_used_bytes();
         let mut header = [0; 1 + FIELD_COUNT * 10];
@@ -110,8 +113,9 @@ impl Sensor {
             && self.tamper_state != TamperState::RelativeService
             && self.unproved_key_slots == self.get_initial_unproved_slots();
         let (version, field_count) = match fits_released_version {
-            true => (RELEASED_VERSION, FIELD_COUNT - RUN_FIELD_COUNT),
-            false => (VERSION, FIELD_COUNT),
+            _ if self.is_time_proved != implies_time_proof(&self.buffer) => (VERSION, FIELD_COUNT),
+            true => (RELEASED_VERSION, FIELD_COUNT - 1 - RUN_FIELD_COUNT),
+            false => (RUN_VERSION, FIELD_COUNT - 1),
         };
         writer.write_u8(version);
         (fields[..field_count].iter()).for_each(|field| writer.write_varint(*field));
@@ -175,7 +179,7 @@ impl Sensor {
         };
         let mut is_service_relative = version == RELATIVE_SERVICE_VERSION;
         let (mut added_fields, mut has_value_key) = (None, false);
-        if version == VERSION {
+        if version >= RUN_VERSION {
             is_service_relative = reader.read_u8()? != 0;
             runs.used_bytes = reader.read_varint()?;
             runs.unproven_end_index = reader.read_varint()?;
@@ -183,6 +187,7 @@ impl Sensor {
             added_fields = Some((reader.read_u8()? != 0, reader.read_varint()?));
             has_value_key = reader.read_u8()? != 0;
         }
+        let time_proof_byte = (version == VERSION).then(|| reader.read_u8()).transpose()?;
         let rekey_chain = RekeyChain {
             key_epoch,
             key: reader.read_array()?,
@@ -201,6 +206,7 @@ impl Sensor {
         self.reset(config, buffer, rekey_chain);
         self.memory.0[..memory.len()].copy_from_slice(memory);
         self.time_period = time_period;
+        self.is_time_proved = time_proof_byte.map_or(implies_time_proof(&buffer), |it| it != 0);
         self.skipped_count = skipped_count;
         self.open_block_count = open_block_count;
         self.save_count = U48::new(save_count);
@@ -226,6 +232,11 @@ impl Sensor {
         }
         Ok(())
     }
+}
+
+/// Whether the sensor has taken a reading, which usually follows an ack.
+fn implies_time_proof(buffer: &Buffer) -> bool {
+    buffer.back.timestamp_ms.get() != 0
 }
 
 fn read_config(reader: &mut ByteReader<'_>, version: u8) -> Result<SensorConfig> {

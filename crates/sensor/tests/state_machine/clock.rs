@@ -83,6 +83,10 @@ fn a_delayed_first_ack_gives_a_large_error_and_no_future_timestamp() {
 #[test]
 fn readings_are_clock_unknown_only_while_synchronization_fails() {
     let mut harness = Harness::new();
+    harness.restart(0);
+    harness.is_sampling = false;
+    harness.run_for(20_000);
+    harness.is_sampling = true;
     harness.restart(3_600_000);
     harness.loss = 1.0;
     harness.run_for(480_000);
@@ -234,4 +238,26 @@ fn reading_that_is_further_ahead_than_its_payload_can_state_gets_no_valid_witnes
     assert!(unknown.len() > 50 && known.len() > 20);
     assert!((unknown.iter()).all(|(index, _)| !vouch_times.contains_key(index)));
     assert!((known[5..20].iter()).all(|(index, _)| vouch_times.contains_key(index)));
+}
+
+#[test]
+fn unknown_clock_gets_no_valid_witness_until_an_ack_has_shown_that_the_stored_time_has_come() {
+    for synchronized_ms in [0, 60_000] {
+        let mut harness = Harness::new();
+        // As if the state had been issued by a machine that was 50 minutes ahead.
+        harness.wall_ms -= 50 * 60_000;
+        harness.restart(0);
+        harness.run_for(synchronized_ms);
+        harness.loss = 1.0;
+        for _ in 0..2 {
+            harness.restart(0);
+            harness.run_for(28 * 60_000);
+        }
+        let jammed_count = harness.taken.len();
+        harness.loss = 0.0;
+        harness.run_for(60_000);
+        assert!(jammed_count > 200 && harness.acked.len() >= jammed_count);
+        let vouch_times = harness.cell.list_vouch_times(0, 0);
+        assert!((harness.taken.keys().take(jammed_count)).all(|it| !vouch_times.contains_key(it)));
+    }
 }
