@@ -12,16 +12,13 @@ impl Ledger {
         Some((self.value_secrets.get(usize::from(key_epoch))?).derive_key(sensor))
     }
 
-    /// Notes the version of a saved `frame`, whose sensor is known. Only version 3 can have been encrypted,
-    /// and only a request keeps its version when an origin passes it on.
+    /// Notes the version of a saved `frame`, whose sensor is known.
     pub fn record_frame_version(&mut self, frame: &Frame<'_>) {
-        if !frame.is_version_3() && frame.requests_ack() && !frame.is_empty() {
-            self.version_3_sensors.insert(frame.sensor());
-        }
+        (self.version_3_sensors).extend(frame.is_version_3().then(|| frame.sensor()));
     }
 
-    /// Returns true if a saved frame has shown that `sensor` does not encrypt. A restart can forget that.
-    pub fn has_plain_values(&self, sensor: SensorId) -> bool {
+    /// Returns true if the values of `sensor` may be secret from its relays.
+    pub fn may_encrypt(&self, sensor: SensorId) -> bool {
         self.version_3_sensors.contains(&sensor)
     }
 

@@ -295,7 +295,8 @@ impl Notary {
             }
             PeerMessage::Stretches { token, list, .. } => {
                 let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
-                if self.stretches.handle_stretches(io, (peer, token), &list) {
+                let plain_sensors = &self.saver.plain_sensors;
+                if (self.stretches).handle_stretches(io, (peer, token), &list, plain_sensors) {
                     // A valid witness proves a backlog as `k + 1` origins do.
                     (self.testifier.backlog_ms).fill(Some(context.now.monotonic_ms));
                     self.testifier.schedule_vouching(context.now.monotonic_ms);

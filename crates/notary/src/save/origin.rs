@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTES};
 use super::gaps::{GapReporter, find_gap};
 use super::intake::{Intake, may_transmit_downlink};
-use super::outside_relay::may_compare_frame;
+use super::outside_relay::FrameUse;
 use super::rekey::RekeyPacing;
 use super::split::{is_split, write_split_frame};
 use super::spooled::{
@@ -78,6 +78,10 @@ pub struct OriginIo<'a> {
 }
 
 impl OriginIo<'_> {
+    fn classify_frame(&self, frame: &Frame<'_>) -> FrameUse {
+        (self.saver.plain_sensors).classify_frame((self.context, self.ledger), self.relay, frame)
+    }
+
     fn reply(&mut self, message: PeerMessage<'_>) {
         self.actions.send_to_station(self.relay, &message);
     }
@@ -380,7 +384,7 @@ impl Origin {
             let is_orphaned =
                 frame.origin() != context.membership.slot.0 || !io.saver.rekeys.has_own_keys(frame);
             if is_orphaned {
-                let plain = (plain, may_compare_frame((context, ledger), relay, frame));
+                let plain = (plain, io.classify_frame(frame));
                 is_deferred |= !(context.is_ready()
                     && self.has_capacity(context)
                     && ledger.can_decrypt(frame)
@@ -420,7 +424,7 @@ impl Origin {
         for (frame_index, frame) in frames {
             let plain_bytes = ledger.decrypt_frame(frame);
             let plain = &Frame::parse(&plain_bytes).unwrap_or(*frame);
-            let plain = (plain, may_compare_frame((context, ledger), io.relay, frame));
+            let plain = (plain, io.classify_frame(frame));
             let outcome = match classify_rechecked_frame(ledger, frame, plain, has_backlog) {
                 _ if !context.is_ready() => OrphanOutcome::Deferred,
                 Some(outcome) => outcome,

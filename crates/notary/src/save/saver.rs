@@ -9,7 +9,7 @@ use pastnet_protocol::{
 use pastnet_storage::Leaf;
 
 use super::backlog_gate::{BacklogGate, HOLD_QUARTERS, REFUSAL_QUARTERS, has_spooled_capacity};
-use super::outside_relay::is_member;
+use super::outside_relay::{PlainSensors, is_member};
 use super::pacing::Pacing;
 use super::rekey::Rekeys;
 use super::split::decode_saved_blocks;
@@ -56,6 +56,7 @@ pub struct Saver {
     pub rekeys: Rekeys,
     pub pacing: Pacing,
     pub backlog_gate: BacklogGate,
+    pub plain_sensors: PlainSensors,
     held_shares: Vec<HeldShares>,
     pub streamed_blocks: StreamedBlocks,
     lookup_bytes: [usize; MAX_SLOTS + 1],
@@ -268,6 +269,7 @@ impl Saver {
             self.drop_sealed_blocks(store, series, None);
             self.attach_run(store.ledger(), series, frame);
             store.ledger_mut().record_frame_version(frame);
+            self.plain_sensors.record_frame(frame);
             (store.ledger_mut()).admit_blocks(sensor, &mut self.blocks, None, now_ms);
         }
         is_valid
@@ -344,9 +346,10 @@ impl Saver {
         });
         if let Some(series) = store.ledger().get_series(sensor).filter(|_| is_valid) {
             self.attach_run(store.ledger(), series, frame);
-            store.ledger_mut().record_frame_version(frame);
+            self.plain_sensors.record_frame(frame);
         }
         if is_valid && frame.is_version_3() {
+            store.ledger_mut().record_frame_version(frame);
             let mut record = Vec::new();
             for row in store
                 .ledger_mut()

@@ -5,6 +5,7 @@ use pastnet_protocol::{
     BlockRef, Frame, FrameHeader, FrameMode, FrameWriter, GapCheck, LinkTag, MAX_FRAME_BYTES, Run,
 };
 
+use super::outside_relay::FrameUse;
 use crate::context::Context;
 use crate::ledger::{Ledger, OrphanAction, Series};
 
@@ -58,7 +59,7 @@ pub fn is_misdirected(context: &Context<'_>, ledger: &Ledger, frame: &Frame<'_>)
 pub fn classify_rechecked_frame(
     ledger: &Ledger,
     frame: &Frame<'_>,
-    (plain, is_comparable): (&Frame<'_>, bool),
+    (plain, frame_use): (&Frame<'_>, FrameUse),
     has_backlog: bool,
 ) -> Option<OrphanOutcome> {
     let sensor = frame.sensor();
@@ -66,7 +67,9 @@ pub fn classify_rechecked_frame(
         return Some(OrphanOutcome::Contested);
     }
     let blocks = decode_blocks(ledger, plain).map_or(Vec::new(), |(_, blocks)| blocks);
-    if (blocks.iter()).all(|block| is_comparable && ledger.offers_block(sensor, *block)) {
+    if (blocks.iter())
+        .all(|block| frame_use == FrameUse::Compare && ledger.offers_block(sensor, *block))
+    {
         return Some(OrphanOutcome::Confirmed);
     }
     let is_needed = |block: &BlockRef<'_>| {
@@ -84,7 +87,7 @@ pub fn classify_rechecked_frame(
 pub fn convert_orphaned_frame(
     context: &Context<'_>,
     ledger: &Ledger,
-    (frame, is_comparable): (&Frame<'_>, bool),
+    (frame, frame_use): (&Frame<'_>, FrameUse),
     use_frame: impl FnMut(&Frame<'_>),
 ) -> OrphanOutcome {
     let mut outcome = OrphanOutcome::Confirmed;
@@ -98,8 +101,11 @@ pub fn convert_orphaned_frame(
         block.reading = row.as_ref().map_or(block.reading, |row| row.reading());
     }
     blocks.retain(|block| {
-        let candidate = (*block, is_comparable);
-        let action = ledger.classify_orphan(frame.sensor(), candidate, context.now.wall_ms);
+        let candidate = (*block, frame_use == FrameUse::Compare);
+        let action = match ledger.classify_orphan(frame.sensor(), candidate, context.now.wall_ms) {
+            OrphanAction::Store if frame_use == FrameUse::Refuse => OrphanAction::Refuse,
+            action => action,
+        };
         outcome = outcome.max(match action {
             OrphanAction::Store | OrphanAction::Discard => OrphanOutcome::Confirmed,
             OrphanAction::Refuse => OrphanOutcome::Contested,

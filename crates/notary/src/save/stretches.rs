@@ -6,7 +6,7 @@ use pastnet_evidence::is_certified;
 use pastnet_evidence::read::SensorRange;
 use pastnet_protocol::{ReadingRef, SensorId, StationId, ValueKey};
 
-use super::outside_relay::{is_member, may_compare_readings};
+use super::outside_relay::{PlainSensors, is_member};
 use crate::context::{Actions, SlotIo};
 use crate::ledger::{Series, StretchOutcome};
 use crate::message::PeerMessage;
@@ -53,6 +53,7 @@ impl StretchReceiver {
         io: &mut SlotIo<'_>,
         (relay, token): (StationId, u16),
         list: &StretchList,
+        plain_sensors: &PlainSensors,
     ) -> bool {
         let (context, work) = (io.context, self.work.entry(relay).or_default());
         (io.actions).send_to_station(relay, &PeerMessage::StretchesTaken { token });
@@ -77,7 +78,7 @@ impl StretchReceiver {
             // A certificate would tell the relay that its guessed values fit a witness that it has heard.
             let is_comparable = |sensor: &SensorId| {
                 let form = (stretch.key_epoch, last_ms);
-                may_compare_readings((context, ledger), relay, *sensor, form)
+                plain_sensors.may_compare_readings(context, (relay, *sensor), form)
             };
             let series = ledger.list_series().get(stretch.sensor_number as usize);
             let Some(sensor) = series.map(Series::sensor).filter(is_comparable) else {

@@ -30,12 +30,15 @@ fn rewrite_frame(
         &outage.cell.provisioned.issuer,
         Frame::parse(bytes).unwrap(),
     );
-    let secret = issuer.derive_slot_secret(&outage.cell.provisioned.registry, CELL, SlotId(0));
+    // Key epoch 1 follows the replacement of slot 0.
+    let origin = key_epoch.unwrap_or(0) as u8;
+    let secret = issuer.derive_slot_secret(&outage.cell.provisioned.registry, CELL, SlotId(origin));
     let (link_key, mut buffer) = (
         secret.unwrap().derive_link_key(SENSOR),
         [0; MAX_FRAME_BYTES],
     );
     let header = FrameHeader {
+        origin,
         key_epoch: key_epoch.unwrap_or(0),
         ..*frame.header()
     };
@@ -72,6 +75,20 @@ fn send_request(outage: &mut Outage, index: usize) {
     let source = ([127, 0, 0, 1], 0).into();
     (outage.cell).handle_input(origin, Input::Radio { source, datagram });
     outage.cell.run_for(2000);
+}
+
+fn pack_frame(frame: &[u8]) -> Vec<u8> {
+    let mut packed = Vec::new();
+    push_item(&mut packed, frame);
+    compress_backlog(&packed)
+}
+
+fn create_recheck(frames: &[u8]) -> PeerMessage<'_> {
+    PeerMessage::Recheck {
+        cell: CELL,
+        token: 1,
+        frames,
+    }
 }
 
 /// Returns what `member` sends to `sender` at once and within 2 s.
@@ -148,18 +165,9 @@ fn right_and_wrong_guesses_get_the_same_answers() {
                 payload[2] += value_offset;
                 (witnesses.iter_mut()).for_each(|byte| *byte *= u8::from(knows_witnesses));
             });
-            let mut packed = Vec::new();
-            push_item(&mut packed, &guess);
-            let (cell, token, frames) = (CELL, 1, &compress_backlog(&packed)[..]);
+            let (cell, token, frames) = (CELL, 1, &pack_frame(&guess)[..]);
             for (receiver, message) in [
-                (
-                    member,
-                    PeerMessage::Recheck {
-                        cell,
-                        token,
-                        frames,
-                    },
-                ),
+                (member, create_recheck(frames)),
                 (
                     outage.cell.find_holder(2),
                     PeerMessage::Spooled {
@@ -237,4 +245,58 @@ fn plain_stretch_gets_no_vouch_unless_the_sensor_is_known_not_to_encrypt() {
     outage.spool_frames(relay, |_| true);
     outage.cell.run_for(30_000);
     assert_eq!(outage.cell.get_status(member).vouched_readings, 0);
+}
+
+/// Returns the answers to a plain guess with the witnesses of an uncertified, encrypted frame, and to its repetition.
+fn repeat_guess(value_offset: u8, loses_disk: bool) -> [[Vec<Vec<u8>>; 2]; 2] {
+    let (mut outage, relay, member) = start_outage(30, false);
+    let guess = rewrite_frame(&outage, &outage.frames[23], None, |payload, _| {
+        payload[2] += value_offset
+    });
+    outage.frames = rewrite_frames(&outage, Some(0));
+    send_request(&mut outage, 23);
+    if loses_disk {
+        outage.cell.stations[member].node = None;
+        outage.cell.stations[member].data.erase();
+        outage.cell.restart(member);
+        outage.cell.run_for(20_000);
+    }
+    let frames = pack_frame(&guess);
+    let message = create_recheck(&frames);
+    [(); 2].map(|_| ask_member(&mut outage, (relay, member), &message))
+}
+
+#[test]
+fn repeated_guess_at_an_uncertified_value_gets_the_same_answer() {
+    assert_eq!(repeat_guess(0, false), repeat_guess(1, false));
+}
+
+#[test]
+#[should_panic(expected = "the second answer shows whether the guess was right")]
+fn repeated_guess_gets_the_same_answer_from_a_refilled_member() {
+    let [right, wrong] = [0, 1].map(|value_offset| repeat_guess(value_offset, true));
+    assert_eq!(
+        right, wrong,
+        "the second answer shows whether the guess was right"
+    );
+}
+
+#[test]
+fn retired_value_secret_has_no_later_block_compared() {
+    let [right, wrong] = [0, 1].map(|value_offset| {
+        let mut outage = Outage::new(30, false);
+        outage.cell.now_ms -= 40 * PERIOD_MS;
+        outage.restart_stations();
+        outage.cell.run_for(10_000);
+        crate::rekey::replace_oldest_member(&mut outage.cell, 0);
+        outage.cell.run_for(40 * PERIOD_MS);
+        let guess = rewrite_frame(&outage, &outage.frames[23], Some(0), |payload, _| {
+            payload[2] += value_offset
+        });
+        outage.frames = rewrite_frames(&outage, Some(1));
+        send_request(&mut outage, 23);
+        assert_eq!(outage.cell.get_status(2).stored_blocks, 1);
+        ask_member(&mut outage, (0, 2), &create_recheck(&pack_frame(&guess)))
+    });
+    assert_eq!(right, wrong);
 }
