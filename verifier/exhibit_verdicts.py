@@ -27,6 +27,7 @@ MAX_LISTING_EXCESS_S = 10
 MAX_TESTIMONY_LEAF_BYTES = 16 << 10
 END_OF_TIMESTAMPS_MS = 10_000 << 32
 RECEIPT_MARGIN_MS = 11_000
+PREMATURE_RECEIPT_MS = 2_000
 MIN_PROVED_ERROR_MS = 1 << 16
 MAX_PROVED_ERROR_MS = 35 * 60_000
 
@@ -66,7 +67,10 @@ class Verdict(NamedTuple):
 def compute_proved_error_ms(reading: Reading, received_s: int) -> int | None:
     """Returns the clock error that a receipt gives a reading with an unknown clock, if any."""
     width_ms = received_s * 1000 + RECEIPT_MARGIN_MS - reading.timestamp_ms
-    return max(width_ms, MIN_PROVED_ERROR_MS) if width_ms <= MAX_PROVED_ERROR_MS else None
+    is_premature = reading.timestamp_ms >= received_s * 1000 + PREMATURE_RECEIPT_MS
+    if is_premature or width_ms > MAX_PROVED_ERROR_MS:
+        return None
+    return max(width_ms, MIN_PROVED_ERROR_MS)
 
 
 def compute_clock_error_ms(reading: Reading, verdict: Verdict) -> int | None:

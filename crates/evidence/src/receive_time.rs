@@ -1,7 +1,9 @@
 //! The receive time that testimony proves, and what it means for a reading. Readers, verifiers and
 //! notaries all use these functions.
 
-use pastnet_protocol::{MAX_SLOTS, Quorum, ReadingRef, SensorId, StationId, get_clock_error_ms};
+use pastnet_protocol::{
+    MAX_SLOTS, Quorum, ReadingRef, SensorId, StationId, get_clock_error_ms, is_premature_receipt,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -21,10 +23,12 @@ fn compute_latest_time_ms(received_s: u32) -> u64 {
 }
 
 /// Returns the clock error of a reading with an unknown clock, whose `timestamp_ms` is a lower bound
-/// of its time and whose receipt is an upper one. Returns `None` if they are too far apart.
+/// of its time and whose receipt is an upper one. Returns `None` if they are too far apart, or if the
+/// receipt precedes the timestamp. Only notaries up to release 0.6 have signed such a receipt.
 pub fn compute_proved_error_ms(timestamp_ms: u64, received_s: u32) -> Option<u64> {
     let width_ms = compute_latest_time_ms(received_s).saturating_sub(timestamp_ms);
-    (width_ms <= MAX_PROVED_ERROR_MS).then_some(width_ms.max(MIN_PROVED_ERROR_MS))
+    (width_ms <= MAX_PROVED_ERROR_MS && !is_premature_receipt(timestamp_ms, received_s))
+        .then_some(width_ms.max(MIN_PROVED_ERROR_MS))
 }
 
 /// Returns the `rank`-th smallest of `values`, counted from 1, if there are that many.

@@ -163,6 +163,11 @@ fn add_conclusive_cases(cases: &mut CaseWriter<'_>) {
         &|directory, history| _ = write_unknown_clock(directory, history),
     );
     add_case(
+        "unknown-clock-received-before-its-timestamp",
+        "1 verified, 0 tainted, 1 unverifiable",
+        &write_premature_receipts,
+    );
+    add_case(
         "unknown-clock-version-4",
         "0 verified, 0 tainted, 6 unverifiable",
         &|directory, history| {
@@ -262,6 +267,24 @@ fn write_unknown_clock(directory: &Path, History { mut cell, .. }: History) -> R
     let page = create_page(&cell, 0..u64::MAX, END_MS, &listing, excerpts);
     write_exhibit(directory, &cell, vec![page]);
     cell.registry.fingerprint()
+}
+
+/// The receipts are 1 s and 2 s before the timestamps. Release 0.6 raised any earlier receipt to the latter.
+fn write_premature_receipts(directory: &Path, History { cell, .. }: History) {
+    let payload = Payload::encode(ClockError::UNKNOWN, 0, &[None]).unwrap();
+    let sealed = [1, 2].map(|lead_s| {
+        let timestamp_ms = START_MS + u64::from(lead_s) * 10_000;
+        TestReading {
+            index: lead_s - 1,
+            timestamp_ms,
+            payload: payload.to_vec(),
+            received_s: (timestamp_ms / 1000) as u32 - lead_s,
+        }
+    });
+    let excerpts = vec![cell.sign_seal(0..5, &sealed)];
+    let listing = create_listing(&[], &excerpts);
+    let page = create_page(&cell, 0..u64::MAX, END_MS, &listing, excerpts);
+    write_exhibit(directory, &cell, vec![page]);
 }
 
 /// Stations 7 and 8 have inherited the secrets of the declared 5 and 6, and station 0 is declared too.
