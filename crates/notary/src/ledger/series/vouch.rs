@@ -183,7 +183,17 @@ impl Series {
         if rows.iter().all(|row| row.has(flag::VOUCHED | flag::SEALED)) {
             return VouchOutcome::Closed;
         }
-        if check.is_none() && self.find_complete_range(first_index, last_index).is_none() {
+        let is_misdated = || {
+            let latest_s = rows
+                .iter()
+                .map(|row| get_stored_s(row, wall_ms))
+                .fold(0, u32::max);
+            let mut last_rows = rows.iter().filter(|row| row.index == last_index);
+            !last_rows.any(|row| state.rules.is_dated_by(row, latest_s))
+        };
+        if check.is_none()
+            && (self.find_complete_range(first_index, last_index).is_none() || is_misdated())
+        {
             return VouchOutcome::AwaitingBlocks;
         }
         // A deferred window is evaluated every second, so these tests precede the hashing. An
@@ -229,10 +239,7 @@ impl Series {
         wall_ms: u64,
     ) -> VouchOutcome {
         let rules = &state.rules;
-        let get_stored_s = |row: &Row| match row.stored_s {
-            0 => (wall_ms / 1000) as u32,
-            stored_s => stored_s,
-        };
+        let get_stored_s = |row: &Row| get_stored_s(row, wall_ms);
         let rows = valid.readings.iter().map(|offset| &self.rows[*offset]);
         let witness_s = get_stored_s(&self.rows[valid.witness]);
         let complete_s = rows.clone().map(get_stored_s).fold(witness_s, u32::max);
@@ -333,6 +340,14 @@ impl Series {
         let later_rows =
             (self.rows[last + 1..].iter()).take_while(|row| row.index <= self.last_binding_index);
         list_nearest_binding(later_rows, rules).all(|timestamp_ms| timestamp_ms >= lower_ms)
+    }
+}
+
+/// Returns the second in which `row` was stored, or that of `wall_ms` if the clock was unconfirmed then.
+fn get_stored_s(row: &Row, wall_ms: u64) -> u32 {
+    match row.stored_s {
+        0 => (wall_ms / 1000) as u32,
+        stored_s => stored_s,
     }
 }
 

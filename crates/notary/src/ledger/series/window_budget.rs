@@ -11,8 +11,8 @@ use crate::ledger::row::Row;
 
 /// The steps of one chain from one reading to the next, whatever their distance.
 pub(super) const MAX_SEEK_STEPS: u64 = 1024;
-/// The chain steps per second for all sensors, about 80 ms of hashing.
-const MAX_STEPS_PER_SECOND: u64 = 1 << 20;
+/// The chain steps per second for all sensors, 40 to 200 ms of hashing.
+const MAX_STEPS_PER_SECOND: u64 = 1 << 19;
 /// A check of up to this many steps needs no budget, such as that of a backlog without holes.
 const MAX_FREE_STEPS: u64 = 128;
 /// The further checks of one sensor and pass that need none, so that a spent budget stops no sensor.

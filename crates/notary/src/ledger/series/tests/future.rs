@@ -80,3 +80,12 @@ fn distant_windows_are_checked_within_a_budget_and_delay_no_earlier_window() {
     assert!(checked_counts.iter().all(|count| *count < 400));
     assert_eq!(checked_counts.iter().sum::<u64>(), u64::from(WINDOW_COUNT));
 }
+
+#[test]
+fn window_that_is_dated_far_ahead_is_not_hashed() {
+    for (wall_ms, expected_count) in [(START_MS, 0), (get_sample(102).1, 1)] {
+        let mut ledger = create_started_ledger();
+        deliver(&mut ledger, &create_junk(100..=102, 9, SlotId(2)), wall_ms);
+        assert_eq!(ledger.series[0].guesses.failed_count, expected_count);
+    }
+}
