@@ -122,6 +122,9 @@ class RecordChecker:
                 return names_record
             case "attestation":
                 return names_record and entry.cell in self.cells
+            case "sites":  # Each cell of a site has a copy of the list.
+                devices = (sensor for sensor in self.devices if sensor >> 20 == entry.cell)
+                return any(has_number(entry.sensors, sensor) for sensor in devices)
             case "declaration" if entry.station in self.members:
                 return True
         sensors = self.homes if entry.kind in SERIES_KINDS else self.devices

@@ -40,7 +40,9 @@ from exhibit_series import Channel, SeriesEntry, get_members, list_channels
 from exhibit_sites import (
     Sensor,
     SeriesTarget,
+    Succession,
     create_sensor,
+    hash_site_id,
     list_adoptions,
     parse_series,
     parse_site_series,
@@ -141,6 +143,8 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
     # An entry with stable ids can be withheld, so the header does not decide these versions.
     if kind in ("site_series", "site_link") or (kind in ID_KINDS and document["version"] == 7):
         version = 7
+    if kind == "site_series" and len(texts) == 2:
+        version = 8
     require(document["version"] == version, "a record has an unknown version")
     digests, entries = [], []
     schemas = list_entry_schemas(kind, value, len(texts))
@@ -216,6 +220,12 @@ def list_named_sensors(record: Record) -> list[int]:
     """Returns the sensors in the header of a series record, or the devices of a link."""
     value = record.value
     return [value["home"]] if "home" in value else list(value.get("sensors") or value["devices"])
+
+
+def get_site_digest(record: Record) -> str | None:
+    """Returns the second entry of a `site_series` record, if it has and discloses one."""
+    entries = record.entries[1:] if record.kind == "site_series" else []
+    return next((item for item in entries if item is not WITHHELD), None)
 
 
 def is_exempt(record: Record, revocation: Json) -> bool:
@@ -324,6 +334,7 @@ class Registry:
         self.list_deadlines = cache(self.compute_deadlines)
         self.list_history = cache(self.compute_history)
         self.list_series = cache(self.compute_series)
+        self.get_succession = cache(self.compute_succession)
         self.list_spans = cache(self.compute_spans)
         self.compromise_times: dict[int, int] = defaultdict(lambda: NEVER)
         self.exposed_periods: dict[int, int] = defaultdict(lambda: NEVER)
@@ -459,9 +470,13 @@ class Registry:
                 if adoption or record.id not in self.adoptions:
                     targets[record.id] = target
         for record in self.list_records("site_series"):
+            digest = get_site_digest(record)
+            require(digest is None or re.fullmatch("[0-9a-f]{64}", digest), "invalid site digest")
             if (entry := record.entries[0]) is not WITHHELD:
                 home = record.value["home"]
                 targets[record.id] = parse_site_series(record.id, home, entry, record.is_root)
+                is_equal = digest in (None, hash_site_id(targets[record.id].site_id))
+                require(is_equal, f"the site digest of record {record.id} contradicts its entry")
         return targets
 
     def compute_history(self, sensor: int) -> list[SeriesTarget]:
@@ -476,7 +491,9 @@ class Registry:
             is_withdrawal = item.entry.kind == "withdrawal"
             named = list_named_sensors(self.records[record_id])
             if is_withdrawal and homes.get(item.entry.effect) in named:
-                history[record_id] = item
+                has_digest = len(self.records[record_id].entries) == 2
+                if not has_digest or item.site_id == history[item.entry.effect].site_id:
+                    history[record_id] = item
         return list(history.values())
 
     def list_homes(self, sensor: int) -> set[int]:
@@ -525,7 +542,9 @@ class Registry:
                 amended = value["sensors"][index - 1 : index] if index else value["sensors"]
                 return not sensors.isdisjoint(amended)
             case "series" | "site_series":
-                return not homes.isdisjoint(list_named_sensors(record))
+                # With a site digest, check_site_disclosure decides.
+                is_stored = not homes.isdisjoint(list_named_sensors(record))
+                return is_stored and get_site_digest(record) is None
             case "withdrawal":
                 return self.is_entry_needed(self.records[value["declaration"]], 0, sensors, homes)
             case "declaration" | "end_of_service":
@@ -545,6 +564,29 @@ class Registry:
                     record, index, sensors, homes
                 )
                 require(not is_hidden, f"record {record.id} withholds the needed entry {index}")
+
+    def list_covered_site_ids(self, ranges: list[tuple[int, range]], sites: list[str]) -> set[str]:
+        """Returns the ids of sites, and of the sites that the sensors have in their ranges."""
+        descriptions = []
+        for sensor, times_ms in ranges:
+            descriptions.append(self.find_sensor(sensor, times_ms.start))
+            descriptions += [it for start, it in self.list_versions(sensor) if start in times_ms]
+        for site in sites:
+            versions = (
+                it for sensor in self.list_devices(site) for it in self.list_versions(sensor)
+            )
+            descriptions += [item for _, item in versions if item.site == site]
+        return {item.get_site_id() for item in descriptions}
+
+    def check_site_disclosure(self, site_ids: set[str]) -> None:
+        digests = set(map(hash_site_id, site_ids))
+        for record in self.list_records("site_series"):
+            is_hidden = record.entries[0] is WITHHELD and get_site_digest(record) in digests
+            require(not is_hidden, f"record {record.id} withholds the needed entry 0")
+
+    def compute_succession(self, sensor: int) -> Succession:
+        descriptions = [item for _, item in self.list_versions(sensor)]
+        return Succession(select_in_force(self.list_stored_series(sensor)), descriptions)
 
     def apply_declaration(self, subject: Json, at_ms: int) -> None:
         for sensor in subject.get("sensors", []):

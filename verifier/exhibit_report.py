@@ -15,7 +15,7 @@ from exhibit_voided import VoidedDevices, parse_only_row
 
 TEMPLATE_VERSIONS = {  # The exhibit version of each template, by its hash.
     "ebf2b93bccc469660871f175e760d0d515094b6f3a7c7de6a94c9560b5a1b468": 6,
-    "67bb93e4608bd29384173992940875c5f6289d1846174d94e2f361934e61128e": 7,
+    "f128f60f2a53ac2ce9114e1e4bd1ab5659bb584f955fe1f83228c2f1e74a5215": 7,
 }
 LABELS = "case_reference", "preparer", "fingerprint_source", "verifier_source"
 ENTITIES = str.maketrans({"&": "&amp;", "<": "&lt;", ">": "&gt;", '"': "&quot;"})

@@ -242,6 +242,8 @@ def list_entry_schemas(kind: str, header: JsonValue, entry_count: int) -> list[S
             values = [str] + [[FIELD]] * len(header["sensors"])
         case "declaration" | "end_of_service" | "withdrawal":
             values = [str]
+        case "site_series" if entry_count == 2:
+            values = [Nullable(object), str]
         case "series" | "site_series" | "address_change":
             values = [Nullable(object)]
         case _:

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from copy import copy
 from dataclasses import dataclass, field
 
-from exhibit_encoding import Json, JsonValue, get_integer, require
+from exhibit_encoding import Json, JsonValue, get_integer, hash_parts, require
 from exhibit_series import SeriesEntry, get_members, get_text
 
 
@@ -89,9 +89,28 @@ class SeriesTarget:
             entry.site, entry.variable = site, variable
             yield entry
 
+    def get_variable_key(self) -> str:
+        return self.entry.variable if self.variable_id is None else self.variable_id
+
+    def is_measured(self, description: Sensor) -> bool:
+        names = self.find_names(description)
+        return any(names and names[1] == name for name, _ in description.variables)
+
+    def can_supersede(self, earlier: "SeriesTarget") -> bool:
+        """Returns whether the start of this record ends earlier, if it follows that."""
+        entry, other = self.entry, earlier.entry
+        if self.site_id != earlier.site_id or entry.from_ms < other.from_ms:
+            return False
+        if entry.kind == other.kind == "rating":
+            return bool(entry.effect.variable == other.effect.variable)
+        is_later = entry.kind == "shift" or (
+            entry.kind == "rating" and entry.from_ms > other.from_ms
+        )
+        has_same_stage = self.get_variable_key() == earlier.get_variable_key()
+        return is_later and other.kind == "shift" and has_same_stage
+
     def get_offset_key(self) -> tuple[object, ...]:
-        entry = self.entry
-        variable = entry.variable if self.variable_id is None else self.variable_id
+        entry, variable = self.entry, self.get_variable_key()
         times_ms = entry.from_ms, entry.to_ms
         return self.site_id, variable, times_ms, entry.effect.rescale(38), entry.unit, entry.reason
 
@@ -108,6 +127,59 @@ class SeriesTarget:
             == (later.site_id, later.entry.effect.variable)
             and self.entry.from_ms <= later.entry.from_ms < self.entry.to_ms
         )
+
+
+class Succession:
+    """The ratings and shifts of in_force, in stored order, for the stages of descriptions."""
+
+    def __init__(self, in_force: list[SeriesTarget], descriptions: list[Sensor]) -> None:
+        self.targets = [
+            item
+            for item in in_force
+            if item.entry.kind in ("rating", "shift") and any(map(item.is_measured, descriptions))
+        ]
+        # By id: the time at which a record is ended before its stated end, and its successor.
+        self.ends: dict[str, tuple[int, SeriesEntry]] = {}
+        for kind in ("rating", "shift"):
+            for index, item in enumerate(self.targets):
+                if item.entry.kind == kind and (ends := list(self.list_ends(index))):
+                    end_ms, successor = min(ends)
+                    if end_ms < item.entry.to_ms:
+                        self.ends[item.entry.record_id] = end_ms, self.targets[successor].entry
+
+    def get_end_ms(self, entry: SeriesEntry) -> int:
+        return self.ends.get(entry.record_id, (entry.to_ms, entry))[0]
+
+    def list_ends(self, index: int) -> Iterator[tuple[int, int]]:
+        """Yields the time and the index of each record that would end the one at index."""
+        target = self.targets[index]
+        stage, from_ms = (target.site_id, target.get_variable_key()), target.entry.from_ms
+        rated_ends_ms = [
+            self.get_end_ms(item.entry)
+            for item in self.targets
+            if (target.entry.kind, item.entry.kind) == ("shift", "rating")
+            and (item.site_id, item.get_variable_key()) == stage
+            and item.entry.from_ms <= from_ms
+        ]
+        for other_index, item in enumerate(self.targets):
+            if item.can_supersede(target) and (item.entry.from_ms, other_index) > (from_ms, index):
+                times_ms = rated_ends_ms if item.entry.kind == "rating" else []
+                yield max([item.entry.from_ms, *times_ms]), other_index
+
+    def get_concerned_range(self, target: SeriesTarget) -> range:
+        """Returns the timestamps whose rows can depend on whether target is in force."""
+        entry = target.entry
+        ends_ms = [
+            item.entry.to_ms
+            for item in self.targets
+            if target.can_supersede(item) and entry.from_ms <= self.get_end_ms(item.entry)
+        ]
+        to_ms = entry.from_ms + 1 if entry.kind == "meter_change" else entry.to_ms
+        return range(entry.from_ms, max([to_ms, *ends_ms]))
+
+
+def hash_site_id(site_id: str) -> str:
+    return hash_parts(b"pastnet/site-id/v1", site_id.encode()).hex()
 
 
 def parse_site_series(record_id: str, home: int, value: JsonValue, is_root: bool) -> SeriesTarget:

@@ -20,6 +20,7 @@ import sys
 import time
 import zipfile
 import zlib
+from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
@@ -63,7 +64,7 @@ from exhibit_renewal import CERTIFICATION_DELAY_MS, Renewals, Renewed
 from exhibit_report import TEMPLATE_VERSIONS, Anchors, Report, Row
 from exhibit_schema import CLAIM, PAGE, convert_value
 from exhibit_series import Channel, SeriesEntry
-from exhibit_sites import SeriesTarget, list_withdrawn_ids, select_in_force
+from exhibit_sites import SeriesTarget, Succession, list_withdrawn_ids, select_in_force
 from exhibit_tokens import TokenChecker
 from exhibit_totals import (
     Recalculation,
@@ -73,6 +74,7 @@ from exhibit_totals import (
 from exhibit_verdicts import Evaluation, Page, Quorum, Verdict, compute_clock_error_ms
 from exhibit_voided import VoidedDevices, create_whole_totals
 
+VERSION = 7  # The latest exhibit version.
 MAX_BYTES = 256 << 20  # Of a line of evidence, and of any other file but readings.csv.
 MAX_POLICY_BYTES = 1 << 20
 MAX_PAGE_LAG_MS = 2 * HOUR_MS
@@ -247,7 +249,7 @@ class Exhibit:
         self.files = ExhibitFiles(path)
         claim = parse_json(self.files.read_file("exhibit.json"))
         self.version = get_integer(claim["version"])
-        if self.version not in range(1, 8):
+        if self.version not in range(1, VERSION + 1):
             raise UnreadableError(f"exhibit version {self.version} is not supported")
         claim = convert_value(claim, CLAIM)
         self.evidence_file = EVIDENCE_FILES[self.version > 5]
@@ -291,8 +293,15 @@ class Exhibit:
             ]
             is_valid = all(parts) and is_at_sites == [True, False, True]
             require(is_valid, f"an absence of sensor {sensor} is not between two stays")
+        has_digests = any(it.kind == "site_series" and it.entries[1:] for it in self.records)
+        require(self.version > 6 or not has_digests, "the exhibit version predates a site digest")
+        parts_ms = [
+            (key, part) for key, it in self.ranges.items() for part in self.remove_absences(key, it)
+        ]
+        self.site_ids = self.registry.list_covered_site_ids(parts_ms, sites)
+        self.registry.check_site_disclosure(self.site_ids)
         self.warnings: set[str] = set()
-        self.limits = WITHOUT_POLICY
+        self.limits, self.checked_until_ms = WITHOUT_POLICY, 0
         self.complete_times = {sensor: times_ms.stop for sensor, times_ms in self.ranges.items()}
         # By sensor: the last certified index, and the earliest as-of time from its page on.
         self.last_certified: dict[int, tuple[int, int]] = {}
@@ -345,6 +354,15 @@ class Exhibit:
                     self.warnings.add(f"the evidence of counter {device.name!r} lacks its margin")
         if 1 < self.version < 5:
             self.check_range_starts()
+
+    def remove_absences(self, sensor: int, times_ms: range) -> Iterator[range]:
+        """Yields the parts of times_ms that are outside the absences of sensor."""
+        absences = (item for key, item in self.absences if key == sensor)
+        from_ms = times_ms.start
+        for absence in [*sorted(absences, key=lambda item: item.start), range(NEVER, NEVER)]:
+            if part := range(from_ms, min(absence.start, times_ms.stop)):
+                yield part
+            from_ms = max(from_ms, absence.stop)
 
     def check_range_starts(self) -> None:
         """Warns of each range that starts later than the report claims."""
@@ -494,7 +512,7 @@ class Exhibit:
             self.warnings.add("report.html was not checked: its template is altered or is newer")
             return
         require(template_version == self.version, "report.template is of another exhibit version")
-        records = list_report_records(self.registry, self.ranges)
+        records = list_report_records(self)
         lists = self.report.collect_lists(self.complete_times, self.whole_totals, voided, records)
         expected = self.report.render_report(
             template.decode(), exhibit_id, as_of_times, anchors, lists
@@ -594,6 +612,10 @@ def list_warnings(
             is_verified = is_verified or (registry is newer and reading in (renewed or ()))
             if parse_values(reading.payload) and not is_verified:
                 yield f"under {cause}, a row of sensor {name!r} is no longer verified"
+                time_ms = registry.compromise_times[page.sensor]
+                if time_ms not in (NEVER, exhibit.registry.compromise_times[page.sensor]):
+                    start = format_time(time_ms)
+                    yield f"sensor {name!r} has been declared stolen or tampered with from {start}"
     if not newer.list_versions(page.sensor):
         yield f"the newer records void the definition of sensor {name!r}"
         return
@@ -601,58 +623,105 @@ def list_warnings(
     for from_ms, _ in (item for source in registries for item in source.list_versions(page.sensor)):
         time_ms = max(from_ms, page.range.start)
         old, new = (source.find_sensor(page.sensor, time_ms) for source in registries)
-        is_changed = (old.site, old.name, old.variables) != (new.site, new.name, new.variables)
+        labels = [(item.site, item.get_site_id(), item.name, item.variables) for item in (old, new)]
+        is_changed = labels[0] != labels[1]
         if is_changed and time_ms < min(page.range.stop, page.as_of_ms):
             yield f"the newer records amend the labels of sensor {name!r}"
 
 
-def list_series_ids(registry: Registry, sensor: int, from_ms: int, to_ms: int) -> list[str]:
-    """Returns, in stored order, the series records in force that overlap from_ms to to_ms."""
-    entries = registry.list_series(sensor)
-    return [
-        item.record_id for item in entries if max(item.from_ms, from_ms) < min(item.to_ms, to_ms)
+def list_compared_entries(registry: Registry, sensor: int, times_ms: range) -> list[SeriesEntry]:
+    """Returns, in stored order, the records in force that concern sensor in times_ms."""
+    succession, entries = registry.get_succession(sensor), []
+    for item in registry.list_series(sensor):
+        concerned = succession.get_concerned_range(registry.series_targets[item.record_id])
+        concerned = intersect_ranges(concerned, times_ms)
+        if (
+            concerned
+            and registry.list_versions(sensor)
+            and item.site in registry.list_sites(sensor, concerned)
+        ):
+            entries.append(item)
+    return entries
+
+
+def has_same_rows(
+    registries: list[Registry], sensor: int, times_ms: range, is_annotated: bool
+) -> bool:
+    """Returns whether both registries give sensor the same channels in times_ms."""
+    lists = [
+        item.list_spans(sensor, is_annotated, False) if item.list_versions(sensor) else []
+        for item in registries
     ]
+    for time_ms in {times_ms.start, *(span.from_ms for spans in lists for span in spans)}:
+        if time_ms in times_ms:
+            found = (
+                spans[: bisect_right(spans, time_ms, key=lambda it: it.from_ms)] for spans in lists
+            )
+            old, new = (spans[-1].channels if spans else [] for spans in found)
+            labels = [
+                [(item.name, item.unit, set(item.flags), item.is_shift_unusable) for item in it]
+                for it in (old, new)
+            ]
+            if labels[0] != labels[1] or not all(map(Channel.has_same_effect, old, new)):
+                return False
+    return True
 
 
 def has_same_series(registry: Registry, newer: Registry, sensor: int, times_ms: range) -> bool:
-    """Returns whether both registries have the same series records in force for times_ms."""
-    lists = [
-        list_series_ids(item, sensor, times_ms.start, times_ms.stop) for item in (registry, newer)
-    ]
-    migrated_ids = newer.adoptions.keys() - registry.adoptions.keys()
-    if lists[0] == lists[1] or not migrated_ids.intersection(lists[0] + lists[1]):
-        return lists[0] == lists[1]
+    """Returns whether both registries have the same compared records for times_ms."""
+    registries = [registry, newer]
+    lists = [list_compared_entries(item, sensor, times_ms) for item in registries]
     # A migration exchanges copies for their originals. That is no change if the rows stay.
-    ends = [
-        item for item in newer.list_records("end_of_service") if item.id not in newer.withdrawn_ids
-    ]
-    ends_ms = [item.value["at_ms"] for item in ends if item.value["device"] == {"sensor": sensor}]
-    from_ms = max(times_ms.start, registry.find_sensor(sensor).installed_at_ms)
-    spans = registry.list_spans(sensor, True, False) + newer.list_spans(sensor, True, False)
-    for time_ms in {from_ms, *(span.from_ms for span in spans)}:
-        if from_ms <= time_ms < min([times_ms.stop, *ends_ms]):
-            old, new = (
-                item.find_span(sensor, time_ms, False).channels for item in (registry, newer)
-            )
-            labels = [[(item.name, item.unit, set(item.flags)) for item in it] for it in (old, new)]
-            if labels[0] != labels[1] or not all(map(Channel.has_same_effect, old, new)):
-                return False
-    remaining = [[item for item in ids if item not in migrated_ids] for ids in lists]
-    return remaining[0] == remaining[1]
+    if migrated_ids := newer.adoptions.keys() - registry.adoptions.keys():
+        ends = [
+            it for it in newer.list_records("end_of_service") if it.id not in newer.withdrawn_ids
+        ]
+        ends_ms = [it.value["at_ms"] for it in ends if it.value["device"] == {"sensor": sensor}]
+        from_ms = max(times_ms.start, registry.find_sensor(sensor).installed_at_ms)
+        if has_same_rows(registries, sensor, range(from_ms, min([times_ms.stop, *ends_ms])), True):
+            lists = [[it for it in items if it.record_id not in migrated_ids] for items in lists]
+    if has_same_rows(registries, sensor, times_ms, False):
+        lists = [[it for it in items if it.kind not in ("rating", "shift")] for items in lists]
+    return [item.record_id for item in lists[0]] == [item.record_id for item in lists[1]]
 
 
 def list_concerned_records(
-    registry: Registry, sensor: int, times_ms: range
+    registry: Registry, sensor: int, times_ms: range, version: int = VERSION
 ) -> Iterator[tuple[SeriesEntry, SeriesTarget]]:
-    """Yields the series records of sensor in times_ms, each with itself or what it withdraws."""
+    """Yields the series records that concern sensor in times_ms, each with its subject."""
+    # The reports of earlier versions take only the range that a record states.
+    succession = registry.get_succession(sensor) if version > 6 else Succession([], [])
     for item in registry.list_history(sensor):
         is_withdrawal = item.entry.kind == "withdrawal"
         subject = registry.series_targets.get(item.entry.effect) if is_withdrawal else item
-        if subject is None or (entry := subject.entry).kind == "withdrawal":
+        if subject is None or subject.entry.kind == "withdrawal":
             continue
-        to_ms = entry.from_ms + 1 if entry.kind == "meter_change" else entry.to_ms
-        if max(entry.from_ms, times_ms.start) < min(to_ms, times_ms.stop):
+        if intersect_ranges(succession.get_concerned_range(subject), times_ms):
             yield item.entry, subject
+
+
+def list_ended_records(exhibit: Exhibit) -> list[tuple[str, int, str, str, bool]]:
+    """Returns each ended record's id, end, successor and kind, and if old reports misstate it."""
+    registry, ended = exhibit.registry, set()
+    for sensor, times_ms in exhibit.ranges.items():
+        ends = registry.get_succession(sensor).ends
+        for entry, _ in list_concerned_records(registry, sensor, times_ms):
+            end_ms, successor = ends.get(entry.record_id, (NEVER, entry))
+            if end_ms < times_ms.stop:
+                is_stated = [
+                    bool(intersect_ranges(range(it.from_ms, it.to_ms), times_ms))
+                    for it in (entry, successor)
+                ]
+                ended.add(
+                    (
+                        entry.record_id,
+                        end_ms,
+                        successor.record_id,
+                        entry.kind,
+                        is_stated == [True, False],
+                    )
+                )
+    return sorted(ended)
 
 
 def list_unconfirmed_ids(
@@ -707,7 +776,7 @@ def check_moved_devices(
         starts = (from_ms for item in registries for from_ms, _ in item.list_versions(sensor))
         for time_ms in {max(from_ms, times_ms.start) for from_ms in starts}:
             described = [item.find_sensor(sensor, time_ms) for item in registries]
-            labels = [(item.site, item.name, item.variables) for item in described]
+            labels = [(it.site, it.get_site_id(), it.name, it.variables) for it in described]
             is_claimed = time_ms < min(times_ms.stop, exhibit.complete_times[sensor])
             if is_claimed and labels[0] != labels[-1]:
                 yield f"the newer records describe device {sensor} differently during its absence"
@@ -787,14 +856,16 @@ def list_omitted_devices(
                 yield f"under the newer records, device {item.name!r} of site {site!r} is left out"
 
 
-def list_record_states(registry: Registry, sensor: int, times_ms: range) -> Iterator[Json]:
+def list_record_states(
+    registry: Registry, sensor: int, times_ms: range, version: int
+) -> Iterator[Json]:
     """Yields the series records that concern times_ms, each with the cause if it has no effect."""
     effective_ids = {record.id for record in registry.effective}
     stored = registry.list_stored_series(sensor)
     stored_ids = {item.entry.record_id for item in stored}
     in_force_ids = {item.entry.record_id for item in select_in_force(stored)}
     withdrawn_ids = list_withdrawn_ids(stored)
-    for entry, target in list_concerned_records(registry, sensor, times_ms):
+    for entry, target in list_concerned_records(registry, sensor, times_ms, version):
         record_id, subject = entry.record_id, target.entry
         if record_id not in effective_ids:
             cause = REVOKED
@@ -809,25 +880,45 @@ def list_record_states(registry: Registry, sensor: int, times_ms: range) -> Iter
         kind = {"exclude": "exclusion", "meter_change": "meter change"}.get(entry.kind, entry.kind)
         kind = COUNTER_EFFECT_NAMES[entry.effect[0]] if kind == "counter" else kind
         names = {"site": subject.site, "variable": subject.variable, "reason": entry.reason}
-        yield names | {"full_id": record_id, "id": record_id[:12], "kind": kind, "cause": cause}
+        times = {"from_ms": subject.from_ms, "to_ms": subject.to_ms}
+        yield {**names, **times} | {
+            "full_id": record_id,
+            "id": record_id[:12],
+            "kind": kind,
+            "cause": cause,
+        }
 
 
-def describe_inactive_records(registry: Registry, sensor: int, times_ms: range) -> Iterator[str]:
-    for item in list_record_states(registry, sensor, times_ms):
+def describe_inactive_records(exhibit: Exhibit, sensor: int) -> Iterator[str]:
+    times_ms = exhibit.ranges[sensor]
+    for item in list_record_states(exhibit.registry, sensor, times_ms, exhibit.version):
         if item["cause"]:
             yield "{kind} {id} of {variable!r} at site {site!r}: {cause}".format_map(item)
 
 
-def list_report_records(registry: Registry, ranges: dict[int, range]) -> list[Row]:
+def list_report_records(exhibit: Exhibit) -> list[Row]:
     """Returns the rows of the report's list `records`."""
-    items = [item for scope in ranges.items() for item in list_record_states(registry, *scope)]
-    items.sort(key=lambda item: (item["full_id"], item["cause"]))
-    states = {"": "in force", REVOKED: "void"}
-    return [
-        item | {"state": states.get(item["cause"], "withdrawn or without effect")}
-        for item in {item["full_id"]: item for item in items}.values()
-        if item["kind"] != "withdrawal" or item["cause"] == REVOKED
+    registry, version, format_local = exhibit.registry, exhibit.version, exhibit.report.format_time
+    items = [
+        it
+        for scope in exhibit.ranges.items()
+        for it in list_record_states(registry, *scope, version)
     ]
+    items.sort(key=lambda item: (item["full_id"], item["cause"]))
+    ends = {
+        record_id: f"ended at {format_local(end_ms)} by record {successor_id[:12]}"
+        for record_id, end_ms, successor_id, _, _ in reversed(list_ended_records(exhibit))
+        if version > 6
+    }
+    rows: list[Row] = []
+    for record_id, item in {item["full_id"]: item for item in items}.items():
+        states = {"": ends.get(record_id, "in force"), REVOKED: "void"}
+        item["state"] = states.get(item["cause"], "withdrawn or without effect")
+        item["from"] = format_local(item["from_ms"])
+        item["until"] = format_local(item["to_ms"]) if item["to_ms"] < NEVER else "no end"
+        if item["kind"] != "withdrawal" or item["cause"] == REVOKED:
+            rows.append(item)
+    return rows
 
 
 def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
@@ -844,6 +935,7 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
     newer = Registry(exhibit.records + records, arguments.root)
     try:
         newer.check_disclosure(set(exhibit.ranges))
+        newer.check_site_disclosure(exhibit.site_ids)
     except ValueError as error:
         raise UnreadableError(f"the newer records are of other sensors: {error}") from None
     warnings = exhibit.warnings
@@ -907,17 +999,26 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
     inactive_lines: set[str] = set()
     for sensor, until_ms in complete_times.items():
         times_ms = exhibit.ranges[sensor]
-        inactive_lines.update(describe_inactive_records(exhibit.registry, sensor, times_ms))
+        inactive_lines.update(describe_inactive_records(exhibit, sensor))
         for record_id in list_unconfirmed_ids(newer, sensor, times_ms, listed_ids):
             warnings.add(
                 f"the stations' summaries do not confirm series record {record_id[:12]}, "
                 "so others that change a total may be left out; check with --records"
             )
-        if not has_same_series(exhibit.registry, newer, sensor, range(times_ms.start, until_ms)):
+        parts = exhibit.remove_absences(sensor, range(times_ms.start, until_ms))
+        if has_newer_records and not all(
+            has_same_series(exhibit.registry, newer, sensor, it) for it in parts
+        ):
             name = exhibit.registry.find_sensor(sensor).name
             warnings.add(f"the newer records change the ratings or annotations of sensor {name!r}")
     for line in sorted(inactive_lines):
         print(f"Without effect: {line}")
+    for record_id, end_ms, successor_id, kind, is_misstated in list_ended_records(exhibit):
+        text = f"{kind} {record_id[:12]} at {format_time(end_ms)}, by record {successor_id[:12]}"
+        print(f"Ended: {text}")
+        if is_misstated and exhibit.version in (5, 6):
+            claim = "the report lists a record as in force, and omits the one that has ended it"
+            warnings.add(f"{claim}: {text}")
     for recalculation in recalculations:
         warnings.update(recalculation.list_changes())
     if newer.has_unattested_activation():
@@ -964,10 +1065,16 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
         warnings.update(objections)
     proven_ms -= CERTIFICATION_DELAY_MS * is_superseded
     print(f"complete as of {format_time(max(proven_ms, 0))}")
+    exhibit.checked_until_ms = declarations_ms
     if files:
         trusted = [(item.sensor, item.as_of_ms) for item in quorums]
         needed = set(exhibit.ranges).union(*map(newer.list_remote_homes, exhibit.ranges))
-        as_of_ms = min(dict(sorted(trusted)).get(sensor, -1) for sensor in needed)
+        as_of_ms = min(dict(sorted(trusted)).get(sensor, -1) for sensor in needed | sensors)
+        try:
+            newer.check_disclosure(sensors)
+        except ValueError:
+            as_of_ms = -1
+        exhibit.checked_until_ms = max(declarations_ms, as_of_ms)
         if as_of_ms >= 0:
             print(f"newer records as of {format_time(as_of_ms)}")
         if as_of_ms < declarations_ms:
@@ -1000,7 +1107,13 @@ def main() -> int:
         print(f"Rejected: {type(error).__name__}: {error}", file=sys.stderr)
         return 1
     accepted = ACCEPTED if exhibit.version > 5 else ACCEPTED_WITHOUT_REPORT
-    accepted = f"{exhibit.limits}\n{accepted}"
+    checked = f"Thefts and corrections were checked until {format_time(exhibit.checked_until_ms)}"
+    observatory = (
+        "Your policy holds, within the limits that are stated above."
+        if arguments.policy
+        else "Apart from valid external timestamps, nothing is proved against the observatory."
+    )
+    accepted = f"{exhibit.limits}\n{accepted}. {checked}, and no later ones. {observatory}"
     print("\n".join(f"Not accepted: {item}" for item in sorted(exhibit.warnings)) or accepted)
     return 3 if exhibit.warnings else 0
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use pastnet_client::Query;
 use pastnet_client::rows::SensorSeries;
+use pastnet_client::rows::succession::Succession;
 use pastnet_evidence::{Record, Registry, get_period_start_ms};
 use pastnet_protocol::{Payload, SensorId};
 
@@ -75,12 +76,16 @@ fn list_causes(registries: [&Registry; 2], sensor: SensorId) -> Vec<(&'static st
     let series = registries.map(|registry| SensorSeries::new(registry, sensor));
     let ids = (series.each_ref())
         .map(|it| BTreeSet::from_iter(it.entries().iter().map(|entry| entry.id)));
-    for entry in series.iter().flat_map(SensorSeries::entries) {
-        let is_changed = ids.iter().any(|ids| !ids.contains(&entry.id));
-        causes.push((
-            "its ratings or annotations change",
-            is_changed.then(|| entry.get_range_ms()),
-        ));
+    for (registry, series) in registries.into_iter().zip(&series) {
+        let succession = Succession::new(registry, sensor);
+        let changed =
+            (series.entries().iter()).filter(|it| ids.iter().any(|ids| !ids.contains(&it.id)));
+        for target in
+            changed.filter_map(|it| registry.get_series_target(registry.get_record(&it.id)?))
+        {
+            let range_ms = succession.get_concerned_range_ms(&target);
+            causes.push(("its ratings or annotations change", Some(range_ms)));
+        }
     }
     Vec::from_iter(
         causes

@@ -3,6 +3,7 @@
 
 mod archive_extent;
 mod archived_history;
+mod disclosure;
 mod export;
 mod history_chunks;
 mod list;
@@ -18,12 +19,14 @@ mod zip_file;
 
 pub use archive_extent::{ArchiveExtent, find_archive_extent};
 pub use archived_history::ArchivedHistory;
+pub use disclosure::{Contents, ForeignContent, Recipient};
 pub use export::{TokenSource, export_archived_exhibit, export_exhibit};
 pub use history_chunks::HistoryChunks;
 pub use list::{ExhibitEntry, ExhibitList};
 pub use log_proof::{LogSubjects, collect_log_proof};
 pub use records::{
-    UnmigratedRegistry, export_exhibit_records, export_listed_records, export_records,
+    RecordsRequest, UnmigratedRegistry, export_exhibit_records, export_listed_records,
+    export_records,
 };
 pub use request::{ExhibitRequest, TotalsOptions, refresh_sites, resolve_time_zone};
 pub use totals::{

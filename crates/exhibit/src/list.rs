@@ -1,15 +1,19 @@
 //! The exhibits that the observatory has made, so that it can tell who needs a later declaration.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Declaration, Registry, SeriesTarget, Subject, Tenure, get_key_period};
+use pastnet_evidence::{Declaration, Registry, Subject, Tenure, get_key_period};
 use pastnet_protocol::SensorId;
-use pastnet_verify::{Findings, Header};
+use pastnet_verify::totals::ranges::collect_ranges;
+use pastnet_verify::{Findings, Header, list_series_changes};
 use serde::{Deserialize, Serialize};
+
+use crate::RecordsRequest;
 
 const VERSION: u32 = 1;
 
@@ -22,6 +26,20 @@ pub struct ListedSensor {
     pub complete_until_ms: u64,
     /// See [`pastnet_verify::SensorFindings::last_certified_ms`].
     pub last_certified_ms: Option<u64>,
+    /// The times at which it was at another site. Entries of earlier releases lack them.
+    #[serde(default)]
+    pub absences_ms: Vec<std::ops::Range<u64>>,
+}
+
+impl ListedSensor {
+    /// Returns its range until `to_ms`, without the absences.
+    fn list_ranges(&self, to_ms: u64) -> Vec<SensorRange> {
+        let absent_ms = collect_ranges(self.absences_ms.iter().cloned());
+        let range_ms = self.from_ms..to_ms.max(self.from_ms);
+        Vec::from_iter(
+            (absent_ms.gaps(&range_ms)).map(|it| SensorRange::new(self.id, it.start, it.end)),
+        )
+    }
 }
 
 /// One exhibit.
@@ -35,6 +53,9 @@ pub struct ExhibitEntry {
     /// The directory that it was written to, or `gateway`.
     pub destination: String,
     pub sensors: Vec<ListedSensor>,
+    /// See [`Header::list_site_ids`]. Entries of earlier releases lack them.
+    #[serde(default)]
+    site_ids: Option<BTreeSet<String>>,
 }
 
 impl ExhibitEntry {
@@ -50,6 +71,7 @@ impl ExhibitEntry {
             from_ms: sensor.from_ms,
             complete_until_ms: sensor.complete_until_ms,
             last_certified_ms: sensor.last_certified_ms,
+            absences_ms: sensor.absences_ms.clone(),
         });
         Self {
             version: VERSION,
@@ -59,11 +81,32 @@ impl ExhibitEntry {
             preparer: header.preparer.clone(),
             destination,
             sensors: sensors.collect(),
+            site_ids: Some(findings.site_ids.clone()),
         }
     }
 
     pub fn list_sensor_ids(&self) -> Vec<SensorId> {
         self.sensors.iter().map(|sensor| sensor.id).collect()
+    }
+
+    /// Returns the request for the exhibit's records. An entry of an earlier release does not tell a stay from
+    /// an absence, and so has only the sites that its sensors have at the ends of their ranges.
+    pub fn create_records_request(&self, registry: &Registry) -> RecordsRequest {
+        let list_end_site_ids = || {
+            let ends = self.sensors.iter().flat_map(|it| {
+                [
+                    it.from_ms,
+                    it.complete_until_ms.saturating_sub(1).max(it.from_ms),
+                ]
+                .map(|time_ms| SensorRange::new(it.id, time_ms, time_ms + 1))
+            });
+            registry.list_covered_site_ids(&Vec::from_iter(ends), &[])
+        };
+        RecordsRequest {
+            sensors: self.list_sensor_ids(),
+            site_ids: self.site_ids.clone().unwrap_or_else(list_end_site_ids),
+            ..RecordsRequest::default()
+        }
     }
 
     /// Returns whether `declaration` taints one of its rows, or exposes a key that can have signed it.
@@ -101,25 +144,18 @@ impl ExhibitEntry {
                     .iter()
                     .any(is_exposed)
             })
-            .map(|sensor| SensorRange {
-                sensor: sensor.id,
-                from_ms: sensor.from_ms,
-                to_ms: (sensor.complete_until_ms).max(sensor.from_ms.saturating_add(1)),
+            .flat_map(|sensor| {
+                let to_ms = (sensor.complete_until_ms).max(sensor.from_ms.saturating_add(1));
+                sensor.list_ranges(to_ms)
             })
             .collect()
     }
 
-    /// Returns whether the record `target` applies to a time and a sensor of this exhibit.
-    pub fn overlaps_series_record(&self, registry: &Registry, target: &SeriesTarget<'_>) -> bool {
+    /// Returns whether `verify --records` objects to the difference between the series records of `registries`.
+    pub fn has_series_change(&self, registries: [&Registry; 2]) -> bool {
         self.sensors.iter().any(|sensor| {
-            target.has_device(sensor.id)
-                && (registry.list_sensor_versions(sensor.id))
-                    .any(|(_, it)| it.get_site_id() == target.site_id)
-                && target.entry.from_ms < sensor.complete_until_ms
-                && target
-                    .entry
-                    .to_ms
-                    .is_none_or(|to_ms| sensor.from_ms < to_ms)
+            (sensor.list_ranges(sensor.complete_until_ms).into_iter())
+                .any(|range| !list_series_changes(registries, range).is_empty())
         })
     }
 }

@@ -5,11 +5,13 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use pastnet_client::{Client, Query};
+use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Hash, Record, Registry};
 use pastnet_protocol::SensorId;
 use pastnet_verify::format::EvidencePage;
 use pastnet_verify::{RecordsFile, VerifyOptions, verify_exhibit};
 
+use crate::disclosure::{Contents, SiteRecipient};
 use crate::export::{read_quorum_page, split_page};
 use crate::{ExhibitEntry, refresh_sites};
 
@@ -24,6 +26,46 @@ const MAX_LISTED_EVIDENCE_BYTES: usize = 32 << 20;
      root key, or pass --disclose-locations on the command line"
 )]
 pub struct UnmigratedRegistry;
+
+/// The records file that a user asks for.
+#[derive(Clone, Debug, Default)]
+pub struct RecordsRequest {
+    pub sensors: Vec<SensorId>,
+    /// The sites whose ratings, shifts and annotations the file has.
+    pub site_ids: BTreeSet<String>,
+    /// Whether it leaves out the other devices of those sites. It then proves nothing about a whole site.
+    pub omits_site_devices: bool,
+    /// See [`crate::ExhibitRequest::may_disclose`].
+    pub may_disclose: bool,
+}
+
+impl RecordsRequest {
+    /// Adds the sensors of `ranges` with the sites that they have in those, and `sites` with their devices.
+    pub fn add_selection(&mut self, registry: &Registry, ranges: &[SensorRange], sites: &[String]) {
+        self.sensors.extend(ranges.iter().map(|it| it.sensor));
+        (self.sensors).extend(sites.iter().flat_map(|it| registry.list_site_sensors(it)));
+        self.sensors.sort_unstable();
+        self.sensors.dedup();
+        (self.site_ids).extend(registry.list_covered_site_ids(ranges, sites));
+    }
+
+    /// Returns the present names of the sites whose devices the file has.
+    fn list_sites(&self, registry: &Registry) -> Vec<String> {
+        let list_names = |sensors: &mut dyn Iterator<Item = SensorId>| {
+            let versions = sensors.flat_map(|id| registry.list_sensor_versions(id));
+            let named = versions.map(|(_, it)| (it.get_site_id(), &it.site));
+            BTreeSet::from_iter(named.filter(|(id, _)| self.site_ids.contains(*id)))
+        };
+        if self.omits_site_devices {
+            return Vec::new();
+        }
+        let mut names = list_names(&mut self.sensors.iter().copied());
+        if BTreeSet::from_iter(names.iter().map(|(id, _)| id)).len() < self.site_ids.len() {
+            names = list_names(&mut registry.list_sensors().map(|(id, _)| id));
+        }
+        names.into_iter().map(|(_, name)| name.clone()).collect()
+    }
+}
 
 /// Returns what the proof for `sensors` needs of the records with `listed_ids` and of those that
 /// affect the sensors. Unless `may_disclose`, fails if that includes a record of version 1 that
@@ -82,17 +124,17 @@ pub(crate) async fn read_pages(
     Ok(pages)
 }
 
-/// Returns [`export_records`] for `sensors`, which include those of the exhibit at `path`, with the
+/// Returns [`export_records`] for `request`, which includes the exhibit at `path`, with the
 /// current evidence for the ranges whose signatures those records void.
 pub async fn export_exhibit_records(
     client: &Client,
     path: &Path,
-    sensors: &[SensorId],
-    may_disclose: bool,
+    request: &RecordsRequest,
 ) -> Result<RecordsFile> {
-    let file = export_records(client, sensors, may_disclose).await?;
+    let file = export_records(client, request).await?;
     let registry = client.get_registry();
-    let mut tenures = (sensors.iter()).flat_map(|sensor| registry.list_tenures(sensor.cell()));
+    let mut tenures =
+        (request.sensors.iter()).flat_map(|sensor| registry.list_tenures(sensor.cell()));
     if !tenures.any(|tenure| {
         tenure.until_ms.is_some()
             || !registry
@@ -116,7 +158,7 @@ pub async fn export_exhibit_records(
     }
     match evidence.is_empty() {
         true => Ok(file),
-        false => export_records_with(client, sensors, evidence, may_disclose).await,
+        false => export_records_with(client, request, evidence).await,
     }
 }
 
@@ -125,11 +167,10 @@ pub async fn export_exhibit_records(
 pub async fn export_listed_records(
     client: &Client,
     entry: &ExhibitEntry,
-    sensors: &[SensorId],
-    may_disclose: bool,
+    request: &RecordsRequest,
 ) -> Result<RecordsFile> {
     // This read also brings the declarations and replacements into the client's registry.
-    let file = export_records(client, sensors, may_disclose).await?;
+    let file = export_records(client, request).await?;
     let (mut evidence, mut size_bytes) = (Vec::new(), 0);
     for range in entry.list_exposed_ranges(&client.get_registry()) {
         let query = Query::new(vec![range.sensor], range.from_ms, range.to_ms);
@@ -149,35 +190,25 @@ pub async fn export_listed_records(
     }
     match evidence.is_empty() {
         true => Ok(file),
-        false => export_records_with(client, sensors, evidence, may_disclose).await,
+        false => export_records_with(client, request, evidence).await,
     }
 }
 
-/// Returns the current records about `sensors` and the other devices of their sites, with a quorum's
+/// Returns the current records about the sensors and sites of `request`, with a quorum's
 /// summaries that name them.
-pub async fn export_records(
-    client: &Client,
-    sensors: &[SensorId],
-    may_disclose: bool,
-) -> Result<RecordsFile> {
-    export_records_with(client, sensors, Vec::new(), may_disclose).await
+pub async fn export_records(client: &Client, request: &RecordsRequest) -> Result<RecordsFile> {
+    export_records_with(client, request, Vec::new()).await
 }
 
 async fn export_records_with(
     client: &Client,
-    sensors: &[SensorId],
+    request: &RecordsRequest,
     evidence: Vec<EvidencePage>,
-    may_disclose: bool,
 ) -> Result<RecordsFile> {
+    let sensors = &request.sensors;
     let mut pages = read_record_pages(client, sensors.to_vec()).await?;
     // The recipient can then tell whether a device that its exhibit lacks was installed later.
-    let registry = client.get_registry();
-    let versions = sensors
-        .iter()
-        .flat_map(|sensor| registry.list_sensor_versions(*sensor));
-    let sites = Vec::from_iter(BTreeSet::from_iter(
-        versions.map(|(_, sensor)| sensor.site.clone()),
-    ));
+    let sites = request.list_sites(&client.get_registry());
     let registry = refresh_sites(client, &sites).await?;
     let devices = BTreeSet::from_iter(
         sites
@@ -206,13 +237,25 @@ async fn export_records_with(
     let listed_ids = summaries
         .flat_map(|summary| summary.record_ids.clone())
         .collect();
+    let registry = client.get_registry();
+    let records = select_records(
+        &registry,
+        listed_ids,
+        &Vec::from_iter(devices),
+        request.may_disclose,
+    )?;
+    let records = Registry::withhold_other_sites(records, &request.site_ids)?;
+    if !request.may_disclose {
+        let mut contents = Contents::default();
+        contents.add_records(&records);
+        evidence.iter().for_each(|page| contents.add_page(page));
+        contents.check(
+            &registry,
+            &SiteRecipient::new(&registry, &request.site_ids, &sites, sensors),
+        )?;
+    }
     Ok(RecordsFile {
-        records: select_records(
-            &client.get_registry(),
-            listed_ids,
-            &Vec::from_iter(devices),
-            may_disclose,
-        )?,
+        records,
         pages,
         evidence,
     })

@@ -116,8 +116,8 @@ pub struct ExhibitRequest {
     pub totals: Option<TotalsOptions>,
     /// The sites and the preparer's statements. The other fields are replaced.
     pub header: Header,
-    /// Whether to include definitions from before salted records, which describe all sensors of a
-    /// cell and all stations.
+    /// Whether to include what the proof needs and cannot withhold: definitions from before salted
+    /// records, which describe all sensors of a cell and all stations, and any [`crate::ForeignContent`].
     pub may_disclose: bool,
 }
 

@@ -15,6 +15,7 @@ use pastnet_verify::{Findings, Header, MAX_WHOLE_FILE_BYTES, write_derived_files
 use tempfile::TempDir;
 
 use crate::LogSubjects;
+use crate::disclosure::{Contents, SiteRecipient};
 use crate::records::select_records;
 
 /// The content of each of [`ENCLOSED_FILES`].
@@ -68,6 +69,7 @@ pub struct ExhibitWriter {
     listed_record_ids: BTreeSet<Hash>,
     /// For each sensor, the record ids that all summaries of its last page name.
     common_record_ids: BTreeMap<SensorId, Vec<Hash>>,
+    contents: Contents,
     may_disclose: bool,
 }
 
@@ -106,6 +108,7 @@ impl ExhibitWriter {
             absences: Vec::new(),
             listed_record_ids: BTreeSet::new(),
             common_record_ids: BTreeMap::new(),
+            contents: Contents::default(),
             may_disclose,
         })
     }
@@ -158,6 +161,7 @@ impl ExhibitWriter {
         );
         range.to_ms = page.range.to_ms;
         self.subjects.add_page(&page);
+        self.contents.add_page(&page);
         (self.listed_record_ids)
             .extend((page.summaries.iter()).flat_map(|summary| &summary.record_ids));
         let mut lists = page.summaries.iter().map(|summary| &summary.record_ids);
@@ -261,12 +265,21 @@ impl ExhibitWriter {
         let record_summaries = (header.record_pages.iter().chain(&header.voided_pages))
             .flat_map(|page| &page.summaries);
         (self.listed_record_ids).extend(record_summaries.flat_map(|summary| &summary.record_ids));
+        let site_ids = header.list_site_ids(registry);
         let records = select_records(
             registry,
             self.listed_record_ids,
             &sensors,
             self.may_disclose,
         )?;
+        let records = Registry::withhold_other_sites(records, &site_ids)?;
+        if !self.may_disclose {
+            self.contents.add_records(&records);
+            (header.voided_pages.iter()).for_each(|page| self.contents.add_page(page));
+            let recipient =
+                SiteRecipient::new(registry, &site_ids, &header.sites, &header.list_sensors());
+            self.contents.check(registry, &recipient)?;
+        }
         fs::write(directory.join(REGISTRY_FILE), encode_records(&records))?;
         fs::write(
             directory.join(HEADER_FILE),

@@ -3,12 +3,15 @@
 //! A row is in a scope if its device's description at the row's timestamp is. A move or a change of an
 //! attribute therefore divides a device's rows between two scopes, and a renamed site keeps its id.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use pastnet_client::rows::list_descriptions;
+use pastnet_client::rows::succession::get_stated_range_ms;
+use pastnet_client::rows::{intersect_ranges, list_descriptions};
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{RecordBody, Registry, Sensor};
+use pastnet_evidence::{RecordBody, Registry, Sensor, SeriesTarget};
+use pastnet_exhibit::Recipient;
 use pastnet_protocol::SensorId;
 use pastnet_replica::create_range;
 use rangemap::RangeSet;
@@ -135,25 +138,72 @@ impl Scope {
                 .any(|it| self.contains(it))
     }
 
-    /// Returns whether the signed records that prove rows of `sensor` describe only sites of the scope. They
-    /// include its definition, all its amendments and its sites' ratings, and cannot be withheld.
+    /// Returns whether the definition and the amendments of `sensor`, which its proofs cannot withhold,
+    /// describe only sites of the scope.
     pub(crate) fn contains_records(&self, registry: &Registry, sensor: SensorId) -> bool {
-        let contains_device = |id: SensorId| {
-            let descriptions = Vec::from_iter(list_descriptions(registry, id).map(|(_, it)| it));
-            let recorded = list_recorded_descriptions(registry, id);
-            // A correction may have given an own site another name or attribute.
-            let is_own = |other: &Sensor| {
-                self.contains(other)
-                    || (descriptions.iter()).any(|own| own.get_site_id() == other.get_site_id())
-            };
-            descriptions.iter().all(|it| self.contains(it)) && recorded.iter().all(is_own)
+        let descriptions = Vec::from_iter(list_descriptions(registry, sensor).map(|(_, it)| it));
+        // A correction may have given an own site another name or attribute.
+        let is_own = |other: &Sensor| {
+            self.contains(other)
+                || (descriptions.iter()).any(|own| own.get_site_id() == other.get_site_id())
         };
-        self.is_unlimited()
-            || contains_device(sensor)
-                && registry
-                    .list_site_homes(sensor)
-                    .into_iter()
-                    .all(contains_device)
+        descriptions.iter().all(|it| self.contains(it))
+            && list_recorded_descriptions(registry, sensor)
+                .iter()
+                .all(is_own)
+    }
+}
+
+type Placement<'a> = (SensorId, Range<u64>, &'a Sensor);
+
+/// The holder of a limited token.
+pub(crate) struct TokenHolder<'a> {
+    scope: &'a Scope,
+    registry: &'a Registry,
+    /// By the id of each site that was asked about, its devices' descriptions with their timestamps.
+    placements: RefCell<BTreeMap<String, Vec<Placement<'a>>>>,
+}
+
+impl<'a> TokenHolder<'a> {
+    pub fn new(scope: &'a Scope, registry: &'a Registry) -> Self {
+        Self {
+            scope,
+            registry,
+            placements: RefCell::default(),
+        }
+    }
+}
+
+impl Recipient for TokenHolder<'_> {
+    fn may_know_sensor(&self, sensor: SensorId) -> bool {
+        self.scope.contains_records(self.registry, sensor)
+    }
+
+    /// At a site that is shared or was sold, the record must cover a time in which one of its devices was in
+    /// service and in the scope.
+    fn may_know_record(&self, target: &SeriesTarget<'_>) -> bool {
+        let (registry, mut placements) = (self.registry, self.placements.borrow_mut());
+        let placements = placements
+            .entry(target.site_id.to_owned())
+            .or_insert_with(|| {
+                let all = registry.list_sensors().flat_map(|(id, _)| {
+                    list_descriptions(registry, id).map(move |(range_ms, it)| (id, range_ms, it))
+                });
+                Vec::from_iter(all.filter(|(.., it)| it.get_site_id() == target.site_id))
+            });
+        let is_whole = placements.iter().all(|(.., it)| self.scope.contains(it));
+        let mut own = placements.iter().filter(|(.., it)| self.scope.contains(it));
+        own.any(|(id, range_ms, description)| {
+            let service_ms = description.installed_at_ms
+                ..registry.get_end_of_service_ms(*id).unwrap_or(u64::MAX);
+            let stated_ms = intersect_ranges(&get_stated_range_ms(target.entry), range_ms);
+            is_whole
+                || target.has_device(*id) && !intersect_ranges(&stated_ms, &service_ms).is_empty()
+        })
+    }
+
+    fn may_know_reading(&self, sensor: SensorId, timestamp_ms: u64) -> bool {
+        self.scope.contains_row(self.registry, sensor, timestamp_ms)
     }
 }
 

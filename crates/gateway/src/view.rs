@@ -14,7 +14,8 @@ use axum::http::request::Parts;
 use pastnet_client::rows::{ParquetPart, RowWriter, SeriesFilter};
 use pastnet_client::{Client, Query};
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Reading, Registry};
+use pastnet_evidence::{Reading, Record, Registry};
+use pastnet_exhibit::Contents;
 use pastnet_health::Health;
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_replica::{Cell, ChunkReader, LimitedScan, PageReader, QuorumStatus, RowDetail};
@@ -22,7 +23,7 @@ use pastnet_verify::totals::{PartTotal, TotalsRequest};
 
 use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
-use crate::scope::Scope;
+use crate::scope::{Scope, TokenHolder};
 use crate::state::{Gateway, ReadPermit};
 
 #[derive(Clone)]
@@ -268,44 +269,35 @@ impl View {
         Ok(self.gateway.replica.read_ranges(ranges, detail))
     }
 
-    /// Returns the client, with which to read the signed records of `sensors` and of the devices of `sites`,
-    /// unless those describe anything outside the scope. Check again after the read, which can add records.
-    pub fn get_proof_client(&self, sensors: &[SensorId], sites: &[String]) -> ApiResult<&Client> {
+    /// Returns the client, with which to read the signed records of `sensors`, unless one of them has ever been
+    /// outside the scope. Whatever is read with it must pass [`Self::check_contents`].
+    pub fn get_proof_client(&self, sensors: &[SensorId]) -> ApiResult<&Client> {
         let registry = self.get_registry();
-        let devices = sites.iter().filter(|_| self.is_limited()).flat_map(|site| {
-            let void_devices = registry.list_void_site_devices(site).into_keys();
-            registry
-                .list_site_devices(site)
-                .into_iter()
-                .chain(void_devices)
-        });
-        let mut devices = devices.chain(sensors.iter().copied());
-        let is_assigned =
-            |id: &SensorId| !self.is_limited() || self.scope.has_ever_contained(&registry, *id);
-        match sensors.iter().all(is_assigned)
-            && devices.all(|id| self.scope.contains_records(&registry, id))
-        {
+        let is_own = |id: &SensorId| {
+            self.scope.has_ever_contained(&registry, *id)
+                && self.scope.contains_records(&registry, *id)
+        };
+        match !self.is_limited() || sensors.iter().all(is_own) {
             true => Ok(&self.gateway.client),
-            false => Err(ApiError::outside_scope(
-                "a selected device has also been outside the token's scope, and its signed records would \
-                 disclose that; ask the observatory for this file",
-            )),
+            false => Err(create_disclosure_error()),
         }
     }
 
-    /// Returns the client, with which to read the voided devices and records of `sites`, unless there are some
-    /// at a site that has ever had rows outside the scope.
-    pub fn get_voided_client(&self, sites: &[String]) -> ApiResult<&Client> {
+    /// Fails if `contents`, which are those of a finished response, have anything outside the scope.
+    pub fn check_contents(&self, contents: &Contents) -> ApiResult<()> {
         let registry = self.get_registry();
-        for site in sites {
-            let devices = registry.list_site_sensors(site).into_iter();
-            self.check_site_rows(&registry, site, devices.map(|id| (id, 0..u64::MAX)))
-                .or_else(|error| match has_voided_items(&registry, site) {
-                    true => Err(error),
-                    false => Ok(()),
-                })?;
+        match self.is_limited() {
+            true => (contents.check(&registry, &TokenHolder::new(&self.scope, &registry)))
+                .map_err(|_| create_disclosure_error()),
+            false => Ok(()),
         }
-        Ok(&self.gateway.client)
+    }
+
+    /// Calls [`Self::check_contents`] for a response with `records`.
+    pub fn check_records(&self, records: &[Record]) -> ApiResult<()> {
+        let mut contents = Contents::default();
+        contents.add_records(records);
+        self.check_contents(&contents)
     }
 
     /// Returns what exhibits need besides [`Self::get_proof_client`].
@@ -320,12 +312,11 @@ impl View {
     }
 }
 
-fn has_voided_items(registry: &Registry, site: &str) -> bool {
-    let sensors = registry.list_site_sensors(site).into_iter();
-    let mut records = sensors.flat_map(|id| registry.list_series_history(id));
-    records.any(|record| !registry.is_record_effective(record))
-        || !registry.list_void_site_devices(site).is_empty()
-        || !registry.list_void_site_amendments(site).is_empty()
+pub fn create_disclosure_error() -> ApiError {
+    ApiError::outside_scope(
+        "a selected device or site has also been outside the token's scope, and the result would disclose \
+         that; ask the observatory for it",
+    )
 }
 
 /// Writes only rows of a scope. It decides with the registry that labels the rows, so a device that moves

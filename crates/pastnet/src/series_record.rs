@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use anstream::println;
 use anyhow::{Context, Result, ensure};
 use pastnet_admin::Session;
+use pastnet_client::rows::succession::{Succession, is_rating_or_shift};
 use pastnet_client::rows::{ChannelSpan, SensorSeries, format_timestamp, intersect_ranges};
-use pastnet_deployment::Deployment;
+use pastnet_deployment::{Deployment, SiteDirectory};
 use pastnet_evidence::{Curve, Record, Registry, SeriesEffect, SeriesEntry, validate_flag};
 use pastnet_protocol::SensorId;
 
@@ -168,7 +169,17 @@ fn confirm_entries(session: &Session, sites: &[&str], is_confirmed: bool) -> Res
     session.refresh_sites(sites)
 }
 
-/// Previews `entries`, signs them after a confirmation, and prints the ids of their records last.
+/// Returns the entries that continue the ratings and shifts which `entries` interrupt.
+fn plan_continuations(registry: &Registry, entries: &[SeriesEntry]) -> Result<Vec<SeriesEntry>> {
+    let mut continuations = Vec::new();
+    for entry in entries.iter().filter(|it| is_rating_or_shift(&it.effect)) {
+        continuations.extend(SiteDirectory::new(registry).plan_continuations(entry)?);
+    }
+    Ok(continuations)
+}
+
+/// Previews `entries` with their continuations, signs them after a confirmation, and prints the ids of
+/// their records last.
 pub fn submit_entries(
     deployment: &Deployment,
     session: &Session,
@@ -176,27 +187,64 @@ pub fn submit_entries(
     device: Option<SensorId>,
     is_confirmed: bool,
 ) -> Result<()> {
+    let continuations = plan_continuations(&session.get_registry(), entries)?;
     entries
         .iter()
         .for_each(|entry| eprintln!("Requested: {}.", describe_entry(entry)));
+    for entry in &continuations {
+        eprintln!(
+            "Also signed, so that later rows stay as they are: {}: {:?}.",
+            describe_entry(entry),
+            entry.reason
+        );
+    }
     let sites = Vec::from_iter(entries.iter().map(|entry| entry.site.as_str()));
     confirm_entries(session, &sites, is_confirmed)?;
-    let records = session.add_series_entries(entries, device)?;
+    let previous = session.get_registry();
+    ensure!(
+        plan_continuations(&previous, entries)? == continuations,
+        "the site's ratings or shifts have changed since the preview, so nothing was signed; repeat the command"
+    );
+    // Without the requested entry, a continuation changes no value.
+    let entries = [&continuations, entries].concat();
+    let records = session.add_series_entries(&entries, device)?;
     let skipped_count = entries.len() - records.len();
     if skipped_count > 0 {
         eprintln!("{skipped_count} had already been added.");
     }
-    print_records(deployment, &session.get_registry(), &records);
+    print_records(deployment, [&previous, &session.get_registry()], &records);
     Ok(())
 }
 
-/// Names the exhibits that the series `records` affect, and prints the records' ids.
-pub fn print_records(deployment: &Deployment, registry: &Registry, records: &[Record]) {
-    print_exhibits(deployment, |exhibit| {
-        let mut targets = records
-            .iter()
-            .filter_map(|record| registry.get_series_target(record));
-        targets.any(|target| exhibit.overlaps_series_record(registry, &target))
-    });
+/// Describes each end of a rating or shift at the sites of `records` that `current` has and `previous` lacks.
+fn describe_new_ends([previous, current]: [&Registry; 2], records: &[Record]) -> BTreeSet<String> {
+    let entries = records.iter().filter_map(Record::get_series_entry);
+    let sites = BTreeSet::from_iter(entries.map(|entry| &entry.site));
+    let mut descriptions = BTreeSet::new();
+    for sensor in sites
+        .into_iter()
+        .flat_map(|site| current.list_site_sensors(site))
+    {
+        let [old, new] = [previous, current].map(|it| Succession::new(it, sensor));
+        descriptions.extend(new.list_applied_ranges().filter_map(|(id, _)| {
+            let (end_ms, successor) = new
+                .find_end(&id)
+                .filter(|end| old.find_end(&id) != Some(*end))?;
+            Some(format!(
+                "Record {} now ends record {} at {}.",
+                format_short_id(&successor),
+                format_short_id(&id),
+                format_timestamp(end_ms)
+            ))
+        }));
+    }
+    descriptions
+}
+
+/// Names the records that the series `records` end and the exhibits that they affect, and prints their ids.
+/// `registries` are those from before and after them.
+pub fn print_records(deployment: &Deployment, registries: [&Registry; 2], records: &[Record]) {
+    (describe_new_ends(registries, records).iter()).for_each(|text| eprintln!("{text}"));
+    print_exhibits(deployment, |exhibit| exhibit.has_series_change(registries));
     (records.iter()).for_each(|record| println!("{}", hex::encode(record.id())));
 }

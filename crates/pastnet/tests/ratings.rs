@@ -522,3 +522,99 @@ fn uncertified_local_operator_key_does_not_block_a_revocation() {
     let values = query_values(&cluster, "stage");
     assert_eq!([&values[0], &values[3]], ["1.0,offset,2.0"; 2]);
 }
+
+#[test]
+fn temporary_rating_or_shift_leaves_later_rows_and_exhibits_as_they_are() {
+    let cluster = start_cluster();
+    let stage = "--site weir --variable stage";
+    let format_day = |day: u32| format!("2022-06-{day:02}T00:00:00Z");
+    let format_range = |from, to| format!("--from {} --to {}", format_day(from), format_day(to));
+    let rating = format!("rating add {stage} --file rating.csv --unit cfs");
+    sign_record(&cluster, &format!("{rating} --from 2020-01-01T00:00:00Z"));
+    let shift = sign_record(
+        &cluster,
+        &format!("rating shift {stage} --shift 1 --from 2021-01-01T00:00:00Z"),
+    );
+    let expected = query_values(&cluster, "discharge");
+    assert_eq!(expected[0], "20,shifted,20");
+    cluster.run_ok(&split_words(
+        "exhibit --site weir --from 2023-01-01T00:00:00Z --output exhibit",
+    ));
+    let read_messages = |command: String| {
+        let output = cluster.run_command(&split_words(&format!("{command} --reason ice --yes")));
+        (
+            output.status.success(),
+            String::from_utf8(output.stderr).unwrap(),
+        )
+    };
+    for (command, continuation_count) in [
+        (
+            format!("rating shift {stage} --shift 2 {}", format_range(5, 6)),
+            1,
+        ),
+        (format!("{rating} {}", format_range(10, 12)), 2),
+    ] {
+        let (is_signed, messages) = read_messages(command);
+        assert!(is_signed, "{messages}");
+        assert_eq!(query_values(&cluster, "discharge"), expected);
+        assert_eq!(
+            messages.matches("Also signed").count(),
+            continuation_count,
+            "{messages}"
+        );
+        assert!(messages.contains("now ends record"), "{messages}");
+        assert!(
+            messages.contains("No listed exhibit is affected"),
+            "{messages}"
+        );
+    }
+    // The old shift would return on day 6, and would outlast its withdrawal.
+    for command in [
+        format!("rating shift {stage} --shift 3 {}", format_range(5, 8)),
+        format!("withdraw {shift}"),
+    ] {
+        let (is_signed, messages) = read_messages(command);
+        assert!(!is_signed && messages.contains("continues"), "{messages}");
+    }
+    let root = cluster.open_deployment().get_root_fingerprint();
+    let verify = format!("verify exhibit --root {root} --records records.json");
+    cluster.run_ok(&split_words("records exhibit --output records.json"));
+    let findings = cluster.run_ok(&split_words(&verify));
+    let as_of_line = findings
+        .lines()
+        .find(|it| it.starts_with("Newer records as of"));
+    let time = as_of_line.unwrap().split(' ').next_back().unwrap();
+    let conclusion = findings.lines().last().unwrap();
+    assert!(
+        conclusion.contains(&format!("Thefts and corrections were checked until {time}")),
+        "{conclusion}"
+    );
+
+    // Withdrawing the last continuation leaves the exhibit's rows without a shift, outside every stated range.
+    let log = parse_json_lines(
+        cluster
+            .run_ok(&split_words("log --site weir --json"))
+            .as_bytes(),
+    );
+    let last = log
+        .iter()
+        .rfind(|it| it["series"]["effect"]["shift"] == "1");
+    let (_, messages) = read_messages(format!(
+        "withdraw {}",
+        last.unwrap()["id"].as_str().unwrap()
+    ));
+    assert!(messages.contains("Affected exhibits"), "{messages}");
+}
+
+#[test]
+fn edited_offset_is_not_added_to_the_old_one() {
+    let cluster = start_cluster();
+    let annotate = format!("annotate --site weir --variable stage {RANGE}");
+    let old = sign_record(&cluster, &format!("{annotate} --offset 0.5"));
+    let edited = format!("{annotate} --offset 0.05");
+    let error = cluster.run_failing(&split_words(&format!("{edited} --reason survey --yes")));
+    assert!(error.contains(&old[..12]), "{error}");
+    sign_record(&cluster, &format!("withdraw {old}"));
+    sign_record(&cluster, &edited);
+    assert_eq!(query_values(&cluster, "stage")[0], "1.0,offset,1.05");
+}

@@ -16,6 +16,7 @@ mod sensor_series;
 mod series;
 mod sites;
 mod statistics;
+pub mod succession;
 mod text;
 mod timestamp;
 mod units;

@@ -11,6 +11,7 @@ use crate::evaluator::ChannelEvaluator;
 use crate::series::{
     ChannelSpan, intersect_ranges, join_spans, list_channel_spans, list_descriptions,
 };
+use crate::succession::is_rating_or_shift;
 
 /// The entry of a series record that is in force.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,15 +81,17 @@ impl<'a> SensorSeries<'a> {
         }
     }
 
+    /// Keeps only the ratings and shifts.
+    pub fn without_annotations(mut self) -> Self {
+        (self.entries).retain(|item| is_rating_or_shift(&item.entry.effect));
+        self
+    }
+
     /// Returns whether a rating or a shift has an end. If none has, [`Self::with_version_4_rules`]
     /// changes nothing.
     pub fn has_bounded_rating_or_shift(&self) -> bool {
-        self.entries.iter().any(|EffectiveEntry { entry, .. }| {
-            matches!(
-                entry.effect,
-                SeriesEffect::Rating(_) | SeriesEffect::Shift(_)
-            ) && entry.to_ms.is_some()
-        })
+        (self.entries.iter())
+            .any(|it| is_rating_or_shift(&it.entry.effect) && it.entry.to_ms.is_some())
     }
 
     /// The entries in stored order, of every site and variable.
@@ -177,7 +180,8 @@ impl<'a> SensorSeries<'a> {
             let range_ms = item.get_range_ms();
             [range_ms.start, range_ms.end]
         });
-        let times_ms = BTreeSet::from_iter(boundaries_ms.chain([range_ms.start]));
+        let starts_ms = (channels.iter().flatten()).map(|(_, span)| span.range_ms.start);
+        let times_ms = BTreeSet::from_iter(boundaries_ms.chain(starts_ms).chain([range_ms.start]));
         times_ms
             .into_iter()
             .filter(|time_ms| range_ms.contains(time_ms))
@@ -194,6 +198,7 @@ impl<'a> SensorSeries<'a> {
                     || before.iter().zip(after).any(|(before, after)| {
                         before.0 != after.0
                             || !before.1.has_same_effect(after.1)
+                            || before.1.is_shift_unusable != after.1.is_shift_unusable
                             || BTreeSet::from_iter(&before.1.flags)
                                 != BTreeSet::from_iter(&after.1.flags)
                     })

@@ -65,10 +65,10 @@ pub struct Arguments {
     /// Reject the exhibit unless it includes every device of this site (repeatable)
     #[arg(long = "site", value_name = "ID")]
     sites: Vec<String>,
-    /// Reject the exhibit if its range starts after this time
+    /// Reject the exhibit if its range or its total starts after this time
     #[arg(long = "from", value_name = "TIME", value_parser = parse_time_ms)]
     from_ms: Option<u64>,
-    /// Reject the exhibit unless it is complete until this time
+    /// Reject the exhibit unless it is complete, and its total extends, until this time
     #[arg(long = "to", value_name = "TIME", value_parser = parse_time_ms)]
     to_ms: Option<u64>,
     /// The current records, from `pastnet records` or a gateway (repeatable)
@@ -225,6 +225,12 @@ fn format_conclusion(findings: &Findings) -> String {
                 " Notice: the date of an amendment, retirement or delivery limit rests on an operator key alone; check it with --records of a migrated deployment."
             }
         };
+        let observatory = match findings.cosigning {
+            Some(_) => "Your policy holds, within the limits that are stated above.",
+            None => {
+                "Apart from valid external timestamps, nothing is proved against the observatory."
+            }
+        };
         let voided = match findings.voided_devices.len() {
             0 => String::new(),
             count => format!(
@@ -232,8 +238,9 @@ fn format_conclusion(findings: &Findings) -> String {
             ),
         };
         format!(
-            "Accepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above that the stations had saved by {}. The exhibit proves nothing about later deliveries, or about other sensors or times.{notice}{voided}",
-            pastnet_rows::format_timestamp(findings.get_proven_as_of_ms())
+            "Accepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above that the stations had saved by {}. The exhibit proves nothing about later deliveries, or about other sensors or times. Thefts and corrections were checked until {}, and no later ones. {observatory}{notice}{voided}",
+            pastnet_rows::format_timestamp(findings.get_proven_as_of_ms()),
+            pastnet_rows::format_timestamp(findings.get_checked_until_ms())
         )
     } else {
         let causes = shorten_list(objections.iter().cloned(), objections.len() as u64);

@@ -90,6 +90,12 @@ impl Header {
         self.ranges.iter().map(|range| range.sensor).collect()
     }
 
+    /// Returns the ids of the sites whose ratings, shifts and annotations the exhibit needs.
+    pub fn list_site_ids(&self, registry: &Registry) -> BTreeSet<String> {
+        let ranges = self.ranges.iter().flat_map(|it| self.remove_absences(*it));
+        registry.list_covered_site_ids(&Vec::from_iter(ranges), &self.sites)
+    }
+
     /// Returns the time from the start of the first range to the end of the last.
     pub(crate) fn get_extent_ms(&self) -> std::ops::Range<u64> {
         let start_ms = self.ranges.iter().map(|range| range.from_ms).min();

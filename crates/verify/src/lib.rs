@@ -58,6 +58,7 @@ pub use pastnet_totals::{self as totals, UtcOffsets, list_devices};
 pub use record_status::{InactiveCause, RecordStatus};
 pub use records_file::RecordsFile;
 pub use requirements::Requirements;
+pub use series_records::{EndedRecord, list_series_changes};
 pub use signature_shard::SignatureShard;
 pub use stretches::Stretch;
 pub use summary_cache::SummaryCache;

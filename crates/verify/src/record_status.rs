@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use pastnet_evidence::{Hash, Record, Registry, Scope, SeriesEffect, StoredSeriesRecord};
+use pastnet_evidence::{
+    Hash, Record, Registry, Scope, SeriesEffect, SeriesTarget, StoredSeriesRecord,
+};
 use pastnet_protocol::SensorId;
 use pastnet_rows::format_timestamp;
 use serde::Serialize;
 
 use crate::SensorFindings;
-use crate::series_records::{get_applied_range_ms, get_effect_name};
+use crate::series_records::{RecordFilter, get_effect_name};
 
 /// For each sensor, the records that `k + 1` summaries of one page name.
 pub(crate) type ListedIds = BTreeSet<(SensorId, Hash)>;
@@ -114,17 +116,20 @@ fn find_inactive_cause(stored: &StoredSeriesRecord<'_>) -> Option<InactiveCause>
     }))
 }
 
-/// Lists the inactive or unlisted series records that concern the ranges of `sensors`.
+/// Lists the inactive or unlisted series records that concern the ranges of `sensors`, under the rule of
+/// `exhibit_version`.
 pub(crate) fn list_record_statuses(
     registry: &Registry,
     sensors: &[SensorFindings],
     listed_ids: &ListedIds,
+    exhibit_version: u32,
 ) -> BTreeSet<RecordStatus> {
     let mut statuses = BTreeSet::new();
     for sensor in sensors {
         let stored_records = registry.list_series_records(sensor.id).into_iter();
         let stored_records =
             BTreeMap::from_iter(stored_records.map(|stored| (stored.record.id(), stored)));
+        let filter = RecordFilter::new(registry, sensor, exhibit_version);
         let get_status = |record: &Record| {
             let entry = record.get_series_entry()?;
             let withdrawn_id = match entry.effect {
@@ -132,16 +137,12 @@ pub(crate) fn list_record_statuses(
                 _ => None,
             };
             // A withdrawal applies whatever site, variable and range it states.
-            let subject = withdrawn_id.map_or(Some(entry), |id| {
-                registry.get_record(&id)?.get_series_entry()
-            })?;
-            get_applied_range_ms(subject, sensor)?;
             let subject_record =
                 withdrawn_id.map_or(Some(record), |id| registry.get_record(&id))?;
-            let home = registry
-                .get_series_target(subject_record)
-                .and_then(|it| it.home)
-                .unwrap_or(sensor.id);
+            let target = registry.get_series_target(subject_record);
+            let subject = subject_record.get_series_entry()?;
+            filter.get_concerned_range_ms(&target.unwrap_or(SeriesTarget::from_entry(subject)))?;
+            let home = target.and_then(|it| it.home).unwrap_or(sensor.id);
             // A withdrawal of an earlier release can be stored in another cell than its subject.
             let cell = match record.scope() {
                 Scope::Cell(cell) => cell,

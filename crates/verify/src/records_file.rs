@@ -79,11 +79,13 @@ impl RecordsFile {
 }
 
 /// Returns the time as of which `pages` prove that `registry` has every acknowledged record about
-/// the sensors of `ranges` and their sites, or `None` if a sensor has no page with enough trusted summaries.
-pub(crate) fn find_as_of_ms(
+/// the sensors of `ranges`, their sites' series and the devices of `sites`. Returns `None` if one of those
+/// has no page with enough trusted summaries, or if a record withholds an entry about it.
+pub(crate) fn find_as_of_ms<'a>(
     registry: &Registry,
     pages: &[EvidencePage],
     ranges: &[SensorRange],
+    sites: impl IntoIterator<Item = &'a String>,
 ) -> Result<Option<u64>> {
     let times_ms = list_as_of_times(registry, pages)?;
     let sensors = (ranges.iter()).flat_map(|range| {
@@ -92,7 +94,13 @@ pub(crate) fn find_as_of_ms(
             .into_iter()
             .chain([range.sensor])
     });
+    let devices = (sites.into_iter()).flat_map(|site| registry.list_site_devices(site));
+    let devices = Vec::from_iter(devices.filter(|id| registry.get_sensor(*id).is_some()));
+    if registry.check_disclosure(&devices).is_err() {
+        return Ok(None);
+    }
     Ok(sensors
+        .chain(devices)
         .map(|sensor| times_ms.get(&sensor).copied())
         .min()
         .flatten())

@@ -36,14 +36,16 @@ fn get_claimed_range(page: &CheckedPage) -> SensorRange {
 }
 
 /// Returns the range of `page` if the newer records void its summaries, or the proof of a verified
-/// reading that they do not taint.
+/// reading for another cause than its sensor's declaration.
 pub(crate) fn find_voided_range(page: &CheckedPage) -> Option<SensorRange> {
     let (_, current) =
         (page.reevaluations.last()).filter(|(cause, _)| *cause == ChangeCause::NewerRecords)?;
     let has_lost_proof = |reading: &Reading| {
         reading.verdict == Verdict::Verified
-            && get_reading(current, reading)
-                .is_none_or(|current| !matches!(current.verdict.name(), "verified" | "tainted"))
+            && get_reading(current, reading).is_none_or(|current| {
+                !matches!(current.verdict.name(), "verified" | "tainted")
+                    && current.verdict != Verdict::ReceivedAfterCompromise
+            })
     };
     (!page.still_has_trusted_summaries || page.readings.iter().any(has_lost_proof))
         .then(|| get_claimed_range(page))

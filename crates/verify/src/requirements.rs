@@ -279,8 +279,20 @@ impl Requirements {
                 describe_range(sensor)
             );
         }
-        let known_until_ms =
-            (findings.declarations_as_of_ms).max(findings.records_as_of_ms.unwrap_or(0));
+        for totals in &findings.totals {
+            let is_required = self.sites.contains(&totals.site)
+                || self.sites.is_empty() && self.sensors.is_empty();
+            ensure!(
+                !is_required
+                    || from_ms.is_none_or(|it| totals.whole.from_ms <= it)
+                        && to_ms.is_none_or(|it| it <= totals.whole.to_ms),
+                "the total of site {:?} is only of {} to {}",
+                totals.site,
+                format_timestamp(totals.whole.from_ms),
+                format_timestamp(totals.whole.to_ms)
+            );
+        }
+        let known_until_ms = findings.get_checked_until_ms();
         ensure!(
             self.as_of_ms
                 .is_none_or(|as_of_ms| as_of_ms <= known_until_ms),

@@ -106,6 +106,7 @@ impl Exhibit {
             })?;
         registry
             .check_disclosure(&header.list_sensors())
+            .and_then(|()| registry.check_site_disclosure(&header.list_site_ids(&registry)))
             .context(REGISTRY_FILE)?;
         if let Some(record) =
             (registry.list_unattested_activations().next()).filter(|_| header.version > 2)
@@ -155,6 +156,12 @@ impl Exhibit {
         ensure!(
             header.version > 5 || (registry.list_records()).all(|it| it.get_proposal().is_none()),
             "exhibit version {} predates the attestations of two rounds in {REGISTRY_FILE}",
+            header.version
+        );
+        ensure!(
+            header.version > 6
+                || !(registry.list_records()).any(|it| is_of_site(it) && it.get_version() > 7),
+            "exhibit version {} predates the site digests in {REGISTRY_FILE}",
             header.version
         );
         header.check_absences(&registry)?;
@@ -358,7 +365,20 @@ impl Exhibit {
         findings.amendments = (findings.sensors.iter())
             .flat_map(|sensor| list_label_changes(sensor, registry, newer_registry))
             .collect();
-        findings.series_changes = list_series_changes(&findings.sensors, registry, newer_registry);
+        for sensor in findings.sensors.iter().filter(|_| newer_records.is_some()) {
+            let compromise_time_ms =
+                (newer_registry.get_compromise_time_ms(sensor.id)).filter(|it| {
+                    Some(*it) != sensor.compromise_time_ms
+                        && sensor.changes.iter().any(|it| it.was_verified)
+                });
+            (findings.new_compromise_times_ms)
+                .extend(compromise_time_ms.map(|it| (sensor.sensor.clone(), it)));
+            let complete = SensorRange::new(sensor.id, sensor.from_ms, sensor.complete_until_ms);
+            for range in header.remove_absences(complete) {
+                (findings.series_changes)
+                    .extend(list_series_changes([registry, newer_registry], range));
+            }
+        }
         Ok(Derived {
             version1_report: version1_report.map(|report| report.render(registry, &findings)),
             findings,
@@ -527,12 +547,24 @@ pub(crate) fn verify_exhibit_in(
     let add_records = || {
         let records = exhibit.registry.list_records().cloned().chain(records);
         let registry = Registry::from_disclosed_records(fingerprint, records.collect())?;
-        (registry.check_disclosure(&exhibit.header.list_sensors())).map_err(|error| {
-            Unreadable(format!(
-                "{error}; use the output of `pastnet records` for the whole exhibit"
-            ))
-        })?;
-        let as_of_ms = find_as_of_ms(&registry, &pages, ranges)?;
+        let site_ids = exhibit.header.list_site_ids(&exhibit.registry);
+        (registry.check_disclosure(&exhibit.header.list_sensors()))
+            .and_then(|()| registry.check_site_disclosure(&site_ids))
+            .map_err(|error| {
+                Unreadable(format!(
+                    "{error}; use the output of `pastnet records` for the whole exhibit"
+                ))
+            })?;
+        let as_of_ms = find_as_of_ms(
+            &registry,
+            &pages,
+            ranges,
+            exhibit
+                .header
+                .sites
+                .iter()
+                .chain(&options.requirements.sites),
+        )?;
         anyhow::Ok((registry, as_of_ms))
     };
     let (newer_registry, records_as_of_ms) =
@@ -611,7 +643,7 @@ fn is_relabelled(sensor: &SensorFindings, registry: &Registry, newer: &Registry)
     let get_labels = |registry: &Registry, time_ms| {
         let definition = registry.get_sensor_at(sensor.id, time_ms)?;
         Some((
-            definition.site.clone(),
+            (definition.site.clone(), definition.get_site_id().to_owned()),
             definition.name.clone(),
             definition.variables.clone(),
         ))
@@ -626,7 +658,8 @@ fn is_relabelled(sensor: &SensorFindings, registry: &Registry, newer: &Registry)
 
 fn describe_stale_records(findings: &Findings) -> Option<String> {
     let cause = match findings.records_as_of_ms {
-        None => "have no signed as-of time for every sensor of the exhibit".to_owned(),
+        None => "have no signed as-of time for every sensor of the exhibit and device of its sites"
+            .to_owned(),
         Some(as_of_ms) if as_of_ms < findings.declarations_as_of_ms => {
             format!(
                 "are as of {}, which is before the exhibit",

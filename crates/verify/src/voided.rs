@@ -9,6 +9,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{Record, RecordBody, Registry, SeriesEffect, SignatureVerifier};
 use pastnet_protocol::SensorId;
+use pastnet_rows::succession::Succession;
 use pastnet_totals::{Rules, SiteIntegrator, SiteTotals, TotalsRequest};
 use serde::Serialize;
 
@@ -104,8 +105,8 @@ pub fn list_voided_records(
         })?;
         let is_at_site = (registry.list_sensor_versions(sensor))
             .any(|(_, it)| it.site == site && it.get_site_id() == subject.site_id);
-        let is_in_range = subject.entry.from_ms < range_ms.end
-            && (subject.entry.to_ms).is_none_or(|to_ms| range_ms.start < to_ms);
+        let concerned_ms = Succession::new(registry, sensor).get_concerned_range_ms(&subject);
+        let is_in_range = concerned_ms.start < range_ms.end && range_ms.start < concerned_ms.end;
         (is_at_site && is_in_range).then(|| VoidedRecord {
             site: site.to_owned(),
             id: hex::encode(record.id()),

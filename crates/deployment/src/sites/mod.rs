@@ -4,6 +4,7 @@
 //! change therefore signs a record again.
 
 mod amendment;
+mod continuation;
 mod directory;
 mod links;
 mod migration;

@@ -4,26 +4,10 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use pastnet_evidence::{Record, Registry, SeriesEffect, SeriesEntry, SeriesTarget};
+use pastnet_rows::succession::{self, get_stated_range_ms, get_variable_key, is_rating_or_shift};
 use pastnet_rows::{are_units_equal, intersect_ranges};
 
 use super::SiteDirectory;
-
-/// Returns the id of the variable of `target`, or the name of a derived one.
-pub(super) fn get_variable_key<'a>(target: &SeriesTarget<'a>) -> &'a str {
-    target.variable_id.unwrap_or(&target.entry.variable)
-}
-
-/// Returns whether the start of `other` ends `target`, given that it is the later one.
-pub(super) fn can_supersede(other: &SeriesTarget<'_>, target: &SeriesTarget<'_>) -> bool {
-    use SeriesEffect::{Rating, Shift};
-    let is_successor = match (&other.entry.effect, &target.entry.effect) {
-        (Rating(other), Rating(rating)) => other.variable == rating.variable,
-        (Rating(_), Shift(_)) => other.entry.from_ms > target.entry.from_ms,
-        (Shift(_), Shift(_)) => true,
-        _ => false,
-    };
-    is_successor && get_variable_key(other) == get_variable_key(target)
-}
 
 /// Returns whether `effect` is a shift or an offset other than 0, which has the unit of its variable.
 pub(super) fn has_unit(effect: &SeriesEffect) -> bool {
@@ -75,39 +59,20 @@ impl<'a> SiteRecords<'a> {
 
     /// Returns the timestamps that `target` applies to, until its end or the entry that supersedes it.
     pub fn get_applied_range_ms(&self, target: &SeriesTarget<'_>) -> Range<u64> {
-        let entry = target.entry;
-        let end_ms = entry.to_ms.unwrap_or(u64::MAX);
-        match entry.effect {
-            SeriesEffect::MeterChange { .. } => {
-                return entry.from_ms..entry.from_ms.saturating_add(1);
-            }
-            SeriesEffect::Rating(_) | SeriesEffect::Shift(_) => {}
-            _ => return entry.from_ms..end_ms,
+        if !is_rating_or_shift(&target.entry.effect) {
+            return get_stated_range_ms(target.entry);
         }
-        let others = || self.items.iter().map(|(_, other)| other);
-        let mut later = others()
-            .skip_while(|other| !std::ptr::eq(other.entry, entry))
-            .skip(1);
-        if later.any(|other| other.entry.from_ms == entry.from_ms && can_supersede(other, target)) {
-            return entry.from_ms..entry.from_ms;
-        }
-        // A rating ends a shift only for its own derived variable, so the others keep the shift.
-        let shifted_ratings = others().filter(|other| {
-            matches!(
-                (&entry.effect, &other.entry.effect),
-                (SeriesEffect::Shift(_), SeriesEffect::Rating(_))
-            ) && get_variable_key(other) == get_variable_key(target)
-                && other.entry.from_ms <= entry.from_ms
+        let mut targets =
+            Vec::from_iter(self.items.iter().map(|(_, other)| *other).filter(|other| {
+                is_rating_or_shift(&other.entry.effect)
+                    && get_variable_key(other) == get_variable_key(target)
+            }));
+        let index = (targets.iter()).position(|other| std::ptr::eq(other.entry, target.entry));
+        let index = index.unwrap_or_else(|| {
+            targets.push(*target);
+            targets.len() - 1
         });
-        let rated_end_ms =
-            (shifted_ratings.map(|rating| self.get_applied_range_ms(rating).end)).max();
-        let ends_ms = others()
-            .filter(|other| other.entry.from_ms > entry.from_ms && can_supersede(other, target))
-            .map(|other| match other.entry.effect {
-                SeriesEffect::Rating(_) => other.entry.from_ms.max(rated_end_ms.unwrap_or(0)),
-                _ => other.entry.from_ms,
-            });
-        entry.from_ms..ends_ms.fold(end_ms, u64::min)
+        succession::get_applied_range_ms(&targets, index)
     }
 
     /// Returns the units of the measured and derived values that `target` applies to.

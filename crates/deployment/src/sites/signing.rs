@@ -8,10 +8,26 @@ use pastnet_evidence::{
     SiteSeriesRecord,
 };
 use pastnet_protocol::{Decimal, SensorId};
+use pastnet_rows::succession::{can_supersede, get_variable_key};
 
-use super::records::{SiteRecords, can_supersede, describe_record, get_variable_key, has_unit};
+use super::records::{SiteRecords, describe_record, has_unit};
 use super::{SiteDirectory, require_no_conflicts};
 use crate::ChangeBuilder;
+
+/// Returns whether `request` has the range, the reason, the variable and a device of `existing`.
+fn has_same_subject(request: &SeriesTarget<'_>, existing: &SeriesTarget<'_>) -> bool {
+    let (left, right) = (request.entry, existing.entry);
+    (left.from_ms, left.to_ms, &left.reason) == (right.from_ms, right.to_ms, &right.reason)
+        && get_variable_key(request) == get_variable_key(existing)
+        && (existing.devices.is_empty()
+            || request.devices.iter().any(|id| existing.has_device(*id)))
+}
+
+/// Returns whether both are offsets that can differ only in their numbers.
+fn is_edited_offset(request: &SeriesTarget<'_>, existing: &SeriesTarget<'_>) -> bool {
+    let is_offset = |it: &SeriesTarget<'_>| matches!(it.entry.effect, SeriesEffect::Offset(_));
+    is_offset(request) && is_offset(existing) && has_same_subject(request, existing)
+}
 
 /// Returns whether `request` repeats `existing`, apart from the trailing zeros of an annotation's numbers.
 fn is_repetition(request: &SeriesTarget<'_>, existing: &SeriesTarget<'_>) -> bool {
@@ -20,12 +36,8 @@ fn is_repetition(request: &SeriesTarget<'_>, existing: &SeriesTarget<'_>) -> boo
         (Some(left), Some(right)) => left.compare(*right).is_eq(),
         _ => left == right,
     };
-    let (left, right) = (request.entry, existing.entry);
-    (left.from_ms, left.to_ms, &left.reason) == (right.from_ms, right.to_ms, &right.reason)
-        && get_variable_key(request) == get_variable_key(existing)
-        && (existing.devices.is_empty()
-            || request.devices.iter().any(|id| existing.has_device(*id)))
-        && match (&left.effect, &right.effect) {
+    has_same_subject(request, existing)
+        && match (&request.entry.effect, &existing.entry.effect) {
             (Offset(left), Offset(right)) => left.compare(*right).is_eq(),
             (
                 MeterChange { last, first },
@@ -123,12 +135,30 @@ impl ChangeBuilder {
                 has_root_precedence: false,
             };
             let is_tied = |other: &SeriesTarget<'_>| {
-                other.entry.from_ms == entry.from_ms && can_supersede(&target, other)
+                other.entry.from_ms == entry.from_ms
+                    && get_variable_key(other) == get_variable_key(&target)
+                    && can_supersede(&target, other)
             };
             let mut others = records.items.iter().map(|(_, other)| other);
             let latest = others.rfind(|other| is_repetition(&target, other) || is_tied(other));
             if latest.is_some_and(|latest| is_repetition(&target, latest)) {
                 continue;
+            }
+            // A table that has both offsets means their sum.
+            let is_submitted = |other: &SeriesTarget<'_>| {
+                let mut submitted = entries
+                    .iter()
+                    .filter(|it| (&it.site, &it.variable) == (&entry.site, &entry.variable));
+                submitted.any(|entry| is_repetition(&SeriesTarget { entry, ..target }, other))
+            };
+            if let Some((record, other)) = (records.list_records())
+                .find(|(_, other)| is_edited_offset(&target, other) && !is_submitted(other))
+            {
+                bail!(
+                    "the {} has the same range and reason, and the new offset would be added to it; \
+                     `pastnet withdraw` it to correct it, or give another reason to add a second offset",
+                    describe_record(record, other.entry)
+                );
             }
             if let Some((record, other)) = (records.list_records())
                 .find(|(record, other)| is_tied(other) && self.is_dated_in_future(record))
@@ -142,16 +172,16 @@ impl ChangeBuilder {
             if has_unit(&entry.effect) {
                 target.unit = records.list_units(&target).first().copied();
             }
-            self.add_records(vec![RecordBody::SiteSeries(SiteSeriesRecord {
+            self.add_records(vec![RecordBody::SiteSeries(SiteSeriesRecord::new(
                 home,
-                entry: Some(Box::new(SiteEntry {
+                SiteEntry {
                     site_id: site_id.to_owned(),
                     variable_id: target.variable_id.map(str::to_owned),
                     unit: target.unit.map(str::to_owned),
                     devices: target.devices.to_vec(),
                     series: SeriesEntry::clone(entry),
-                })),
-            })])?;
+                },
+            ))])?;
             // Entries with one stored time are in the order of their `issued_at_ms`.
             self.now_ms += 1;
             records.items.push((None, target));
@@ -176,6 +206,7 @@ impl ChangeBuilder {
         );
         let directory = SiteDirectory::new(&previous);
         directory.require_no_copies(record)?;
+        directory.require_no_continuation(record)?;
         let series = SeriesEntry {
             effect: SeriesEffect::Withdrawal(record.id()),
             reason: reason.to_owned(),
@@ -185,9 +216,9 @@ impl ChangeBuilder {
             RecordBody::SiteSeries(SiteSeriesRecord {
                 home,
                 entry: Some(entry),
+                ..
             }) => {
-                let entry = Some(Box::new(SiteEntry { series, ..*entry }));
-                RecordBody::SiteSeries(SiteSeriesRecord { home, entry })
+                RecordBody::SiteSeries(SiteSeriesRecord::new(home, SiteEntry { series, ..*entry }))
             }
             RecordBody::Series(SeriesRecord { sensors, .. }) => RecordBody::Series(SeriesRecord {
                 sensors,

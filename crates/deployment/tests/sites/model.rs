@@ -165,6 +165,13 @@ impl Run {
         };
         let expected_count = match known.iter().rfind(is_tied) {
             Some(latest) if latest.entry == entry => Some(0),
+            // An offset that differs from one in force only in its number.
+            _ if !is_rating(&entry)
+                && (known.iter())
+                    .any(|it| !is_rating(&it.entry) && it.entry.from_ms == entry.from_ms) =>
+            {
+                None
+            }
             _ if Model::is_overridden(&known, &entry, is_root) => None,
             _ => Some(1),
         };

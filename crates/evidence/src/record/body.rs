@@ -453,6 +453,7 @@ impl RecordBody {
     pub(super) fn get_version(&self) -> u8 {
         match self {
             _ if (self.get_slot_changes().iter()).any(|change| change.inheritance.is_some()) => 7,
+            Self::SiteSeries(body) if body.site_digest.is_some() => 8,
             Self::SiteSeries(_) | Self::SiteLink(_) => 7,
             Self::ValueSecrets(_) | Self::Confirmation(_) => 7,
             Self::Rekeys(rekeys)

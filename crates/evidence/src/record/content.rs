@@ -172,7 +172,7 @@ impl<'a> ContentText<'a> {
         match version {
             1 if self.entries.is_empty() => version_1::parse(&self.skeleton).map_err(convert_error),
             1 => Err(Error::malformed(FORMAT, "version 1 has no entries")),
-            2..=7 => {
+            2..=8 => {
                 let skeleton: Skeleton<RecordBody, IgnoredAny> =
                     serde_json::from_str(&self.skeleton).map_err(convert_error)?;
                 let mut body = skeleton.header;

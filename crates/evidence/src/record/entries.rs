@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Error, Result};
 
 use super::content::EntryText;
-use super::{Device, RecordBody, Station, Subject};
+use super::{Device, RecordBody, SiteSeriesRecord, Station, Subject};
 
 /// Whom an entry describes.
 pub(crate) enum EntrySubject {
@@ -52,6 +52,16 @@ fn decode_exact_value<T: DeserializeOwned + Serialize>(entry: &EntryText<'_>) ->
     }
 }
 
+/// Decodes 64 lowercase hexadecimal digits.
+fn decode_digest(entry: &EntryText<'_>) -> Result<Option<crate::Hash>> {
+    let decode = |text: String| {
+        let digest = hex::FromHex::from_hex(&text).ok();
+        (digest.filter(|it: &crate::Hash| hex::encode(it) == text))
+            .ok_or_else(|| Error::custom("a digest is not 64 lowercase hexadecimal digits"))
+    };
+    decode_value(entry)?.map(decode).transpose()
+}
+
 fn require_entry_count(entries: &[EntryText<'_>], expected: usize) -> Result<()> {
     match entries.len() {
         actual if actual == expected => Ok(()),
@@ -88,7 +98,11 @@ impl RecordBody {
             Self::EndOfService(end) => encode_values([&end.reason]),
             Self::AddressChange(change) => encode_values([change.addresses.as_ref()]),
             Self::Series(series) => encode_values(&series.entry),
-            Self::SiteSeries(body) => encode_values(&body.entry),
+            Self::SiteSeries(body) => {
+                let mut values = encode_values(&body.entry)?;
+                values.extend(encode_values(body.site_digest.flatten().map(hex::encode))?);
+                Ok(values)
+            }
             Self::Sites(list) => encode_values(list.sites.iter().map(|site| &site.name)),
             Self::Amendment(amendment) => {
                 let mut values = encode_values([&amendment.reason])?;
@@ -132,9 +146,17 @@ impl RecordBody {
                 Ok(())
             }
             Self::SiteSeries(body) => {
-                require_entry_count(entries, 1)?;
+                require_entry_count(entries, entries.len().clamp(1, 2))?;
                 body.entry = decode_exact_value(&entries[0])?;
-                Ok(())
+                body.site_digest = entries.get(1).map(decode_digest).transpose()?;
+                let expected =
+                    (body.entry.as_ref()).map(|it| SiteSeriesRecord::hash_site_id(&it.site_id));
+                match body.site_digest.flatten().zip(expected) {
+                    Some((digest, expected)) if digest != expected => Err(Error::custom(
+                        "the site digest contradicts the entry's site_id",
+                    )),
+                    _ => Ok(()),
+                }
             }
             Self::Sites(list) => {
                 decode_fields(entries, list.sites.iter_mut().map(|site| &mut site.name))

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Sensor, SeriesEntry, hex_list};
 use crate::Hash;
+use crate::hash::hash_parts;
 
 /// The ids of a description that differ from its names. An id is the first name of its site or
 /// variable, unless another one had that id, and a rename keeps it.
@@ -49,6 +50,25 @@ pub struct SiteSeriesRecord {
     /// `None` if the entry is withheld.
     #[serde(skip)]
     pub entry: Option<Box<SiteEntry>>,
+    /// The second entry, which shows that a withheld first one is of another site. `None` before version 8,
+    /// and `Some(None)` if it is withheld.
+    #[serde(skip)]
+    pub site_digest: Option<Option<Hash>>,
+}
+
+impl SiteSeriesRecord {
+    pub fn new(home: SensorId, entry: SiteEntry) -> Self {
+        Self {
+            home,
+            site_digest: Some(Some(Self::hash_site_id(&entry.site_id))),
+            entry: Some(Box::new(entry)),
+        }
+    }
+
+    /// Returns the `site_digest` of the records of the site with `site_id`.
+    pub fn hash_site_id(site_id: &str) -> Hash {
+        hash_parts(&[b"pastnet/site-id/v1", site_id.as_bytes()])
+    }
 }
 
 /// A [`SeriesEntry`] with the ids of the names that it had at the time of signing.

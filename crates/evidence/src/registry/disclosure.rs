@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use pastnet_protocol::{CellId, SensorId};
 
 use super::Registry;
+use crate::read::SensorRange;
 use crate::record::EntrySubject;
-use crate::{Error, Hash, Record, RecordBody, Result};
+use crate::{Error, Hash, Record, RecordBody, Result, SiteSeriesRecord};
 
 /// The sensors whose rows are to be proved, and their cells.
 pub(super) struct Disclosure {
@@ -98,6 +99,11 @@ impl Disclosure {
             .filter(|record| record.has_withheld_entries())
         {
             let mut withheld = record.list_withheld_entries().into_iter();
+            // `check_site_disclosure` decides on the first entry, by the digest in the second.
+            if matches!(record.get_body(), RecordBody::SiteSeries(it) if it.site_digest.flatten().is_some())
+            {
+                continue;
+            }
             if let Some(index) = withheld.find(|index| self.needs_entry(registry, record, *index)) {
                 return Err(Error::WithheldEntry {
                     id: hex::encode(record.id()),
@@ -106,5 +112,75 @@ impl Disclosure {
             }
         }
         Ok(())
+    }
+}
+
+/// Returns whether the disclosed site digest of `record` is among `digests`, or `None` without one.
+fn has_site_digest(record: &Record, digests: &BTreeSet<Hash>) -> Option<bool> {
+    match record.get_body() {
+        RecordBody::SiteSeries(body) => Some(digests.contains(&body.site_digest??)),
+        _ => None,
+    }
+}
+
+fn hash_site_ids(site_ids: &BTreeSet<String>) -> BTreeSet<Hash> {
+    (site_ids.iter().map(|id| SiteSeriesRecord::hash_site_id(id))).collect()
+}
+
+impl Registry {
+    /// Returns the ids of the sites called `sites`, and of those that the sensors of `ranges` have in them.
+    pub fn list_covered_site_ids(
+        &self,
+        ranges: &[SensorRange],
+        sites: &[String],
+    ) -> BTreeSet<String> {
+        let mut site_ids = BTreeSet::new();
+        for range in ranges.iter().filter(|it| it.from_ms < it.to_ms) {
+            let later = (self.list_sensor_versions(range.sensor))
+                .filter(|(from_ms, _)| (range.from_ms..range.to_ms).contains(from_ms));
+            let first = self.get_sensor_at(range.sensor, range.from_ms);
+            site_ids.extend(
+                later
+                    .map(|(_, it)| it)
+                    .chain(first)
+                    .map(|it| it.get_site_id()),
+            );
+        }
+        for site in sites {
+            let versions = (self.list_site_sensors(site).into_iter())
+                .flat_map(|id| self.list_sensor_versions(id));
+            site_ids.extend(
+                versions
+                    .filter(|(_, it)| it.site == *site)
+                    .map(|(_, it)| it.get_site_id()),
+            );
+        }
+        site_ids.into_iter().map(str::to_owned).collect()
+    }
+
+    /// Returns `records` without the ratings, shifts and annotations whose site digest is not of one of `site_ids`.
+    pub fn withhold_other_sites(
+        records: Vec<Record>,
+        site_ids: &BTreeSet<String>,
+    ) -> Result<Vec<Record>> {
+        let digests = hash_site_ids(site_ids);
+        let withhold_entry = |record: Record| match has_site_digest(&record, &digests) {
+            Some(false) => record.withhold_entries(|index| index == 0),
+            _ => Ok(record),
+        };
+        records.into_iter().map(withhold_entry).collect()
+    }
+
+    /// Fails if a rating, shift or annotation with the site digest of one of `site_ids` is withheld.
+    pub fn check_site_disclosure(&self, site_ids: &BTreeSet<String>) -> Result<()> {
+        let digests = hash_site_ids(site_ids);
+        let mut withheld = self.list_records().filter(|it| it.has_withheld_entries());
+        match withheld.find(|record| has_site_digest(record, &digests) == Some(true)) {
+            Some(record) => Err(Error::WithheldEntry {
+                id: hex::encode(record.id()),
+                index: 0,
+            }),
+            None => Ok(()),
+        }
     }
 }

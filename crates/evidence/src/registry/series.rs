@@ -75,6 +75,14 @@ impl Registry {
         self.add_withdrawals(records)
     }
 
+    /// Returns false if `withdrawal` has a site digest, and another site than the record `id`. An exhibit of that
+    /// record's site could withhold it, so it has no effect.
+    fn has_withdrawn_site(&self, withdrawal: &Record, id: &Hash) -> bool {
+        let get_site_id = |record| Some(self.get_series_target(record)?.site_id);
+        !matches!(withdrawal.get_body(), RecordBody::SiteSeries(it) if it.site_digest.is_some())
+            || get_site_id(withdrawal) == self.get_record(id).and_then(get_site_id)
+    }
+
     /// Returns `records` with the withdrawals that are stored under their homes, earliest first.
     fn add_withdrawals<'a>(&'a self, mut records: Vec<&'a Record>) -> Vec<&'a Record> {
         let find_home =
@@ -82,7 +90,9 @@ impl Registry {
         let record_homes = HashMap::<_, _>::from_iter(records.iter().filter_map(find_home));
         for home in BTreeSet::from_iter(record_homes.values()) {
             let is_withdrawal = |it: &&Record| {
-                get_withdrawn_id(it).is_some_and(|id| record_homes.get(&id) == Some(home))
+                get_withdrawn_id(it).is_some_and(|id| {
+                    record_homes.get(&id) == Some(home) && self.has_withdrawn_site(it, &id)
+                })
             };
             records.extend(
                 (self.index.list_records(Topic::Series(*home)).iter()).filter(is_withdrawal),
@@ -139,6 +149,7 @@ impl Registry {
         let is_withdrawal = |other: &Record| {
             get_withdrawn_id(other) == Some(record.id())
                 && self.is_record_effective(other)
+                && self.has_withdrawn_site(other, &record.id())
                 && (is_root(other) || !is_root(record))
         };
         let lacks_withdrawal = |id: &SensorId| {

@@ -26,6 +26,19 @@ pub struct SeriesTarget<'a> {
 }
 
 impl<'a> SeriesTarget<'a> {
+    /// Returns the target of `entry` for all devices, with its names as ids and without a home.
+    pub fn from_entry(entry: &'a SeriesEntry) -> Self {
+        Self {
+            entry,
+            site_id: &entry.site,
+            variable_id: Some(&entry.variable),
+            unit: None,
+            devices: &[],
+            home: None,
+            has_root_precedence: false,
+        }
+    }
+
     /// Returns the names of the site and of the variable in `description`, if it has the site. A
     /// variable that it does not measure keeps its name, unless a channel with another id has that.
     pub fn find_names(&self, description: &'a Sensor) -> Option<(&'a str, &'a str)> {
@@ -72,13 +85,9 @@ impl Registry {
         };
         let entry = series.entry.as_ref()?;
         let target = SeriesTarget {
-            entry,
-            site_id: &entry.site,
-            variable_id: Some(&entry.variable),
-            unit: None,
             devices: &series.sensors,
-            home: None,
             has_root_precedence: is_root,
+            ..SeriesTarget::from_entry(entry)
         };
         let link = self.index.get_latest(Topic::Adoption(record.id()));
         let Some(RecordBody::SiteLink(link)) = link.map(Record::get_body) else {

@@ -138,7 +138,10 @@ pub fn try_write_exhibit(
     header: Header,
     pages: Vec<EvidencePage>,
 ) -> anyhow::Result<Findings> {
-    let mut writer = ExhibitWriter::create(directory, false)?;
+    // A `series` of another site cannot be withheld.
+    let may_disclose =
+        (cell.registry.list_records()).any(|it| matches!(it.get_body(), RecordBody::Series(_)));
+    let mut writer = ExhibitWriter::create(directory, may_disclose)?;
     for page in pages {
         writer.skip_absence(page.range.sensor, page.range.from_ms);
         writer.write_page(page)?;

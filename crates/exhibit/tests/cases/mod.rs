@@ -164,7 +164,12 @@ impl CaseWriter<'_> {
             ("v5-counter-backflow.zip", "root.txt", 3, "1498.000000 m3"),
             ("v6-stage.zip", "v6-root.txt", 0, "120.000000 m3"),
             ("v6-counter.zip", "v6-root.txt", 0, "25.000000 gal"),
-            ("v6-ended-shift.zip", "v6-root.txt", 0, "80.000000 m3"),
+            (
+                "v6-ended-shift.zip",
+                "v6-root.txt",
+                3,
+                "omits the one that has ended it",
+            ),
             ("v1-replaced", "cluster-root.txt", 0, "In service until"),
             (
                 "v1-declared",

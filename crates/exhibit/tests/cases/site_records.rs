@@ -1,5 +1,8 @@
 //! A gauge whose site stores its records in another cell, with renames, migrations and forgeries.
 
+mod disclosure;
+mod ended;
+
 use std::path::Path;
 
 use pastnet_evidence::read::SensorRange;
@@ -47,9 +50,21 @@ fn create_site_body(home: SensorId, unit: Option<&str>, series: SeriesEntry) -> 
         series,
     };
     RecordBody::SiteSeries(SiteSeriesRecord {
-        home,
-        entry: Some(Box::new(entry)),
+        site_digest: None,
+        ..SiteSeriesRecord::new(home, entry)
     })
+}
+
+/// Like [`create_site_body`], with a site digest and under [`SENSOR`].
+fn create_digest_body(series: SeriesEntry) -> RecordBody {
+    let entry = SiteEntry {
+        site_id: series.site.clone(),
+        variable_id: Some(series.variable.clone()),
+        unit: None,
+        devices: Vec::new(),
+        series,
+    };
+    RecordBody::SiteSeries(SiteSeriesRecord::new(SENSOR, entry))
 }
 
 fn create_link_body(migration: Option<SiteMigration>) -> RecordBody {
@@ -264,8 +279,13 @@ impl SiteGauge {
 }
 
 /// The gauge leaves its site after a day, and another device of the site has no reading.
-fn write_moved_gauge(directory: &Path, history: History, from_ms: u64, has_record_page: bool) {
-    let (mut site, moved_ms) = (SiteGauge::with_rating(history), START_MS + DAY_MS);
+fn write_moved_gauge(
+    directory: &Path,
+    site: &mut SiteGauge,
+    from_ms: u64,
+    has_record_page: bool,
+) -> anyhow::Result<()> {
+    let moved_ms = START_MS + DAY_MS;
     let (cell, other) = (&mut site.gauge.cell, SensorId::new(CELL, 100));
     let sensor = Sensor {
         name: "other".to_owned(),
@@ -307,10 +327,12 @@ fn write_moved_gauge(directory: &Path, history: History, from_ms: u64, has_recor
             .collect(),
         ..Header::default()
     };
-    try_write_exhibit(directory, &site.gauge.cell, header, pages).unwrap();
+    try_write_exhibit(directory, &site.gauge.cell, header, pages).map(drop)
 }
 
 pub(super) fn add_cases(writer: &mut CaseWriter<'_>) {
+    disclosure::add_cases(writer);
+    ended::add_cases(writer);
     for (name, from_ms, has_record_page, expected) in [
         (
             "site-device-until-its-move",
@@ -338,7 +360,8 @@ pub(super) fn add_cases(writer: &mut CaseWriter<'_>) {
         ),
     ] {
         writer.add_case(name, expected, |directory, history| {
-            write_moved_gauge(directory, history, from_ms, has_record_page);
+            let mut site = SiteGauge::with_rating(history);
+            write_moved_gauge(directory, &mut site, from_ms, has_record_page).unwrap();
             None
         });
     }

@@ -5,6 +5,7 @@ mod cases;
 mod counters;
 mod earlier_versions;
 mod evidence_encoding;
+mod recipient;
 mod report;
 mod totals;
 

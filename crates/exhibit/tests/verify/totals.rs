@@ -187,7 +187,8 @@ fn report_shows_how_stage_became_volume_and_every_record() {
             "<q>weir</q> totals at least <b class=\"whole\">9499500.000000</b> (unit: m3)"
         )
     );
-    assert_eq!(summary.matches("<td>in force</td>").count(), 6);
+    assert_eq!(summary.matches("<td>in force</td>").count(), 5);
+    assert_eq!(summary.matches("<td>ended at ").count(), 1);
     let report = render_test_details(directory.path());
     for expected in [
         "<q>weir</q> totals <b class=\"whole\">9,693,000.000000 m3</b>",

@@ -6,13 +6,16 @@ use axum::response::IntoResponse;
 use jiff::tz::TimeZone;
 use pastnet_client::ClientError;
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_evidence::Registry;
+use pastnet_evidence::read::SensorRange;
+use pastnet_evidence::{Registry, decode_records};
 use pastnet_exhibit::{
-    ExhibitEntry, ExhibitRequest, TokenSource, TotalsOptions, UnmigratedRegistry, export_exhibit,
-    export_listed_records, export_records, resolve_time_zone, write_zip,
+    ExhibitEntry, ExhibitRequest, ForeignContent, RecordsRequest, TokenSource, TotalsOptions,
+    UnmigratedRegistry, export_exhibit, export_listed_records, export_records, resolve_time_zone,
+    write_zip,
 };
 use pastnet_protocol::SensorId;
 use pastnet_verify::Header;
+use pastnet_verify::format::REGISTRY_FILE;
 use pastnet_verify::totals::{Interval, OverlappingMeters, TotalKind, VolumeUnit};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -21,7 +24,7 @@ use super::selection::{RowSelection, SensorFilter};
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{Parameters, Parsed, RangeParameters};
 use crate::streaming::stream_body;
-use crate::view::View;
+use crate::view::{View, create_disclosure_error};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -72,6 +75,15 @@ pub(super) fn convert_error(error: anyhow::Error) -> ApiError {
     (error.downcast::<ClientError>()).map_or_else(ApiError::internal, ApiError::from)
 }
 
+/// Like [`convert_error`], for an export that can fail with [`ForeignContent`].
+fn convert_export_error(view: &View, error: anyhow::Error) -> ApiError {
+    match (error.is::<ForeignContent>(), view.is_limited()) {
+        (true, true) => create_disclosure_error(),
+        (true, false) => ApiError::new(StatusCode::CONFLICT, "other_site", error.to_string()),
+        (false, _) => convert_error(error),
+    }
+}
+
 pub(super) fn reject_request(error: anyhow::Error) -> ApiError {
     if error.is::<UnmigratedRegistry>() {
         return convert_error(error);
@@ -111,6 +123,25 @@ pub(super) fn take_totals_options(
     })
 }
 
+/// Selects the sites that the request names, and the other selected sensors with their sites in its range.
+async fn resolve_records_request(
+    view: &View,
+    parameters: &mut Parameters,
+) -> ApiResult<RecordsRequest> {
+    let sites = parameters.clone().take_all("site");
+    let selection = RowSelection::resolve(view, parameters).await?;
+    let range_ms = &selection.range_ms;
+    let named = (selection.sensors.iter())
+        .filter(|id| sites.is_empty() || selection.series.sensors.contains(id));
+    let ranges =
+        Vec::from_iter(named.map(|id| SensorRange::new(*id, range_ms.start, range_ms.end)));
+    Ok(RecordsRequest {
+        sensors: selection.sensors.clone(),
+        site_ids: (selection.catalog.registry).list_covered_site_ids(&ranges, &sites),
+        ..RecordsRequest::default()
+    })
+}
+
 /// The current records of some sensors, for `pastnet verify --records`
 #[utoipa::path(
     get, path = "/api/v1/records", params(RecordsParameters, SensorFilter, RangeParameters, TimeZoneParameter),
@@ -120,29 +151,34 @@ pub async fn get_records(view: View, mut parameters: Parameters) -> ApiResult {
     let find_entry = |id: String| {
         let entry =
             (view.get_exhibit_stores().exhibits.find_entry(&id)).map_err(ApiError::internal)?;
-        (entry.filter(|entry| view.get_proof_client(&entry.list_sensor_ids(), &[]).is_ok()))
-            .ok_or_else(|| {
-                ApiError::not_found(format!("exhibit {id:?} is not in this gateway's list"))
-            })
+        (entry.filter(|entry| view.get_proof_client(&entry.list_sensor_ids()).is_ok())).ok_or_else(
+            || ApiError::not_found(format!("exhibit {id:?} is not in this gateway's list")),
+        )
     };
     take_time_zone(&mut parameters, &view.get_registry())?;
     let id = parameters.take_fields::<RecordsParameters>()?.exhibit;
     let entry = id.map(find_entry).transpose()?;
-    let sensors = match &entry {
-        Some(entry) => entry.list_sensor_ids(),
-        None => RowSelection::resolve(&view, &mut parameters).await?.sensors,
+    let mut request = match &entry {
+        Some(entry) => entry.create_records_request(&view.get_registry()),
+        None => resolve_records_request(&view, &mut parameters).await?,
     };
     parameters.reject_unknown()?;
-    let client = view.get_proof_client(&sensors, &[])?;
+    let client = view.get_proof_client(&request.sensors)?;
     let is_bulk = (entry.as_ref())
         .is_some_and(|entry| !entry.list_exposed_ranges(&client.get_registry()).is_empty());
     let _permit = view.acquire_permit(is_bulk).await?;
-    let records = match &entry {
-        Some(entry) => export_listed_records(client, entry, &sensors, false).await,
-        None => export_records(client, &sensors, false).await,
-    }
-    .map_err(convert_error)?;
-    view.get_proof_client(&sensors, &[])?;
+    let records = loop {
+        let result = match &entry {
+            Some(entry) => export_listed_records(client, entry, &request).await,
+            None => export_records(client, &request).await,
+        };
+        let records = result.map_err(|error| convert_export_error(&view, error))?;
+        match view.check_records(&records.records) {
+            // The exhibit of a single sensor needs no record of its site's other devices.
+            Err(_) if !request.omits_site_devices => request.omits_site_devices = true,
+            result => break result.map(|()| records)?,
+        }
+    };
     Ok((
         [(header::CONTENT_TYPE, "application/json")],
         records.encode(),
@@ -189,17 +225,18 @@ pub async fn get_exhibit(view: View, mut parameters: Parameters, request: Parts)
         ));
     }
     let sensors = selection.sensors.clone();
-    view.get_proof_client(&sensors, &exhibit.header.sites)?;
+    // The error of an invalid request could name a device of one of the sites.
+    let devices = (exhibit.header.sites.iter()).flat_map(|site| registry.list_site_sensors(site));
+    view.get_proof_client(&Vec::from_iter(devices.chain(sensors.iter().copied())))?;
     exhibit.validate(registry).map_err(reject_request)?;
     let permit = selection.acquire_permit(&view).await?;
     let response = stream_body(&request, move |body| {
         let _permit = permit;
         let temporary_directory = tempfile::tempdir()?;
         let directory = temporary_directory.path().join("exhibit");
-        let get_client = || view.get_proof_client(&sensors, &exhibit.header.sites);
         let stores = view.get_exhibit_stores();
         let export = export_exhibit(
-            get_client()?,
+            view.get_proof_client(&sensors)?,
             (stores.archive.as_ref()).map(|archive| TokenSource {
                 archive,
                 is_required: stores.has_timestamp_authority,
@@ -207,8 +244,11 @@ pub async fn get_exhibit(view: View, mut parameters: Parameters, request: Parts)
             &exhibit,
             &directory,
         );
-        let findings = body.wait_for(export)?.map_err(convert_error)?;
-        get_client()?;
+        let findings = body
+            .wait_for(export)?
+            .map_err(|error| convert_export_error(&view, error))?;
+        let records = decode_records(&std::fs::read(directory.join(REGISTRY_FILE))?);
+        view.check_records(&records.map_err(ApiError::internal)?)?;
         reject_missing_proofs(&findings.list_missing_proofs())?;
         let entry = ExhibitEntry::new(
             &exhibit.header,

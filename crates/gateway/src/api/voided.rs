@@ -1,7 +1,7 @@
 //! What revocations have removed from the totals of sites.
 
 use axum::Json;
-use pastnet_exhibit::EvidenceSource;
+use pastnet_exhibit::{Contents, EvidenceSource};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -51,8 +51,11 @@ pub async fn get_voided(view: View, mut parameters: Parameters) -> ApiResult {
     let (selection, sites, request, _) = take_request(&view, &mut parameters).await?;
     parameters.reject_unknown()?;
     let _permit = selection.acquire_permit(&view).await?;
-    let source = EvidenceSource::Stations(view.get_voided_client(&sites)?);
+    let source = EvidenceSource::Stations(view.get_proof_client(&[])?);
     let voided = (source.list_voided(&sites, &request).await).map_err(ApiError::internal)?;
+    let mut contents = Contents::default();
+    contents.add_voided(&view.get_registry(), &voided);
+    view.check_contents(&contents)?;
     let devices = voided.devices.into_iter().map(|device| VoidedDevice {
         site: device.site,
         id: device.id.0,

@@ -20,6 +20,7 @@ Examples:
       --from 2027-04-01 --reason '1 ft Parshall flume'
   pastnet rating shift --site bowie --variable stage --shift -0.04 --from 2027-06-12 --reason 'Measurement 33'
 
+With --to, the rating and the shift that apply then are signed again from that time on.
 The id of the record is printed last. `pastnet withdraw ID` cancels it, and `pastnet log --site ID` lists all.";
 
 /// Derive discharge from stage with a signed, dated rating

@@ -7,11 +7,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
+use pastnet_evidence::Registry;
+use pastnet_evidence::read::SensorRange;
 use pastnet_exhibit::{
-    ExhibitEntry, export_exhibit_records, export_listed_records, export_records,
+    ExhibitEntry, RecordsRequest, export_exhibit_records, export_listed_records, export_records,
 };
-use pastnet_protocol::SensorId;
-use pastnet_verify::read_header;
+use pastnet_verify::{read_header, read_registry};
 
 use crate::arguments::DeploymentArgument;
 use crate::connection::{Connection, list_named_sensors};
@@ -43,53 +44,57 @@ pub struct Arguments {
     /// File to write [default: stdout]
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
-    /// Before `pastnet migrate`: include the locations of other sensors and of all stations
+    /// Include what the proof cannot withhold about other sites and, before `pastnet migrate`, about all stations
     #[arg(long, visible_alias = "disclose")]
     disclose_locations: bool,
 }
 
-/// Returns the sensors of `exhibit`, and its entry in the list unless it is a path.
+/// Returns the request for `exhibit`, and its entry in the list unless it is a path.
 fn resolve_exhibit(
     connection: &Connection,
+    registry: &Registry,
     exhibit: &str,
-) -> Result<(Vec<SensorId>, Option<ExhibitEntry>)> {
+) -> Result<(RecordsRequest, Option<ExhibitEntry>)> {
     if Path::new(exhibit).exists() {
-        return Ok((read_header(exhibit.as_ref())?.list_sensors(), None));
+        let header = read_header(exhibit.as_ref())?;
+        ensure!(
+            (header.ranges.iter()).all(|it| registry.was_sensor_defined(it.sensor)),
+            "the exhibit has a sensor that is not in this deployment's registry"
+        );
+        let request = RecordsRequest {
+            sensors: header.list_sensors(),
+            site_ids: header
+                .list_site_ids(&read_registry(exhibit.as_ref(), registry.fingerprint())?),
+            ..RecordsRequest::default()
+        };
+        return Ok((request, None));
     }
     let entry = open_exhibit_list(&connection.deployment).find_entry(exhibit)?;
     let entry = entry.with_context(|| {
         format!("{exhibit:?} is neither a path nor an id in `pastnet exhibit --list`")
     })?;
-    Ok((entry.list_sensor_ids(), Some(entry)))
+    Ok((entry.create_records_request(registry), Some(entry)))
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let connection = Connection::open(&arguments.deployment.directory)?;
     let registry = connection.try_refresh_all_cells();
-    let (mut sensors, entry) = match &arguments.exhibit {
-        Some(exhibit) => resolve_exhibit(&connection, exhibit)?,
-        None => (Vec::new(), None),
+    let (mut request, entry) = match &arguments.exhibit {
+        Some(exhibit) => resolve_exhibit(&connection, &registry, exhibit)?,
+        None => (RecordsRequest::default(), None),
     };
-    ensure!(
-        sensors
-            .iter()
-            .all(|sensor| registry.was_sensor_defined(*sensor)),
-        "the exhibit has a sensor that is not in this deployment's registry"
-    );
     let sites = arguments.sites.list_sites(&registry)?;
     let registry = connection.refresh_selection(&arguments.sensors, &sites)?;
-    sensors.extend(list_named_sensors(&registry, &arguments.sensors)?);
-    for site in sites {
-        sensors.extend(registry.list_site_sensors(&site));
-    }
-    let (client, may_disclose) = (&connection.client, arguments.disclose_locations);
+    let named = list_named_sensors(&registry, &arguments.sensors)?.into_iter();
+    let ranges = Vec::from_iter(named.map(|id| SensorRange::new(id, 0, u64::MAX)));
+    request.add_selection(&registry, &ranges, &sites);
+    request.may_disclose = arguments.disclose_locations;
+    let client = &connection.client;
     let export = async {
         match (&entry, &arguments.exhibit) {
-            (Some(entry), _) => export_listed_records(client, entry, &sensors, may_disclose).await,
-            (None, Some(path)) => {
-                export_exhibit_records(client, path.as_ref(), &sensors, may_disclose).await
-            }
-            (None, None) => export_records(client, &sensors, may_disclose).await,
+            (Some(entry), _) => export_listed_records(client, entry, &request).await,
+            (None, Some(path)) => export_exhibit_records(client, path.as_ref(), &request).await,
+            (None, None) => export_records(client, &request).await,
         }
     };
     let bytes = connection.runtime.block_on(export)?.encode();

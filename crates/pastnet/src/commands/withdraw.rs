@@ -62,8 +62,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             require_confirmation("Sign and send it?", false)?;
             session.refresh_site_ids(&site_ids)?;
         }
+        let previous = session.get_registry();
         let records = session.withdraw_series_record(record, &arguments.reason)?;
-        print_records(&connection.deployment, &session.get_registry(), &records);
+        print_records(
+            &connection.deployment,
+            [&previous, &session.get_registry()],
+            &records,
+        );
         return Ok(ExitCode::SUCCESS);
     }
     let kind = record.get_body().get_kind();

@@ -5,6 +5,7 @@ mod archive;
 mod archive_repair;
 #[path = "../common/mod.rs"]
 mod common;
+mod disclosure;
 mod feed;
 mod forgeries;
 mod monitoring;

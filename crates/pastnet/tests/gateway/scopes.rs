@@ -104,7 +104,7 @@ fn list_targets(path: &str) -> Vec<String> {
 }
 
 /// Returns the headers and the body as text, with a ZIP or Parquet file decoded.
-fn decode_response(response: &Response) -> String {
+pub fn decode_response(response: &Response) -> String {
     let mut text = format!("{}\n", response.headers);
     if response.body_bytes.starts_with(b"PK") {
         let mut archive = zip::ZipArchive::new(std::io::Cursor::new(&response.body_bytes)).unwrap();
@@ -133,7 +133,7 @@ fn decode_response(response: &Response) -> String {
     text
 }
 
-fn run_line(cluster: &Cluster, line: &str) {
+pub fn run_line(cluster: &Cluster, line: &str) {
     cluster.run_ok(&Vec::from_iter(line.split(' ')));
 }
 
@@ -219,7 +219,7 @@ fn follow_feed(cluster: &Cluster, token: &str, cursor: &mut String) -> String {
 }
 
 #[track_caller]
-fn assert_no_secret(text: &str, secrets: &[String], context: &str) {
+pub fn assert_no_secret(text: &str, secrets: &[String], context: &str) {
     for secret in secrets {
         if let Some(index) = text.find(secret) {
             let excerpt = &text.as_bytes()[index.saturating_sub(200)..text.len().min(index + 200)];

@@ -100,6 +100,14 @@ impl<'a> RecordSelector<'a> {
             "withdrawal" | "activation" => names_record(),
             "attestation" => is_of_cell() && names_record(),
             "series" | "site_series" => has_sensor(&entry.sensors, &self.homes),
+            // Each cell of a site has a copy of the list.
+            "sites" => {
+                let devices = self
+                    .devices
+                    .iter()
+                    .filter(|id| Some(id.cell()) == entry.cell);
+                has_sensor(&entry.sensors, &devices.copied().collect())
+            }
             "declaration" if entry.station.is_some_and(is_member) => true,
             _ => has_sensor(&entry.sensors, &self.devices),
         }

@@ -22,12 +22,14 @@ pub use self::sensor::{ChangeCause, SensorFindings, VerdictChange};
 pub use self::skipped_indices::CERTIFICATION_DELAY_MS;
 use crate::anchors::Anchors;
 use crate::cosigning::CosigningFindings;
+use crate::format::VERSION;
 use crate::legacy::totals::CounterExplanation;
 use crate::page_check::CheckedPage;
 use crate::publication::list_unlisted_records;
 use crate::record_status::{ListedIds, RecordStatus, list_record_statuses};
 use crate::records_file::collect_listed_ids;
 use crate::renewal::find_voided_range;
+use crate::series_records::{EndedRecord, list_ended_records};
 use crate::totals::SiteTotals;
 use crate::{Header, LabelChange, OtherRatingTotals, TotalChange, VoidedDevice, VoidedRecord};
 
@@ -88,6 +90,13 @@ pub struct Findings {
     pub amendments: Vec<LabelChange>,
     /// How the newer records change the ratings, shifts and annotations of the rows.
     pub series_changes: BTreeSet<String>,
+    /// By sensor name, each compromise time that only the newer records have and that changes a verified row.
+    pub new_compromise_times_ms: BTreeMap<String, u64>,
+    /// The ratings and shifts that a later one has ended.
+    pub ended_records: BTreeSet<EndedRecord>,
+    /// See [`Header::list_site_ids`].
+    #[serde(skip)]
+    pub site_ids: BTreeSet<String>,
     /// The exhibit's series records that are inactive or unlisted.
     pub record_statuses: BTreeSet<RecordStatus>,
     /// The series records, also among the newer records, whose effect no signed list confirms.
@@ -147,9 +156,20 @@ impl Findings {
         self.as_of_ms.saturating_sub(margin_ms)
     }
 
+    /// Returns the time until which the exhibit or the newer records have every declaration and correction.
+    pub fn get_checked_until_ms(&self) -> u64 {
+        (self.declarations_as_of_ms).max(self.records_as_of_ms.unwrap_or(0))
+    }
+
     /// Returns each reason for which the exhibit is not accepted although its rows match its evidence.
     pub fn list_objections(&self) -> Vec<String> {
-        let mut objections = Vec::new();
+        let mut objections =
+            Vec::from_iter(self.new_compromise_times_ms.iter().map(|(name, time_ms)| {
+                format!(
+                    "sensor {name:?} has been declared stolen or tampered with from {}",
+                    format_timestamp(*time_ms)
+                )
+            }));
         for sensor in &self.sensors {
             let changes = sensor.changes.iter().filter(|change| change.was_verified);
             objections.extend(changes.map(|change| {
@@ -230,7 +250,7 @@ impl Findings {
         self.unlisted_records =
             list_unlisted_records(registry, &self.sensors, sites, &self.listed_record_ids);
         self.unconfirmed_records =
-            list_record_statuses(registry, &self.sensors, &self.listed_record_ids);
+            list_record_statuses(registry, &self.sensors, &self.listed_record_ids, VERSION);
         self.unconfirmed_records
             .retain(RecordStatus::is_unconfirmed);
     }
@@ -304,6 +324,9 @@ impl<'a> FindingsBuilder<'a> {
             sensors: Vec::new(),
             amendments: Vec::new(),
             series_changes: BTreeSet::new(),
+            new_compromise_times_ms: BTreeMap::new(),
+            ended_records: BTreeSet::new(),
+            site_ids: header.list_site_ids(registry),
             record_statuses: BTreeSet::new(),
             unconfirmed_records: BTreeSet::new(),
             unlisted_records: BTreeSet::new(),
@@ -403,11 +426,23 @@ impl<'a> FindingsBuilder<'a> {
             self.header.version,
             &mut self.findings.corrections,
         );
-        let record_statuses =
-            list_record_statuses(self.registry, &sensors, &self.findings.listed_record_ids);
+        let record_statuses = list_record_statuses(
+            self.registry,
+            &sensors,
+            &self.findings.listed_record_ids,
+            self.header.version,
+        );
         let unconfirmed = (record_statuses.iter()).filter(|status| status.is_unconfirmed());
+        let ended_records = list_ended_records(self.registry, &sensors);
+        let misstated = ended_records
+            .iter()
+            .filter(|it| it.is_successor_outside && (5..7).contains(&self.header.version));
+        self.findings.corrections.extend(misstated.map(|record| {
+            format!("the report lists a record as in force, and omits the one that has ended it: {record}")
+        }));
         Findings {
             exhibit_id,
+            ended_records,
             declarations_as_of_ms,
             unconfirmed_records: unconfirmed.cloned().collect(),
             unlisted_records: list_unlisted_records(

@@ -444,7 +444,7 @@ pub(super) fn collect_facts<'a>(
         total_sum: format_sum(&findings.totals),
         unannotated_total_sum: format_unannotated_sum(&findings.totals),
         derived_row_count: findings.derived_row_count,
-        series_records: list_series_records(registry, &sensors),
+        series_records: list_series_records(registry, &sensors, header.version),
         record_statuses: &findings.record_statuses,
         stations: stations.collect(),
         unlisted_other_records: &findings.unlisted_records,

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pastnet_evidence::{Registry, SeriesEffect, SeriesEntry};
+use pastnet_rows::succession::get_stated_range_ms;
 use pastnet_rows::{intersect_ranges, list_descriptions};
 use serde::Serialize;
 
 use super::facts::{RecordFacts, describe_record};
 use crate::SensorFindings;
 use crate::findings::ReadingExtent;
-use crate::series_records::{get_applied_range_ms, get_effect_name};
+use crate::series_records::{RecordFilter, get_effect_name};
 
 /// A rating, a shift or an annotation, in force or not.
 #[derive(Serialize)]
@@ -27,6 +28,9 @@ pub(super) struct SeriesRecordFacts<'a> {
     withdrawal: Option<WithdrawalFacts<'a>>,
     /// The root key's rating or the equal offset that applies instead.
     overridden_by: Option<RecordFacts<'a>>,
+    /// When another record ends it before its stated end, and the id of that record.
+    end_ms: Option<u64>,
+    successor_id: Option<String>,
     /// The exhibit's verified readings in its range at its site. A meter change has none.
     readings: Option<ReadingExtent>,
     /// How many of those precede `stored_ms`.
@@ -66,6 +70,7 @@ struct WithdrawalFacts<'a> {
 pub(super) fn list_series_records<'a>(
     registry: &'a Registry,
     sensors: &[&'a SensorFindings],
+    exhibit_version: u32,
 ) -> Vec<SeriesRecordFacts<'a>> {
     let mut listed = BTreeMap::new();
     for sensor in sensors {
@@ -73,15 +78,18 @@ pub(super) fn list_series_records<'a>(
         let stored_records = registry.list_series_records(sensor.id).into_iter();
         let stored_records =
             BTreeMap::from_iter(stored_records.map(|stored| (stored.record.id(), stored)));
+        let filter = RecordFilter::new(registry, sensor, exhibit_version);
         for record in registry.list_series_history(sensor.id) {
             let Some(target) = registry.get_series_target(record) else {
                 continue;
             };
             let named_entries = registry.list_named_entries(sensor.id, record, &target);
             let entry = named_entries.first().copied().unwrap_or(target.entry);
-            let Some(applied_ms) = get_applied_range_ms(entry, sensor) else {
+            let Some(applied_ms) = filter.get_concerned_range_ms(&target) else {
                 continue;
             };
+            let end = filter.find_end(&record.id());
+            let end_ms = end.map_or(get_stated_range_ms(entry).end, |it| it.0);
             let concerned_ms = Some(intersect_ranges(&applied_ms, &covered_ms))
                 .filter(|range_ms| !range_ms.is_empty())
                 .unwrap_or(applied_ms.clone());
@@ -110,6 +118,8 @@ pub(super) fn list_series_records<'a>(
                     .map(describe_withdrawal),
                 overridden_by: (stored.and_then(|stored| stored.overridden_by))
                     .map(|other| describe_record(registry, other)),
+                end_ms: end.map(|it| it.0),
+                successor_id: end.map(|it| hex::encode(it.1)),
                 readings: None,
                 earlier_reading_count: 0,
             });
@@ -117,7 +127,10 @@ pub(super) fn list_series_records<'a>(
                 if description.get_site_id() == target.site_id
                     && !matches!(entry.effect, SeriesEffect::MeterChange { .. })
                 {
-                    let range_ms = intersect_ranges(&range_ms, &applied_ms);
+                    let range_ms = intersect_ranges(
+                        &range_ms,
+                        &(applied_ms.start..applied_ms.end.min(end_ms)),
+                    );
                     (sensor.reading_times.list_extents(range_ms))
                         .for_each(|extent| facts.add_readings(extent));
                 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use pastnet_evidence::{Record, Registry, SeriesEffect, get_period_start_ms};
 use pastnet_totals::{SiteTotals, TotalKind};
 
-use crate::series_records::{get_applied_range_ms, get_effect_name};
+use crate::series_records::{RecordFilter, get_effect_name};
 use crate::{Findings, Header, InactiveCause, SensorFindings};
 
 pub(crate) const TEMPLATE: &str = include_str!("summary.template");
@@ -112,20 +112,22 @@ fn list_estimates(totals: &SiteTotals) -> impl Iterator<Item = Row> {
 }
 
 /// Lists, by id, the series records that concern a range of the exhibit, without effective withdrawals.
-fn list_series_records(registry: &Registry, findings: &Findings) -> Vec<Row> {
+fn list_series_records(registry: &Registry, header: &Header, findings: &Findings) -> Vec<Row> {
     let statuses = findings.record_statuses.iter();
     let causes =
         BTreeMap::from_iter(statuses.filter_map(|it| Some((&it.id, it.inactive_cause.as_ref()?))));
-    let describe_record = |sensor, record: &Record| {
+    // The earliest end of a record is the last to be inserted.
+    let ended = (findings.ended_records.iter().rev()).filter(|_| header.version > 6);
+    let ends = BTreeMap::from_iter(ended.map(|it| (&it.id, it)));
+    let describe_record = |filter: &RecordFilter<'_>, record: &Record| {
         let entry = record.get_series_entry()?;
-        let subject = match entry.effect {
+        let target = registry.get_series_target(match entry.effect {
             SeriesEffect::Withdrawal(_) if registry.is_record_effective(record) => return None,
-            SeriesEffect::Withdrawal(id) => {
-                registry.get_series_target(registry.get_record(&id)?)?.entry
-            }
-            _ => entry,
-        };
-        get_applied_range_ms(subject, sensor)?;
+            SeriesEffect::Withdrawal(id) => registry.get_record(&id)?,
+            _ => record,
+        })?;
+        let subject = target.entry;
+        filter.get_concerned_range_ms(&target)?;
         let id = hex::encode(record.id());
         let row = create_row! {
             id = id[..12],
@@ -133,10 +135,13 @@ fn list_series_records(registry: &Registry, findings: &Findings) -> Vec<Row> {
             site = subject.site,
             variable = subject.variable,
             reason = entry.reason,
-            state = match causes.get(&id) {
-                None => "in force",
-                Some(InactiveCause::Revoked { .. }) => "void",
-                Some(_) => "withdrawn or without effect",
+            from = format_time(header, subject.from_ms),
+            until = (subject.to_ms).map_or("no end".to_owned(), |it| format_time(header, it)),
+            state = match (causes.get(&id), ends.get(&id)) {
+                (Some(InactiveCause::Revoked { .. }), _) => "void".to_owned(),
+                (Some(_), _) => "withdrawn or without effect".to_owned(),
+                (None, Some(end)) => format!("ended at {} by record {:.12}", format_time(header, end.end_ms), end.successor_id),
+                (None, None) => "in force".to_owned(),
             },
         };
         Some((id, row))
@@ -144,7 +149,8 @@ fn list_series_records(registry: &Registry, findings: &Findings) -> Vec<Row> {
     let mut rows = BTreeMap::new();
     for sensor in &findings.sensors {
         let records = registry.list_series_history(sensor.id).into_iter();
-        rows.extend(records.filter_map(|record| describe_record(sensor, record)));
+        let filter = RecordFilter::new(registry, sensor, header.version);
+        rows.extend(records.filter_map(|record| describe_record(&filter, record)));
     }
     rows.into_values().collect()
 }
@@ -220,7 +226,7 @@ fn collect_lists(
         })
     });
     let reasons = count_period_rows(&findings.sensors).into_iter().skip(1);
-    let records = list_series_records(registry, findings);
+    let records = list_series_records(registry, header, findings);
     BTreeMap::from([
         (
             "sites",

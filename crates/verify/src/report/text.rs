@@ -162,6 +162,7 @@ fn describe_exhibit(findings: &Findings) -> Vec<(&'static str, String)> {
     lines.extend((findings.missing_evidence.iter()).map(|text| ("Missing evidence", text.clone())));
     lines.extend((findings.voided_devices.iter()).map(|device| ("Voided", device.to_string())));
     lines.extend((findings.voided_amendments.iter()).map(|record| ("Voided", record.to_string())));
+    lines.extend((findings.ended_records.iter()).map(|record| ("Ended", record.to_string())));
     for status in &findings.record_statuses {
         lines.extend(
             (status.inactive_cause.iter())

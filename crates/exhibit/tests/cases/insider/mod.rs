@@ -11,8 +11,9 @@ use std::fs;
 use std::path::PathBuf;
 
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Amendment, FieldValue, RecordBody, SensorAmendment};
+use pastnet_evidence::{Amendment, FieldValue, RecordBody, SensorAmendment, Site, SiteList};
 use pastnet_log::test_support::MemoryLog;
+use pastnet_protocol::{CellId, SensorId};
 use pastnet_verify::format::{EvidencePage, LogProofItem};
 
 use self::observatory::{HOUR_COUNT, METER, Observatory, get_time_ms, write_log, write_proof};
@@ -136,7 +137,21 @@ fn add_absence_cases(cases: &mut CaseWriter<'_>) {
     scenario.add_cases(cases, "712800.000000 m3", [ACCEPTED; 2]);
 }
 
+/// The log has another cell's copy of a device list that names the first meter, which no exhibit has.
+fn add_other_cell_cases(cases: &mut CaseWriter<'_>) {
+    let (mut observatory, cell) = (Observatory::create_empty(), CellId(METER.cell().0 + 1));
+    let sites = vec![Site {
+        devices: vec![METER, SensorId::new(cell, 0)],
+        name: "ditch".to_owned(),
+    }];
+    observatory.add_root_record(RecordBody::Sites(SiteList { cell, sites }));
+    observatory.run_hours(0..HOUR_COUNT, true);
+    observatory.wait_for_attack();
+    Scenario::new("list-of-another-cell", observatory).add_cases(cases, TRUE_TOTAL, [ACCEPTED; 2]);
+}
+
 pub fn add_cases(cases: &mut CaseWriter<'_>) {
+    add_other_cell_cases(cases);
     add_absence_cases(cases);
     let honest = Observatory::new();
     Scenario::new("honest", honest.clone()).add_cases(

@@ -1,0 +1,78 @@
+//! What the recipient's options require, and what the verdict says about them.
+
+use super::*;
+
+#[test]
+fn required_range_applies_to_the_total() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut gauge = Gauge::with_ratings(History::new(1));
+    let (from_ms, to_ms) = (START_MS + DAY_MS, START_MS + 2 * DAY_MS);
+    gauge.totals.boundaries_ms = vec![from_ms, to_ms];
+    let root = gauge.write(directory.path()).root_fingerprint;
+    for (from_ms, to_ms, expected) in [
+        (from_ms, to_ms, 0),
+        (from_ms - 1, to_ms, 1),
+        (from_ms, to_ms + 1, 1),
+    ] {
+        let options = VerifyOptions {
+            requirements: Requirements {
+                sites: vec!["weir".to_owned()],
+                from_ms: Some(from_ms),
+                to_ms: Some(to_ms),
+                ..Requirements::default()
+            },
+            ..VerifyOptions::default()
+        };
+        let result = verify_exhibit(directory.path(), root, options);
+        assert_eq!(get_exit_code(&result), expected, "{from_ms} to {to_ms}");
+    }
+}
+
+#[test]
+fn later_declaration_of_a_sensor_is_named_and_voids_no_signature() {
+    let (directory, mut history) = (tempfile::tempdir().unwrap(), History::new(1));
+    let root = history.write(directory.path()).root_fingerprint;
+    // A reading is taken just before this time, and received just after it.
+    let time_ms = START_MS + DAY_MS + 1;
+    history.cell.declare_sensor(time_ms);
+    let options = VerifyOptions {
+        records_files: vec![create_records_file(&history.cell, &[SENSOR])],
+        ..VerifyOptions::default()
+    };
+    let findings = verify_exhibit(directory.path(), root, options).unwrap();
+    let text = findings.list_objections().join("; ");
+    assert!(
+        text.contains("received_after_compromise") && !text.contains("void some"),
+        "{text}"
+    );
+    let time = pastnet_rows::format_timestamp(time_ms);
+    assert!(
+        text.contains(&format!("declared stolen or tampered with from {time}")),
+        "{text}"
+    );
+}
+
+/// An expected failure: the fields that an amendment gives one sensor are one entry.
+#[test]
+#[should_panic(expected = "the exhibit has the next owner")]
+fn exhibit_omits_the_attributes_of_a_device_at_its_next_site() {
+    let (directory, mut history) = (tempfile::tempdir().unwrap(), History::new(1));
+    let owner = FieldValue::Attribute("owner".to_owned(), "J. Smith".to_owned());
+    let amendment = history
+        .cell
+        .add_root_record(RecordBody::Amendment(Amendment {
+            sensors: vec![SensorAmendment {
+                sensor: SENSOR,
+                changes: vec![FieldValue::Site("ranch".to_owned()), owner],
+            }],
+            corrected_from_ms: Some(END_MS),
+            reason: "moved".to_owned(),
+        }));
+    history.cell.activate_record(&amendment, END_MS);
+    history.write(directory.path());
+    let records = read_text(directory.path(), "registry.txt");
+    assert!(
+        !records.contains("J. Smith"),
+        "the exhibit has the next owner"
+    );
+}
