@@ -33,6 +33,10 @@ export interface Total {
   total_without_annotations: string | null;
   /** Also `null` if the readings set no bound. */
   total_max: string | null;
+  /** The least that later readings can leave of `total`. */
+  total_min: string | null;
+  assumptions: string;
+  gap_ms: number;
   estimated: string | null;
   exception_count: number;
   /** In `unit` per hour. */

@@ -23,12 +23,21 @@ function formatTotal(row: Total): string {
   const maximum = row.total_max === null ? "no upper bound" : `at most ${formatVolume(row.total_max)}`;
   const rawTotal = row.total_without_annotations;
   return [
-    row.exception_count ? `at least ${formatVolume(row.total)}, ${maximum}` : formatVolume(row.total),
+    row.total !== null && row.gap_ms > 0 && "at least ",
+    formatVolume(row.total),
+    row.total !== row.total_max && `, ${maximum}`,
+    row.total !== row.total_min && `; later readings can lower it to ${formatVolume(row.total_min)}`,
     row.total !== rawTotal && ` (${formatVolume(rawTotal)} without annotations)`,
     row.estimated !== null && `; a further ${formatVolume(row.estimated)} estimated`,
   ]
     .filter(Boolean)
     .join("");
+}
+
+/** Names the rows of `totals` that have `assumptions`. */
+function describeRows(totals: Total[], assumptions: string): string {
+  const rows = totals.filter((row) => row.assumptions === assumptions);
+  return `${formatCount(rows.length, "row")} of ${[...new Set(rows.map((row) => row.site))].join(", ")}`;
 }
 
 function formatCoverage(row: Total): string {
@@ -74,6 +83,11 @@ function TotalsTable({ route, variable, getPresentRange }: TotalsProperties) {
               </span>,
             ])}
           />
+          {[...new Set(totals.map((row) => row.assumptions))].filter(Boolean).map((assumptions, _, all) => (
+            <p key={assumptions}>
+              {all.length > 1 ? `Assumptions of ${describeRows(totals, assumptions)}` : "Assumptions"}: {assumptions}.
+            </p>
+          ))}
           <VoidedNotices {...voided} />
         </>
       )}
