@@ -117,7 +117,8 @@ class Site(NamedTuple):
         register = Register(times_ms, values, list(accumulate(changes, initial=0)))
         for index, (start_ms, end_ms) in enumerate(pairwise(times_ms)):
             is_excluded = start_ms < excluded.stop and excluded.start <= end_ms
-            if not is_excluded and changes[index] >= 0 and not register.is_unstable(index):
+            is_exception = register.is_unstable(index) or register.is_jump(index, self.hold_ms)
+            if not is_excluded and changes[index] >= 0 and not is_exception:
                 yield start_ms, end_ms, changes[index]
 
     def list_segments(self, is_annotated: bool) -> list[list[Segment]]:
@@ -144,7 +145,7 @@ class Site(NamedTuple):
         self, devices: list[list[Segment]], from_ms: int, to_ms: int
     ) -> tuple[Fraction | None, int]:
         """Returns the rounded acre-feet and the covered time. An older device fills only gaps."""
-        whole, prorated, gaps = 0, Fraction(0), [(from_ms, to_ms)]
+        whole, prorated, cut_ms, gaps = 0, Fraction(0), 0, [(from_ms, to_ms)]
         for segments in devices:
             open_gaps, gaps = gaps, []
             for cursor_ms, gap_end_ms in open_gaps:
@@ -157,12 +158,15 @@ class Site(NamedTuple):
                         whole += amount
                     else:
                         part_ms = min(end_ms, gap_end_ms) - max(start_ms, cursor_ms)
-                        prorated += Fraction(amount * part_ms, end_ms - start_ms)
+                        if amount and end_ms - start_ms > self.hold_ms:
+                            cut_ms += part_ms
+                        else:
+                            prorated += Fraction(amount * part_ms, end_ms - start_ms)
                     cursor_ms = end_ms
                 gaps += [(cursor_ms, gap_end_ms)] * (cursor_ms < gap_end_ms)
         covered_ms = to_ms - from_ms - sum(end_ms - start_ms for start_ms, end_ms in gaps)
         total = round((whole + prorated) * self.get_amount_size() / ACRE_FOOT, 6)
-        return total if covered_ms else None, covered_ms
+        return total if covered_ms else None, covered_ms - cut_ms
 
 
 def list_differences(site: Site, rows: list[dict[str, str]]) -> list[str]:

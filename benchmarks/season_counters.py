@@ -1,7 +1,8 @@
 """The parts of docs/spec/counters.md that the registers of season.sh reach, for check_totals.py.
 
-Those registers have no glitch, no maximum flow and no silence of a horizon. Each step at an
-isolated reading has the volume 0 or more than doubles the register, so isolation changes no total.
+Those registers have no glitch, no maximum flow, no silence of a horizon and no idle context.
+Each step at an isolated reading has the volume 0 or more than doubles the register, so isolation
+changes no total.
 """
 
 from bisect import bisect_left
@@ -52,11 +53,26 @@ class Register(NamedTuple):
     values: list[int]
     levels: list[int]
 
-    def is_contested(self, index: int) -> bool:
+    def find_context(self, index: int) -> slice:
         day_ms = self.times_ms[index] // DAY_MS * DAY_MS
         start = max(bisect_left(self.times_ms, day_ms - 2 * DAY_MS) - 1, 0)
-        context = slice(start, bisect_left(self.times_ms, day_ms + 3 * DAY_MS) + 1)
-        value = self.values[index]
+        return slice(start, bisect_left(self.times_ms, day_ms + 3 * DAY_MS) + 1)
+
+    def is_jump(self, index: int, hold_ms: int) -> bool:
+        """Returns whether the step from `index` to the next reading is a `jump`."""
+
+        def compute_pace(start: int) -> float:
+            duration_ms = self.times_ms[start + 1] - self.times_ms[start]
+            return (self.levels[start + 1] - self.levels[start]) * min(hold_ms / duration_ms, 1)
+
+        if self.levels[index + 1] - self.levels[index] <= 200:
+            return False
+        others = range(len(self.levels))[self.find_context(index + 1)][:-1]
+        pace = compute_pace(index)
+        return all(20 * compute_pace(other) < pace for other in others if other != index)
+
+    def is_contested(self, index: int) -> bool:
+        context, value = self.find_context(index), self.values[index]
         for sign in 1, -1:
             times_ms = [sign * time_ms for time_ms in self.times_ms[context][::sign]]
             levels = [sign * level for level in self.levels[context][::sign]]

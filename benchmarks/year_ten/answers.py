@@ -146,6 +146,14 @@ class Answers:
             ]
             volume = sum(Decimal(day["volume"]) for day in days)
             covered_ms = sum(int(day["covered_ms"]) for day in days)
+            for part in (part for day in days for part in day["silence_parts"].split()):
+                start_ms, end_ms, part_volume, part_ms = part.split(":")
+                if (
+                    int(start_ms) < parse_time_ms(row["from"])
+                    or int(end_ms) > cursors_ms[row["site"]]
+                ):
+                    volume -= Decimal(part_volume)
+                    covered_ms -= int(part_ms)
             is_equal = abs(Decimal(row["total"] or 0) - volume) <= TOTAL_TOLERANCE
             if not is_equal or int(row["covered_ms"]) != covered_ms:
                 raise WrongAnswerError(f"expected {volume} over {covered_ms} ms in {row}")

@@ -8,8 +8,9 @@ from pathlib import Path
 from answers import DAY_MS, Answers, WrongAnswerError
 
 DAYS = """\
-site,sensor,day,reading_count,verified_count,first_index,time_sum_ms,value_sum,volume,covered_ms
-site-0,sensor-0,1970-01-02,2,1,5,3000,1.5,2.25,1500
+site,sensor,day,reading_count,\
+verified_count,first_index,time_sum_ms,value_sum,volume,covered_ms,silence_parts
+site-0,sensor-0,1970-01-02,2,1,5,3000,1.5,2.25,1500,
 """
 ROW = {"sensor": "sensor-0", "variable": "discharge", "value": "1.50"}
 ROWS = [

@@ -54,7 +54,16 @@ cd "$work_directory"
 tar --extract --no-same-owner --file "$fixture"
 clock_offset=$(printf %+d $(($(< created_at.txt) + 60 - $(date +%s))))
 boundary=$(date -u -d "@$(($(< created_at.txt) + 1))" +%FT%TZ) root=$(< root.txt)
-for exhibit in exhibit-*; do run_pastnet verify "$exhibit" --root "$root" > /dev/null; done
+for exhibit in exhibit-*; do
+    exit_code=0
+    run_pastnet verify "$exhibit" --root "$root" > findings.txt || exit_code=$?
+    case $1/$exhibit in
+        # Their periods end inside a silence, whose share by time is a corrected answer.
+        0.5.0/exhibit-counter | 0.5.0/exhibit-meter-change)
+            [ $exit_code = 3 ] && grep -q 'under a corrected rule, the total .* a lower bound with 1 exceptions' findings.txt || exit 1 ;;
+        *) [ $exit_code = 0 ] ;;
+    esac
+done
 if [ -f timestamp-roots.pem ]; then
     run_pastnet verify exhibit-timestamped --root "$root" --timestamp-roots timestamp-roots.pem > /dev/null
 fi
@@ -67,6 +76,14 @@ if [[ $fixture == *-0.4.0.tar.xz ]]; then sed -Ei 's/^(weir,([^,]*,){12})2030,/\
 if [ -f total-counter.csv ]; then sed -i '2s/,0$/,1/; 2s/60.004992/60.004903/g' total-counter.csv; fi
 # The rises of a new register count without its meter change too.
 if [ -f total-meter-change.csv ]; then sed -i s/,0.113487,/,0.189195,/ total-meter-change.csv; fi
+# Since 0.7.0, a period that ends inside a counter's silence has only the least volume of that part, which is not covered.
+if [ -f total-counter.csv ]; then
+    sed -i -e 's/60.004903/59.980000/g; s/0.606339,12014,7800/0.605632,12000,7814/' \
+        -e 's/59.761111/50.000000/g; s/0.588271,11756,8228/0.500350,9999,9985/' total-counter.csv
+fi
+if [ -f total-meter-change.csv ]; then
+    sed -i 's/0.227049,m3,0.170544,21297,103580/0.189271,m3,0.154552,19300,105577/; s/,0.189195,/,0.151416,/' total-meter-change.csv
+fi
 if [ -d radio ]; then run_pastnet sensor --deployment radio --id sensor-0 --plain-values --export radio.state > /dev/null; fi
 
 run_pastnet up --timeout 120s

@@ -34,6 +34,8 @@ struct Day {
     value_sum: i128,
     volume: i128,
     covered_ms: u64,
+    /// Its parts of a counter's silences across midnight, as `FROM_MS:TO_MS:VOLUME:COVERED_MS`.
+    silence_parts: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -48,6 +50,7 @@ struct Row<'a> {
     value_sum: String,
     volume: String,
     covered_ms: u64,
+    silence_parts: String,
 }
 
 fn scale_value(value: Decimal) -> i128 {
@@ -174,6 +177,8 @@ impl Calculator {
 
     /// Divides `volume` evenly among the days of `range_ms`.
     fn spread_volume(&mut self, mut range_ms: Range<u64>, mut volume: i128) {
+        let Range { start, end } = range_ms;
+        let is_silence = end - start > self.hold_ms && volume != 0;
         while !range_ms.is_empty() {
             let (day_index, duration_ms) = (range_ms.start / DAY_MS, range_ms.end - range_ms.start);
             let part_ms = duration_ms.min((day_index + 1) * DAY_MS - range_ms.start);
@@ -183,6 +188,10 @@ impl Calculator {
             };
             let day = self.days.entry(day_index).or_default();
             (day.volume, day.covered_ms) = (day.volume + part, day.covered_ms + part_ms);
+            if is_silence && part_ms < end - start {
+                (day.silence_parts)
+                    .push(format!("{start}:{end}:{}:{part_ms}", format_scaled(part)));
+            }
             (range_ms.start, volume) = (range_ms.start + part_ms, volume - part);
         }
     }
@@ -236,6 +245,7 @@ pub fn write_answers(history: &History<'_>) -> Result<()> {
                     value_sum: format_scaled(day.value_sum),
                     volume: format_scaled(day.volume),
                     covered_ms: day.covered_ms,
+                    silence_parts: day.silence_parts.join(" "),
                 })?;
             }
         }
