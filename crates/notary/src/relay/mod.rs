@@ -37,7 +37,7 @@ use self::fast_sensors::FastSensors;
 use self::pacing::{BacklogWindow, Charge};
 use self::receipts::Receipts;
 use self::recheck::Rechecks;
-use self::shedding::{PROBE_TIMEOUT_MS, Shedding};
+use self::shedding::{PROBE_LEAD_MS, PROBE_TIMEOUT_MS, Shedding};
 use self::silence::Silences;
 use self::spool::{Destination, Spool, SpooledFrame, get_destination};
 use self::substitutes::Substitutes;
@@ -604,9 +604,8 @@ impl Relay {
                 self.shedding.record_queue(pending.destination, now_ms);
             }
         }
-        // The probes' outcomes are then known when the requests are late.
         let suspects =
-            self.list_unanswered_requests(io, late_ms.start - PROBE_TIMEOUT_MS..late_ms.end);
+            self.list_unanswered_requests(io, late_ms.start - PROBE_LEAD_MS..late_ms.end);
         for destination in Shedding::select_probed_origins(&suspects) {
             if let Some(origin) = find_origin(io, destination) {
                 let token = self.get_next_token();

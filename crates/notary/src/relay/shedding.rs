@@ -18,7 +18,9 @@ use super::spool::Destination;
 /// A request is late in this range of ages, after two round trips. An older one has had its effect.
 const LATE_AGES_MS: Range<u64> = 5000..8000;
 /// A probe that is unanswered for this long, and two round trips, is in a queue.
-pub const PROBE_TIMEOUT_MS: u64 = 2000;
+pub const PROBE_TIMEOUT_MS: u64 = 3000;
+/// An origin is probed this long before its requests are late, so that its answer is known by then.
+pub const PROBE_LEAD_MS: u64 = 2000;
 /// A queue that a probe has found explains the late requests of this time.
 const QUEUE_LIFETIME_MS: u64 = 3000;
 /// The late requests at which an origin is congested, before any sensor is shed and afterwards.
@@ -45,7 +47,9 @@ impl CellLoad {
         // The `k` most congested origins may be captured, so only the seconds of the others count.
         let mut origins = self.congested_seconds;
         origins.sort_unstable_by_key(|seconds| (Reverse(seconds.count_ones()), seconds & 1));
-        if origins[k.into()..].iter().any(|seconds| seconds & 1 == 1) {
+        // Shedding makes a backlog, so it starts only if most of the congested origins are honest.
+        let may_increase = self.shed_permille > 0 || origins[2 * usize::from(k)] != 0;
+        if may_increase && origins[k.into()..].iter().any(|seconds| seconds & 1 == 1) {
             let increase = INCREASE_PERMILLE * (1000 - self.shed_permille) / 1000;
             self.shed_permille = MAX_SHED_PERMILLE.min(self.shed_permille + increase);
             self.increased_ms = now_ms;
@@ -93,8 +97,8 @@ impl Shedding {
         self.queued_ms.insert(origin, now_ms);
     }
 
-    /// Runs once a second, with the destination of each late request. It takes more than `k` congested
-    /// origins to shed a sensor, so that captured ones cannot.
+    /// Runs once a second, with the destination of each late request. It takes more than `2k` congested
+    /// origins to start shedding, and more than `k` to continue, so that captured ones can do neither.
     pub fn update_shares(&mut self, late_requests: &[Destination], now_ms: u64, k: u8) {
         (self.queued_ms).retain(|_, time_ms| now_ms - *time_ms < QUEUE_LIFETIME_MS);
         for ((cell, origin), count) in count_requests(late_requests) {
@@ -152,9 +156,9 @@ mod tests {
     }
 
     #[test]
-    fn k_silent_origins_shed_no_sensor() {
+    fn k_silent_origins_and_k_congested_ones_shed_no_sensor() {
         let mut shedding = Shedding::default();
-        run_seconds(&mut shedding, 0..600, 2);
+        run_seconds(&mut shedding, 0..600, 4);
         assert!(!shedding.is_overloaded(CELL));
     }
 
@@ -162,7 +166,7 @@ mod tests {
     fn k_silent_origins_do_not_prolong_a_second_of_congestion_at_another() {
         let mut shedding = Shedding::default();
         run_seconds(&mut shedding, 0..30, 2);
-        run_seconds(&mut shedding, 30..31, 3);
+        run_seconds(&mut shedding, 30..31, 5);
         let shed_count = list_shed_numbers(&shedding).len();
         run_seconds(&mut shedding, 31..45, 2);
         assert!(list_shed_numbers(&shedding).len() < shed_count);
@@ -171,7 +175,7 @@ mod tests {
     #[test]
     fn shed_sensors_stay_shed_while_the_share_grows_and_all_return_within_70_s() {
         let mut shedding = Shedding::default();
-        run_seconds(&mut shedding, 0..10, 3);
+        run_seconds(&mut shedding, 0..10, 5);
         let first_numbers = list_shed_numbers(&shedding);
         assert!((440..480).contains(&first_numbers.len()));
         run_seconds(&mut shedding, 10..600, 3);

@@ -43,8 +43,9 @@ const SHARE_WAIT_MS: (u64, u64) = (20, 250);
 const MAX_SHARE_WAIT_AGE_MS: u64 = 2000;
 /// Retransmitted frames are dropped while this many bytes queue for the other slots.
 const MAX_RETRANSMISSION_QUEUE_BYTES: usize = 4096;
-/// A batch that waits this much longer than a round trip for its quorum shows congestion, whatever its size.
-const CONGESTED_BATCH_DELAY_MS: u64 = 2000;
+/// A batch that waits this much longer than a round trip for its quorum shows congestion. One origin's turn
+/// on a narrow link can queue for over 2 s in a cell that keeps up.
+const CONGESTED_BATCH_DELAY_MS: u64 = 3500;
 /// Congestion is reported for as long as relays count the requests that it has delayed.
 const CONGESTION_REPORT_MS: u64 = 8000;
 /// Longer than the round trip to any peer whose clock can agree.
@@ -231,7 +232,7 @@ pub struct Origin {
     batches: Vec<Batch>,
     pending_bytes: usize,
     congestion: CongestionLimit,
-    /// When a queue last delayed a batch, or made this origin drop a frame.
+    /// When a queue last delayed a batch, or left no capacity for a frame.
     congested_ms: Option<u64>,
     /// How long the last batch waited for a quorum.
     delay_ms: u64,
@@ -316,10 +317,7 @@ impl Origin {
                 && (1..MIN_CHALLENGE).contains(&frame.header().attempt));
         let may_wait = (is_repeated || self.is_backlog()) && !is_time_request(context, frame);
         let is_authentic = match may_wait && self.is_queueing(context) {
-            true => {
-                self.congested_ms = Some(context.now.monotonic_ms);
-                None
-            }
+            true => None,
             false => self.authenticate_frame(io, frame),
         };
         match is_authentic {
