@@ -53,6 +53,8 @@ pub struct TestCell {
     pub now_ms: u64,
     pub filter: Filter,
     pub interceptor: Interceptor,
+    /// Whether every slot tells relays that it has no capacity for stretches.
+    pub reports_busy: bool,
     /// Applies from a station's next restart.
     pub tuning: Tuning,
     /// Whether each sensor takes a reading every second.
@@ -134,6 +136,7 @@ impl TestCell {
             now_ms: START_MS,
             filter: Box::new(|_, _, _| true),
             interceptor: Box::new(|_, _| false),
+            reports_busy: false,
             tuning: Tuning::default(),
             is_sampling: true,
             sends_corrupt_copies: false,
@@ -466,6 +469,20 @@ impl TestCell {
     }
 
     fn deliver_message(&mut self, sender: usize, receiver: usize, bytes: &[u8]) {
+        if self.reports_busy
+            && let Some(PeerMessage::Coverage {
+                token,
+                coverages,
+                is_busy: false,
+            }) = PeerMessage::decode(bytes)
+        {
+            let message = PeerMessage::Coverage {
+                token,
+                coverages,
+                is_busy: true,
+            };
+            return self.deliver_message(sender, receiver, &message.encode());
+        }
         if let Some(PeerMessage::Cell { message, .. }) = PeerMessage::decode(bytes) {
             match &message {
                 CellMessage::Sync(SyncMessage {

@@ -264,6 +264,19 @@ fn relay_keeps_its_frames_until_a_quorum_holds_their_certificates() {
 }
 
 #[test]
+fn spool_drains_through_the_origins_if_the_slots_stay_too_busy_for_stretches() {
+    let mut outage = Outage::new(1000, false);
+    outage.restart_stations();
+    outage.cell.reports_busy = true;
+    outage.spool_frames(0, |_| true);
+    outage.cell.run_for(100_000);
+    assert_eq!(outage.count_spooled_frames(0), 1000);
+    outage.cell.run_for(300_000);
+    assert_eq!(outage.list_sealed(), outage.list_certifiable(|_| true));
+    assert_eq!(outage.count_spooled_frames(0), 0);
+}
+
+#[test]
 fn altered_reading_in_a_stretch_gets_no_vouch_and_displaces_no_genuine_one() {
     let mut outage = Outage::new(1000, false);
     outage.restart_stations();

@@ -42,6 +42,9 @@ const LIVE_PERIOD_MS: u64 = 30_000;
 /// The testimony intervals after which stretches without certificates are sent again, and how often they are.
 const CERTIFICATE_WAIT_INTERVALS: u64 = 8;
 const MAX_SEND_COUNT: u8 = 3;
+/// After this time without `q` idle slots the frames go through their origins. Only whole frames may be able to
+/// complete the vouches that keep the slots busy.
+const MAX_BUSY_MS: u64 = 120_000;
 
 /// One sensor's frames.
 struct Job {
@@ -98,6 +101,8 @@ struct CellDrain {
     answer_ms: [Option<u64>; MAX_SLOTS],
     /// By sensor number, for the sensors that the cell knows.
     layouts: BTreeMap<u32, WindowLayout>,
+    /// Since when no query has found `q` idle slots.
+    busy_since_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -144,7 +149,8 @@ impl BulkDrain {
     pub fn is_draining(&self, cell: CellId, now_ms: u64) -> bool {
         let is_active =
             |batch: &Batch| !batch.jobs.is_empty() || now_ms < batch.started_ms + PROBE_WAIT_MS;
-        (self.cells.get(&cell)).is_some_and(|drain| drain.batches.iter().any(is_active))
+        (self.cells.get(&cell))
+            .is_some_and(|drain| !drain.is_blocked(now_ms) && drain.batches.iter().any(is_active))
     }
 
     /// Records a [`PeerMessage::Coverage`] or a [`PeerMessage::StretchesTaken`] from `station`.
@@ -237,10 +243,14 @@ impl CellDrain {
         SlotSet::from_iter(SlotSet::ALL.iter().filter(is_live))
     }
 
+    fn is_blocked(&self, now_ms: u64) -> bool {
+        (self.busy_since_ms).is_some_and(|since_ms| now_ms >= since_ms + MAX_BUSY_MS)
+    }
+
     fn start_batches(&mut self, io: &mut DrainIo<'_, '_>) {
         let now_ms = io.relay.now.monotonic_ms;
         // A cell of release 0.5.0 answers no probe.
-        if self.get_live_slots(now_ms).len() < io.get_quorum_size() {
+        if self.get_live_slots(now_ms).len() < io.get_quorum_size() || self.is_blocked(now_ms) {
             if self.batches.is_empty() {
                 self.batches.push(Batch::default());
                 self.batches[0].send_queries(io);
@@ -281,10 +291,15 @@ impl CellDrain {
         let interval_ms = io.relay.registry.parameters().testimony_interval_ms;
         let live_slots = self.get_live_slots(now_ms);
         for mut batch in Vec::from_iter(self.batches.extract_if(.., |it| it.due_ms <= now_ms)) {
+            if batch.phase == Phase::Querying && batch.answers.len() >= io.get_quorum_size() {
+                let is_busy = batch.idle_slots.len() < io.get_quorum_size();
+                self.busy_since_ms = is_busy.then(|| self.busy_since_ms.unwrap_or(now_ms));
+            }
+            let has_quorum = live_slots.len() >= io.get_quorum_size();
             match batch.phase {
                 _ if batch.jobs.is_empty() => {}
-                // The frames keep their positions for the end of this outage.
-                _ if live_slots.len() < io.get_quorum_size() && batch.phase == Phase::Querying => {
+                // The frames keep their positions for the end of this outage, or for their origins.
+                _ if (!has_quorum || self.is_blocked(now_ms)) && batch.phase == Phase::Querying => {
                     for frame in batch.jobs.drain(..).flat_map(|job| job.frames) {
                         io.spool.restore_frame(frame.origin, frame.entry);
                     }
