@@ -78,7 +78,8 @@ pub(super) async fn wait_until_replaceable(
 ) -> Result<()> {
     let start_ms = environment.get_time_ms();
     let (mut logged_obstacle, mut refreshed_ms) = (String::new(), start_ms);
-    while let Some(obstacle) = find_obstacle(environment, cell, leaving).await {
+    let mut spool = SpoolWatch::new(leaving);
+    while let Some(obstacle) = find_obstacle(environment, cell, &mut spool).await {
         if Duration::from_millis(environment.get_time_ms().saturating_sub(start_ms)) >= timeout {
             bail!("cell {cell} is not ready after {timeout:?}: {obstacle}");
         }
@@ -98,37 +99,55 @@ pub(super) async fn wait_until_replaceable(
     Ok(())
 }
 
-/// Describes the spool of `station` if it may have frames and is not declared. It may have their only copies.
-async fn describe_spool(
-    environment: &impl OperatorEnvironment,
+/// Polls the spool of a station that is to leave. It may have the only copies of its frames.
+struct SpoolWatch {
     station: StationId,
-) -> Option<String> {
-    if (environment.get_registry().get_capture_period(station)).is_some() {
-        return None;
-    }
-    let Some(result) = send_short_request(environment, station, &Request::Status).await else {
-        return Some(
-            "the station runs, but does not report its spool; declare it if it is captured"
-                .to_owned(),
-        );
-    };
-    let frame_count = parse_status(result)?.relay.spooled_frames;
-    (frame_count > 0).then(|| {
-        format!(
-            "the station's spool has {frame_count} frames that no quorum has saved; restore their \
-             cells first, or declare the station if it is captured"
-        )
-    })
+    /// From the latest report. It stands while the station restarts, or its link is down.
+    frame_count: u64,
 }
 
-/// Waits while the relay `station` answers and has a spool that must not be lost.
+impl SpoolWatch {
+    fn new(station: StationId) -> Self {
+        Self {
+            station,
+            frame_count: 0,
+        }
+    }
+
+    /// Describes the spool if it may have frames, and the station is not declared.
+    async fn find_obstacle(&mut self, environment: &impl OperatorEnvironment) -> Option<String> {
+        if (environment.get_registry().get_capture_period(self.station)).is_some() {
+            return None;
+        }
+        let Some(result) = send_short_request(environment, self.station, &Request::Status).await
+        else {
+            return Some(
+                "the station runs, but does not report its spool; declare it if it is captured"
+                    .to_owned(),
+            );
+        };
+        if let Some(status) = parse_status(result) {
+            self.frame_count = status.relay.spooled_frames;
+        }
+        (self.frame_count > 0).then(|| {
+            format!(
+                "the station's spool has {} frames that no quorum has saved; restore their \
+                 cells first, or declare the station if it is captured",
+                self.frame_count
+            )
+        })
+    }
+}
+
+/// Waits while `station` has a spool that must not be lost.
 pub(crate) async fn wait_until_spool_is_empty(
     environment: &impl OperatorEnvironment,
     station: StationId,
     timeout: Duration,
 ) -> Result<()> {
     let (start_ms, mut has_logged) = (environment.get_time_ms(), false);
-    while let Some(obstacle) = describe_spool(environment, station).await {
+    let mut spool = SpoolWatch::new(station);
+    while let Some(obstacle) = spool.find_obstacle(environment).await {
         if Duration::from_millis(environment.get_time_ms().saturating_sub(start_ms)) >= timeout {
             bail!(obstacle);
         }
@@ -174,13 +193,14 @@ pub(super) fn list_unrevoked_members(registry: &Registry, cells: &[CellId]) -> V
 async fn find_obstacle(
     environment: &impl OperatorEnvironment,
     cell: CellId,
-    leaving: StationId,
+    spool: &mut SpoolWatch,
 ) -> Option<String> {
+    let leaving = spool.station;
     let describe = |statuses| describe_members(environment, (cell, leaving), statuses);
     let statuses = fetch_statuses(environment, (cell, Some(leaving)), |it| {
         describe(it).is_none()
     });
-    let (statuses, spool) = join(statuses, describe_spool(environment, leaving)).await;
+    let (statuses, spool) = join(statuses, spool.find_obstacle(environment)).await;
     describe(statuses).or(spool)
 }
 
