@@ -10,5 +10,5 @@
 - **Cost.** Beside such a member a pass waits 2 s in each listing and 10 s for signatures; a silently dead member cost 10 s in each before. An honest member that is over twice as slow as the quorum is left out of that pass.
   Its signature is then not merged into that seal's archived copy.
 - **Not done.** `collect_final_lists` keeps its own loop, which already continued at a quorum. The archiver still shares the gateway's connections.
-- **Tests.** `tests/checks/stalling-member.sh` is the tester's case, extended to the captured member's own cell. `member_that_answers_nothing_does_not_delay_the_replacement_of_another` and
+- **Tests.** `tests/checks/fixed-bugs.sh` runs the tester's case, extended to the captured member's own cell. `member_that_answers_nothing_does_not_delay_the_replacement_of_another` and
   `member_that_runs_but_does_not_report_its_spool_is_not_revoked` failed with the timeout and the early end removed. `progress_frames_do_not_keep_a_request_alive_but_a_slow_response_does` tests new code only.

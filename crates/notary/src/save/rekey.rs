@@ -121,17 +121,20 @@ impl RekeyPacing {
             return false;
         }
         // With `n - k` new members no ack can precede message `f`. Later firmware, which encrypts, then
-        // pauses once it has all messages, and a hold would make it sample without a quorum of tags.
-        let inheriting_count = rekeys.get_inheriting_slots(now.wall_ms).len();
-        if frame.is_encrypted() && inheriting_count + usize::from(quorum.k) >= quorum.slot_count() {
+        // pauses once it has all messages, and a hold after `f` of them would make it sample without a quorum of tags.
+        let inheriting_slots = rekeys.get_inheriting_slots(now.wall_ms);
+        let pending_slots = SlotSet::from_iter(pending.map(|(_, (slot, _))| *slot));
+        let needs_all_messages = frame.is_encrypted()
+            && inheriting_slots.len() + usize::from(quorum.k) >= quorum.slot_count();
+        if needs_all_messages && (inheriting_slots - pending_slots).len() >= quorum.f.into() {
             return false;
         }
         if context.live_slots.len() < quorum.size() {
             self.no_quorum_ms = now.monotonic_ms;
             return true;
         }
-        let pending_slots = SlotSet::from_iter(pending.map(|(_, (slot, _))| *slot));
-        let awaits_ack = frame.key_epoch() >= u16::from(quorum.f) - 1
+        let awaits_ack = !needs_all_messages
+            && frame.key_epoch() >= u16::from(quorum.f) - 1
             && frame.header().attempt >= MIN_CHALLENGE
             && pending_slots.len() < quorum.f.into();
         awaits_ack && {
