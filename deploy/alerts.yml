@@ -1,5 +1,5 @@
 # Prometheus alert rules. Scrape each gateway under the job name `pastnet-gateway`, and the metrics
-# address of each station that can be reached under `pastnet`. All rules but that for restarts need only the gateway.
+# address of each station that can be reached under `pastnet`. All rules but those for restarts and small spools need only the gateway.
 # The thresholds assume the default parameters: a quorum of 5, hourly seals, 2 s of clock tolerance.
 groups:
   - name: pastnet
