@@ -1,3 +1,3 @@
 #!/usr/bin/env bash
-# Checks that KNOWN_ISSUES.md is current, and that each test that it names exists.
+# Checks that KNOWN_ISSUES.md and the README's "Known issues" are current, and that each named test exists.
 exec python3 "$(dirname "$0")/../../known-issues/render.py" --check

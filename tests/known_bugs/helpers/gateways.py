@@ -18,11 +18,13 @@ def find_free_port():
         return listener.getsockname()[1]
 
 
-def send_request(address, path, timeout_s=130):
+def send_request(address, path, timeout_s=130, token=None):
     """Returns the status, the headers and the body."""
     connection = http.client.HTTPConnection(address, timeout=timeout_s)
     try:
-        connection.request("GET", path)
+        connection.request(
+            "GET", path, headers={"Authorization": f"Bearer {token}"} if token else {}
+        )
         response = connection.getresponse()
         return response.status, response.headers, response.read()
     finally:

@@ -1,0 +1,25 @@
+"""`query` must keep a thief's tainted readings out of a plain mean of `value`, or warn of them. control: nothing is declared."""
+
+import time
+
+from clusters import SENSOR_TABLE_HEADER, start_cluster
+from commands import replay_values
+from harness import IS_CONTROL, check_condition, count_verdicts, require_condition, run_main
+
+
+def main():
+    cluster = start_cluster(SENSOR_TABLE_HEADER + "meter,weir,discharge,m3/s,1s\n")
+    theft_s = time.time()
+    replay_values(cluster, "meter", [900])
+    if not IS_CONTROL:
+        cluster.declare_sensor("meter", theft_s)
+    exit_code, rows = cluster.query_rows()
+    require_condition(exit_code == 0 and rows, cluster.last_error)
+    values = [row["value"] for row in rows if row["verdict"] == "tainted" and row["value"]]
+    check_condition(
+        not values or "tainted" in cluster.last_error,
+        f"{count_verdicts(rows)}; tainted values {values}; stderr {cluster.last_error!r}",
+    )
+
+
+run_main(main)
