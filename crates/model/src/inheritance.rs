@@ -37,6 +37,8 @@ pub struct InheritanceModel {
     pub ignores_delayed_key_proof: bool,
     /// Whether a successor is bound by its predecessor's vouches.
     pub keeps_earlier_vouches: bool,
+    /// Whether a replacement voids the testimony that the successor does not get. [`crate::HandoverModel`] has the steps.
+    pub voids_hidden_testimony: bool,
     /// Whether a successor waits until the inheriting slots would complete the certificate.
     pub awaits_other_slots: bool,
     /// Whether a vouch with an inherited secret states a delayed receive time.
@@ -61,6 +63,7 @@ impl InheritanceModel {
             requires_inherited_key_proof: true,
             ignores_delayed_key_proof: true,
             keeps_earlier_vouches: true,
+            voids_hidden_testimony: true,
             awaits_other_slots: true,
             delays_receive_time: true,
             distrusts_testimony: true,
@@ -95,6 +98,8 @@ struct Slot {
     /// Whether the predecessor's tenure ended before the readings' timestamp.
     is_replaced_earlier: bool,
     has_inherited: bool,
+    /// By reading, whether the successor has received its predecessor's testimony.
+    has_received_testimony: [bool; 2],
     /// Whether the readings' timestamp is outside the record's range.
     is_out_of_range: bool,
     /// The number of the slot's generations, newest first, whose rekey message the sensor missed.
@@ -142,7 +147,8 @@ pub struct State {
 pub enum Action {
     Capture(usize, usize),
     Declare(usize, usize),
-    Replace(usize),
+    /// With whether the predecessor's testimony is hidden from the successor.
+    Replace(usize, bool),
     /// The holder vouches with its own secret, or signs anything if it is captured.
     Testify(usize, usize, Receipt),
     VouchWithInheritedSecret(usize, usize),
@@ -197,7 +203,7 @@ impl InheritanceModel {
         holder.testimony[1 - reading].is_some()
             || self.keeps_earlier_vouches
                 && !predecessor.is_declared
-                && predecessor.testimony[1 - reading].is_some()
+                && slot.has_received_testimony[1 - reading]
     }
 
     /// Returns whether the predecessor's declaration distrusts the successor's signature of `receipt`.
@@ -260,6 +266,7 @@ impl InheritanceModel {
         for (slot, index) in state.slots.iter_mut().zip(0..) {
             slot.stations[slot.holder].has_signed_seal = signers >> index & 1 == 1;
             (slot.stations.iter_mut()).for_each(|station| station.testimony[0] = None);
+            slot.has_received_testimony[0] = false;
         }
         Some(())
     }
@@ -275,8 +282,14 @@ impl InheritanceModel {
         match action {
             Action::Capture(_, generation) => slot.stations[generation].is_captured = true,
             Action::Declare(_, generation) => slot.stations[generation].is_declared = true,
-            Action::Replace(_) => {
-                require(holder == PREDECESSOR)?;
+            Action::Replace(_, is_hidden) => {
+                // Honest members hold the testimony of a verified reading.
+                require(holder == PREDECESSOR && !(is_hidden && state.was_verified))?;
+                let testimony = &mut slot.stations[PREDECESSOR].testimony;
+                slot.has_received_testimony = testimony.map(|it| it.is_some() && !is_hidden);
+                if is_hidden && self.voids_hidden_testimony {
+                    *testimony = [None; 2];
+                }
                 slot.holder = SUCCESSOR;
                 slot.has_inherited = !slot.stations[PREDECESSOR].is_declared;
             }
@@ -376,7 +389,9 @@ impl Model for InheritanceModel {
             if state.slots[..index].contains(slot) {
                 continue;
             }
-            actions.extend([Action::Replace(index), Action::Restart(index)]);
+            actions.extend([Action::Replace(index, false), Action::Restart(index)]);
+            let may_hide = self.author == Author::ForkingThief;
+            actions.extend(may_hide.then_some(Action::Replace(index, true)));
             for generation in 0..=slot.holder {
                 // A capture adds no proof to a genuine reading, and a false declaration only removes trust.
                 let may_declare =
@@ -408,7 +423,7 @@ impl Model for InheritanceModel {
             Action::Seal(signers) => self.seal(&mut next, signers)?,
             Action::Capture(index, _)
             | Action::Declare(index, _)
-            | Action::Replace(index)
+            | Action::Replace(index, _)
             | Action::Testify(index, ..)
             | Action::VouchWithInheritedSecret(index, _)
             | Action::Restart(index) => self.apply_slot_action(&mut next, index, action)?,

@@ -3,6 +3,7 @@
 //! They share no code with the notary; the simulator tests the code itself.
 
 mod cell;
+mod handover;
 mod inheritance;
 mod refill;
 mod replacement;
@@ -15,6 +16,7 @@ use std::hash::Hash;
 use stateright::{Checker, HasDiscoveries, Model};
 
 pub use self::cell::{CellModel, Subject};
+pub use self::handover::HandoverModel;
 pub use self::inheritance::{Author, InheritanceModel};
 pub use self::refill::RefillModel;
 pub use self::replacement::{Fence, ReplacementModel};
@@ -31,6 +33,7 @@ pub trait CheckedModel:
 }
 
 impl CheckedModel for CellModel {}
+impl CheckedModel for HandoverModel {}
 impl CheckedModel for InheritanceModel {}
 impl CheckedModel for RefillModel {}
 impl CheckedModel for ReplacementModel {}

@@ -84,3 +84,10 @@ fn distrusting_the_whole_range_voids_readings_with_the_successors_own_keys() {
         model.exempts_prompt_times = false
     });
 }
+
+#[test]
+fn valid_testimony_that_the_successor_lacks_breaks_order() {
+    assert_mutation_violates(Author::ForkingThief, "one reading per index", |model| {
+        model.voids_hidden_testimony = false
+    });
+}
