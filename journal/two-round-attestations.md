@@ -47,3 +47,8 @@ The alternative is the threshold of version 3, which needs no partition: two hon
 ## Tests
 
 `crates/notary/tests/sealing/attestations.rs` completes every attestation that the captured keys can, and `crates/exhibit/tests/cases/cell_records.rs` gives both verifiers seven cases.
+
+## Vouches that wait
+
+The proof above is about the stored time. A verdict can still be protected, because every certificate needs one of the `f` honest members that endorsed the first round. Those now
+[hold back](bugs/bug-060-attestation-in-partition.md) the vouches that the record could make untimely.

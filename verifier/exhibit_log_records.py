@@ -55,7 +55,9 @@ def create_entry(record: Record) -> RecordEntry:
             cell = NO_NUMBER if value["scope"] == "Global" else value["scope"]["Cell"]
         case "attestation":
             cell, from_ms, references = value["cell"], value["at_ms"], value["records"]
-        case "replacement" | "recovery" | "root_list" | "rekeys" | "value_secrets":
+        case (
+            "replacement" | "recovery" | "root_list" | "rekeys" | "value_secrets" | "closed_indices"
+        ):
             cell = value["cell"]
     if kind in SERIES_KINDS and (content := record.entries[0]) is not WITHHELD:
         series = SeriesEntry(record.id, content if kind == "series" else content["series"])

@@ -51,7 +51,7 @@ from exhibit_sites import (
 
 ROOT_KINDS = {"parameters", "stations", "cells", "replacement", "recovery", "operator", "lease"}
 ROOT_KINDS |= {"revocation", "rekeys", "root_list", "delivery_limit", "migration", "record_list"}
-ROOT_KINDS |= {"value_secrets", "confirmation"}
+ROOT_KINDS |= {"value_secrets", "confirmation", "closed_indices"}
 OPERATOR_KINDS = {"reader", "sensor_range", "declaration", "withdrawal", "sites", "amendment"}
 OPERATOR_KINDS |= {"end_of_service", "activation", "address_change", "time_zone", "series"}
 OPERATOR_KINDS |= {"site_series", "site_link"}
@@ -143,7 +143,7 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
     # An entry with stable ids can be withheld, so the header does not decide these versions.
     if kind in ("site_series", "site_link") or (kind in ID_KINDS and document["version"] == 7):
         version = 7
-    if kind == "site_series" and len(texts) == 2:
+    if kind == "closed_indices" or (kind == "site_series" and len(texts) == 2):
         version = 8
     require(document["version"] == version, "a record has an unknown version")
     digests, entries = [], []

@@ -138,6 +138,7 @@ HEADERS: dict[str, Schema] = {
     "confirmation": {"records": [Digest], "is_complete": bool},
     "rekeys": {"cell": U16},
     "value_secrets": {"cell": U16},
+    "closed_indices": {"cell": U16},
     "reader": NAMED_KEY,
     "sensor_range": ExactMembers(first_sensor=U32, key_epoch=Omissible(U16)),
     "sites": {"cell": U16, "sites": [[U32]]},

@@ -198,6 +198,30 @@ class Listing(NamedTuple):
     unsealed: dict[Reading, int]
 
 
+def is_excerpt_listed(excerpt: Excerpt, listed_roots: set[str]) -> bool:
+    """Returns whether a retired key counts for the leaf of excerpt."""
+    is_root_listed = excerpt.root.hex() in listed_roots
+    if excerpt.is_seal:
+        return is_root_listed
+    seal_id = hash_parts(b"pastnet/listed-seal/v1", excerpt.root)
+    leaf_id = hash_parts(b"pastnet/listed-leaf/v1", excerpt.root, excerpt.position[0].to_bytes(4))
+    return (is_root_listed and seal_id.hex() not in listed_roots) or leaf_id.hex() in listed_roots
+
+
+def find_conflicts(readings: list[Reading], refuting: set[Reading]) -> set[Reading]:
+    """Returns those of the ascending readings that conflict with another one in refuting."""
+    index_counts = Counter(item.number for item in refuting)
+    conflicting = {item for item in readings if index_counts[item.number] > (item in refuting)}
+    for direction in (1, -1):
+        extreme_ms = -NEVER
+        for reading in readings[::direction]:
+            if extreme_ms > direction * reading.timestamp_ms:
+                conflicting.add(reading)
+            elif reading in refuting:
+                extreme_ms = direction * reading.timestamp_ms
+    return conflicting
+
+
 class Evaluation:
     """The verdicts of a page under one registry and the rules of one exhibit version."""
 
@@ -240,7 +264,7 @@ class Evaluation:
                 if (tenure := tenures.get(signature["station"]))
                 and (
                     signature["period"] < tenure.retirement_period
-                    or excerpt.root.hex() in tenure.listed_roots
+                    or is_excerpt_listed(excerpt, tenure.listed_roots)
                 )
             ]
             if excerpt.is_seal and len({tenure.slot for tenure, _ in signers}) < registry.q:
@@ -394,15 +418,12 @@ class Evaluation:
         else:
             proofs = ((key, self.select_deciding_proofs(key)) for key in self.proofs)
             refuting = {key for key, items in proofs if any(p.trusted_s < NEVER for p in items)}
-        index_counts = Counter(item.number for item in refuting)
-        conflicting = {item for item in readings if index_counts[item.number] > (item in refuting)}
-        for direction in (1, -1):
-            extreme_ms = -NEVER
-            for reading in readings[::direction]:
-                if extreme_ms > direction * reading.timestamp_ms:
-                    conflicting.add(reading)
-                elif reading in refuting:
-                    extreme_ms = direction * reading.timestamp_ms
+        conflicting = find_conflicts(readings, refuting)
+        if self.version > 6:
+            earlier = {
+                it for it in refuting if not verdicts[it].reason.endswith("after_compromise")
+            }
+            conflicting -= earlier - find_conflicts(readings, earlier)
         for reading in conflicting:
             if not verdicts[reading].reason.endswith("after_compromise"):
                 verdicts[reading] = Verdict("unverifiable", "conflict", verdicts[reading][2])

@@ -117,9 +117,7 @@ impl Session {
         self.restore_seals(archive, (cell, &seals), remedy, progress)
             .await?;
         let registry = self.get_registry();
-        let mut selected = BTreeSet::from_iter(select_certificate_checkpoints(&seals, &ids));
-        selected.extend(list_checkpoints_of_losses(&registry, cell, &ids));
-        for id in &selected {
+        for id in &list_certified_checkpoints(&registry, cell, &seals, &ids) {
             if let Err(error) = self.restore_certificates(archive, cell, id).await
                 && !has_complete_replacement(&registry, cell, id, &ids)
             {
@@ -282,6 +280,18 @@ impl Session {
         }
         refusing_stations
     }
+}
+
+/// Returns those of `ids` that can have a certificate which none of `seals` has replaced.
+pub(crate) fn list_certified_checkpoints(
+    registry: &Registry,
+    cell: CellId,
+    seals: &[SegmentId],
+    ids: &[CheckpointId],
+) -> BTreeSet<CheckpointId> {
+    let mut selected = BTreeSet::from_iter(select_certificate_checkpoints(seals, ids));
+    selected.extend(list_checkpoints_of_losses(registry, cell, ids));
+    selected
 }
 
 /// Returns those of `ids` that were the last before a recovery of `cell`. Their certificates can have

@@ -205,11 +205,7 @@ impl Page {
                 continue;
             };
             for signature in &excerpt.signatures {
-                if self
-                    .registry
-                    .get_signer_tenure(self.cell, signature, &statement.root)
-                    .is_some()
-                {
+                if (self.registry.get_excerpt_tenure(excerpt, signature)).is_some() {
                     vouches.push(Vouch {
                         station: signature.station,
                         kind: statement.kind,

@@ -5,6 +5,7 @@
 
 mod addresses;
 mod change;
+mod closed_indices;
 mod confirmation;
 mod coverage;
 mod deployment;

@@ -164,6 +164,8 @@ impl ChangeBuilder {
     ) -> Result<StationId> {
         let successor = self.add_successor(succession, reason, rng)?;
         for cell in list_station_cells(self.get_registry(), succession.retired) {
+            let spans = succession.history.get_closed_spans(cell);
+            self.close_indices((cell, Some(succession.retired)), spans, 0)?;
             // A quorum knows no signature of the station, so none of its keys has been erased.
             let mut change = self.create_slot_change(cell, succession, successor, 0)?;
             // Relays of release 0.5.0 cannot read an inheritance. Only a recovery loses readings without one.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::hash::hash_parts;
 use crate::{
     Error, Hash, LeafRef, MerkleTree, Registry, Result, RootFingerprint, Signature,
-    SignatureVerifier, compute_proof_root, hash_leaf,
+    SignatureVerifier, SlotSet, compute_proof_root, hash_leaf,
 };
 
 /// Covers the rounding of `received_s`, and a `clock_tolerance_ms` that has been lowered since.
@@ -159,7 +159,9 @@ impl Excerpt {
             StatementKind::Testimony => 1,
             StatementKind::Seal => registry.parameters().quorum.size(),
         };
-        let actual = registry.count_signer_slots(&self.statement, &self.signatures);
+        let tenures =
+            (self.signatures.iter()).filter_map(|it| registry.get_excerpt_tenure(self, it));
+        let actual = SlotSet::from_iter(tenures.map(|tenure| tenure.slot)).len();
         if actual < required {
             return Err(Error::TooFewSignatures { actual, required });
         }

@@ -4,8 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_protocol::{CellId, StationId};
 
-use crate::read::{MAX_KEPT_SUMMARIES, SignatureUse, Summary, SummaryExcerpt, SummarySignatures};
-use crate::{Hash, Registry, Signature, SignatureVerifier, Statement, get_key_period};
+use crate::read::{
+    MAX_KEPT_SUMMARIES, SignatureUse, SignedItem, Summary, SummaryExcerpt, SummarySignatures,
+};
+use crate::{
+    Hash, IndexSpan, ListedPart, Registry, Signature, SignatureVerifier, Statement, StatementKind,
+    get_key_period,
+};
 
 /// The statements that one station is proven to have signed.
 #[derive(Clone, Debug, Default)]
@@ -16,6 +21,10 @@ pub struct SigningHistory {
     sources: BTreeSet<(CellId, StationId)>,
     /// Signatures of earlier key periods stay valid, also if none is known.
     earliest_exposure: Option<u32>,
+    /// Those of `periods` that are the roots of statements, by kind.
+    kinds: BTreeSet<(CellId, Hash, StatementKind)>,
+    /// See [`Self::set_handover`].
+    handovers: BTreeMap<CellId, (u32, Vec<IndexSpan>)>,
 }
 
 impl SigningHistory {
@@ -32,9 +41,32 @@ impl SigningHistory {
             let digest = statement.digest(&registry.fingerprint());
             if signature.station == signer && verifier.verify(registry, &digest, signature).is_ok()
             {
-                self.add_root((statement.cell, statement.root), signature.period);
+                self.add_verified_statement(statement, signature.period);
             }
         }
+    }
+
+    /// Adds `statement`, which has a valid signature of `period`.
+    pub fn add_verified_statement(&mut self, statement: &Statement, period: u32) {
+        (self.kinds).insert((statement.cell, statement.root, statement.kind));
+        self.add_root((statement.cell, statement.root), period);
+    }
+
+    /// Adds one leaf of the testimony `statement`, which has a valid signature of `period`.
+    pub fn add_verified_leaf(&mut self, statement: &Statement, leaf_index: u32, period: u32) {
+        let id = ListedPart::Leaf(leaf_index).compute_id(&statement.root);
+        self.add_root((statement.cell, id), period);
+    }
+
+    /// Voids all other testimony of `cell` from `first_period` on, whichever later signatures are added. The
+    /// successor may not receive the added testimony for `spans`.
+    pub fn set_handover(&mut self, cell: CellId, first_period: u32, spans: Vec<IndexSpan>) {
+        self.handovers.insert(cell, (first_period, spans));
+    }
+
+    /// Returns the `spans` of [`Self::set_handover`].
+    pub fn get_closed_spans(&self, cell: CellId) -> &[IndexSpan] {
+        self.handovers.get(&cell).map_or(&[], |(_, spans)| spans)
     }
 
     /// Adds the digest of `summary` as a root, if its signature is valid. The station must be its signer.
@@ -92,6 +124,9 @@ impl SigningHistory {
             if signature.station == signer && verifier.verify(registry, &digest, &signature).is_ok()
             {
                 self.add_root((cell, item.get_listed_root()), signature.period);
+                if let SignedItem::Seal(statement) = item {
+                    (self.kinds).insert((cell, statement.root, StatementKind::Seal));
+                }
             }
         }
     }
@@ -110,6 +145,8 @@ impl SigningHistory {
     /// Adds the statements of `other`, a history of the same station.
     pub fn merge(&mut self, other: Self) {
         self.sources.extend(other.sources);
+        self.kinds.extend(other.kinds);
+        self.handovers.extend(other.handovers);
         self.earliest_exposure = self.earliest_exposure.max(other.earliest_exposure);
         (other.periods.into_iter()).for_each(|(key, period)| self.add_root(key, period));
     }
@@ -139,7 +176,18 @@ impl SigningHistory {
     pub fn get_exposure(&self, cell: CellId, limit: u32, default_period: u32) -> (u32, Vec<Hash>) {
         let period = self.get_latest_period().max(self.earliest_exposure);
         let first_period = period.unwrap_or(default_period).min(limit);
-        (first_period, self.list_roots(cell, first_period))
+        let Some((handover_period, _)) = self.handovers.get(&cell) else {
+            return (first_period, self.list_roots(cell, first_period));
+        };
+        let first_period = first_period.min(*handover_period);
+        let mut roots = self.list_roots(cell, first_period);
+        let has_kind = |root: &Hash, kind| self.kinds.contains(&(cell, *root, kind));
+        let seals = roots.iter().filter(|root| {
+            has_kind(root, StatementKind::Seal) && !has_kind(root, StatementKind::Testimony)
+        });
+        let ids = Vec::from_iter(seals.map(|root| ListedPart::OnlySeal.compute_id(root)));
+        roots.extend(ids);
+        (first_period, roots)
     }
 
     /// Returns the roots of `cell` that were signed in `first_period` or later.

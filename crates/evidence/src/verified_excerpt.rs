@@ -265,6 +265,7 @@ impl TestimonyLeaf {
 pub struct ExcerptRef<'a> {
     pub statement: &'a Statement,
     pub signatures: &'a [Signature],
+    pub leaf_index: u32,
     pub leaf: &'a [u8],
     /// The hash by which listings name the leaf, if it is a seal's.
     pub sealed_hash: Option<&'a Hash>,
@@ -277,6 +278,7 @@ impl<'a> From<&'a VerifiedExcerpt> for ExcerptRef<'a> {
         Self {
             statement: &excerpt.statement,
             signatures: &excerpt.signatures,
+            leaf_index: excerpt.leaf_index,
             leaf: &excerpt.leaf,
             is_storable: excerpt.statement.kind == StatementKind::Testimony
                 && is_storable_leaf(&excerpt.leaf),
@@ -296,6 +298,7 @@ impl<'a> From<&'a TestimonyLeaf> for ExcerptRef<'a> {
         Self {
             statement: &testimony.statement,
             signatures: std::slice::from_ref(&testimony.signature),
+            leaf_index: *leaf_index,
             leaf: testimony.get_leaf(*leaf_index),
             sealed_hash: None,
             is_storable: true,

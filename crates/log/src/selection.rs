@@ -7,8 +7,9 @@ use pastnet_protocol::SensorId;
 use crate::{NumberSet, RecordEntry};
 
 /// The kinds that change no row, verdict or total.
-const IRRELEVANT_KINDS: [&str; 6] = [
+const IRRELEVANT_KINDS: [&str; 7] = [
     "address_change",
+    "closed_indices",
     "lease",
     "reader",
     "rekeys",

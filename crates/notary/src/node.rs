@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use pastnet_evidence::read::{
     BucketDigest, Refusal, Request, Response, Selection, StatementQuery, SummaryPoll,
+    TestimonyQuery,
 };
 use pastnet_evidence::{
     Record, RecordBody, Registry, RootFingerprint, Scope, SlotId, TimeConfirmation,
@@ -343,6 +344,7 @@ impl Node {
             Request::WriteBack { cell, .. }
             | Request::GetSignatures { cell, .. }
             | Request::ListStatements(StatementQuery { cell, .. })
+            | Request::ListTestimony(TestimonyQuery { cell, .. })
             | Request::ListSegments { cell, .. }
             | Request::DigestSegments { cell, .. }
             | Request::ListUnsealable { cell, .. }

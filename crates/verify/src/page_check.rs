@@ -145,6 +145,7 @@ impl PageChecker<'_> {
         let rules = match self.version {
             ..=4 => VerdictRules::Format4,
             5 => VerdictRules::Format5,
+            6 => VerdictRules::Format6,
             _ => VerdictRules::Current,
         };
         let mut evaluation = match self.frozen_rules {

@@ -60,6 +60,7 @@ impl Session {
         for (survivor, roots) in survivor_roots {
             builder.add_survivor_roots(cell, survivor, roots)?;
         }
+        self.close_archived_indices(&mut builder, archive, cell)?;
         // This also stores the voided records locally, from where `restore` sends them to the stations.
         self.commit_change(builder.finish())?;
         self.block_on(OperatorEnvironment::publish_changes(self, &[cell]))

@@ -7,67 +7,227 @@ use std::pin::pin;
 use anyhow::{Result, bail, ensure};
 use futures::future::{Either, select};
 use futures::stream::{FuturesUnordered, StreamExt};
-use pastnet_evidence::read::{Request, Response, StatementCursor, StatementQuery};
-use pastnet_evidence::{Scope, SignatureVerifier, SigningHistory, get_exposure_limit};
+use pastnet_evidence::read::{
+    HeldTestimony, Request, Response, RootPrefix, StatementCursor, StatementQuery, TestimonyQuery,
+};
+use pastnet_evidence::{
+    Scope, Signature, SignatureVerifier, SigningHistory, Statement, get_exposure_limit,
+};
 use pastnet_protocol::{CellId, StationId};
 
 use super::OperatorEnvironment;
+use super::handover::{
+    CommonTestimony, Delivery, StatementList, find_first_hidden_period, keep_all_statements,
+    keep_known_statements, remove_long_answers,
+};
 
 /// More than an honest member can hold of one signer within its quotas.
 const MAX_LIST_LENGTH: usize = 1 << 22;
-/// A longer list goes into the record only if the quorum needs it. An honest signer reaches this
-/// length only with seals, after 22 months of a declared capture.
-const MAX_OPTIONAL_LIST_LENGTH: usize = 16_384;
 const RETRY_DELAY_MS: u64 = 500;
 /// The other members get as long again as the quorum took, within these bounds. One that gives no
 /// list may have to catch up like an empty disk.
 const STRAGGLER_WAIT_RANGE_MS: (u64, u64) = (2 * RETRY_DELAY_MS, 60_000);
 
-/// Returns what `member` holds of the signatures of `signer`.
-pub(super) async fn fetch_list(
-    environment: &impl OperatorEnvironment,
-    (cell, signer): (CellId, StationId),
-    member: StationId,
+/// The requests for the signatures that `signer` has made in `cell`.
+struct Collector<'a, E> {
+    environment: &'a E,
+    cell: CellId,
+    signer: StationId,
     must_be_final: bool,
-) -> Result<SigningHistory> {
-    let registry = environment.get_registry();
-    let mut query = StatementQuery {
-        cell,
-        signer,
-        from_period: get_exposure_limit(&registry, signer, environment.get_time_ms()),
-        after: None,
-    };
-    let (mut history, mut verifier) = (SigningHistory::default(), SignatureVerifier::default());
-    let mut length = 0;
-    loop {
-        let request = Request::ListStatements(query);
-        let (statements, has_more) = match environment.send_request(member, &request).await? {
+}
+
+impl<E: OperatorEnvironment> Collector<'_, E> {
+    fn get_exposure_limit(&self) -> u32 {
+        let (registry, now_ms) = (
+            self.environment.get_registry(),
+            self.environment.get_time_ms(),
+        );
+        get_exposure_limit(&registry, self.signer, now_ms)
+    }
+
+    async fn send_request(&self, member: StationId, request: &Request) -> Result<Response> {
+        match self.environment.send_request(member, request).await? {
             Response::Statements {
                 is_final: false, ..
-            } if must_be_final => {
+            }
+            | Response::Testimony {
+                is_final: false, ..
+            } if self.must_be_final => {
                 bail!("it is catching up or lacks the revocation")
             }
-            Response::Statements {
+            Response::Refused(refusal) => bail!("refused: {refusal}"),
+            response => Ok(response),
+        }
+    }
+
+    fn is_signed(
+        &self,
+        verifier: &mut SignatureVerifier,
+        statement: &Statement,
+        signature: &Signature,
+    ) -> bool {
+        let registry = self.environment.get_registry();
+        let digest = statement.digest(&registry.fingerprint());
+        (statement.cell, signature.station) == (self.cell, self.signer)
+            && verifier.verify(&registry, &digest, signature).is_ok()
+    }
+
+    /// Returns the seals and the whole testimony that `member` has held, at least from `from_period` on.
+    async fn fetch_list(&self, member: StationId, from_period: u32) -> Result<StatementList> {
+        let mut query = StatementQuery {
+            cell: self.cell,
+            signer: self.signer,
+            from_period,
+            after: None,
+        };
+        let (mut list, mut verifier) = (StatementList::new(), SignatureVerifier::default());
+        let mut length = 0;
+        loop {
+            let response = self
+                .send_request(member, &Request::ListStatements(query))
+                .await?;
+            let Response::Statements {
                 statements,
                 has_more,
                 ..
-            } => (statements, has_more),
-            Response::Refused(refusal) => bail!("refused: {refusal}"),
-            _ => bail!("the response does not match the request"),
-        };
-        history.add_statements(&registry, &mut verifier, signer, &statements);
-        if !has_more {
-            fetch_cell_records(environment, cell, member).await?;
-            history.add_source(cell, member);
-            return Ok(history);
+            } = response
+            else {
+                bail!("the response does not match the request");
+            };
+            for (statement, signature) in &statements {
+                if self.is_signed(&mut verifier, statement, signature) {
+                    let period = list.entry(*statement).or_default();
+                    *period = signature.period.max(*period);
+                }
+            }
+            if !has_more {
+                fetch_cell_records(self.environment, self.cell, member).await?;
+                return Ok(list);
+            }
+            length += statements.len();
+            query.after = (statements.last()).map(|entry| StatementCursor::new(&entry.0, &entry.1));
+            require_progress(query.after.is_some(), length)?;
         }
-        length += statements.len();
-        query.after = (statements.last()).map(|entry| StatementCursor::new(&entry.0, &entry.1));
-        ensure!(
-            query.after.is_some() && length <= MAX_LIST_LENGTH,
-            "its list has an empty page or more than {MAX_LIST_LENGTH} entries"
-        );
     }
+
+    /// Returns the leaves that `member` stores of `root_prefixes` and of the testimony that its list omits,
+    /// if they are signed in `from_period` or later, and `is_needed`.
+    async fn fetch_delivery(
+        &self,
+        member: StationId,
+        (root_prefixes, from_period): (Vec<RootPrefix>, u32),
+        is_needed: impl Fn(&Statement) -> bool,
+    ) -> Result<Delivery> {
+        let mut query = TestimonyQuery {
+            cell: self.cell,
+            signer: self.signer,
+            root_prefixes,
+            after: None,
+        };
+        let (mut delivery, mut verifier) = (Delivery::default(), SignatureVerifier::default());
+        let mut length = 0;
+        loop {
+            let request = Request::ListTestimony(query.clone());
+            let Response::Testimony {
+                entries, has_more, ..
+            } = self.send_request(member, &request).await?
+            else {
+                bail!("the response does not match the request");
+            };
+            for entry in &entries {
+                if let Some((statement, signature)) = entry.check_inclusion()
+                    && signature.period >= from_period
+                    && is_needed(statement)
+                    && self.is_signed(&mut verifier, statement, signature)
+                {
+                    delivery.add_testimony(entry, *statement, signature.period);
+                }
+            }
+            if !has_more {
+                return Ok(delivery);
+            }
+            length += entries.len();
+            let after = entries.last().map(HeldTestimony::get_cursor);
+            require_progress(after > query.after, length)?;
+            query.after = after;
+        }
+    }
+
+    /// Returns the results of `fetch` for at least `q` members other than the signer. A member that fails is
+    /// asked again until `deadline_ms`; one that makes progress has no deadline. Once the quorum is
+    /// complete, only the members that are `is_awaited` get further time.
+    async fn collect_quorum<T>(
+        &self,
+        deadline_ms: u64,
+        is_awaited: impl Fn(&StationId) -> bool,
+        fetch: impl AsyncFn(StationId) -> Result<T>,
+    ) -> Result<BTreeMap<StationId, T>> {
+        let (environment, cell) = (self.environment, self.cell);
+        let (registry, start_ms) = (environment.get_registry(), environment.get_time_ms());
+        let quorum_size = registry.parameters().quorum.size();
+        let failures = RefCell::new(BTreeMap::new());
+        let repeat_fetch = async |member| loop {
+            match fetch(member).await {
+                Ok(result) => break Some((member, result)),
+                Err(error) if environment.get_time_ms() >= deadline_ms => {
+                    failures.borrow_mut().insert(member, error);
+                    break None;
+                }
+                Err(_) => environment.sleep(RETRY_DELAY_MS).await,
+            }
+        };
+        let members = registry.get_members(cell).unwrap_or_default().iter();
+        let members = members.map(|it| it.station).filter(|it| *it != self.signer);
+        let mut pending = FuturesUnordered::from_iter(members.clone().map(repeat_fetch));
+        let mut results = BTreeMap::new();
+        while results.len() < quorum_size {
+            if results.len() + pending.len() < quorum_size {
+                let describe_failure = |(member, error): (&StationId, &anyhow::Error)| {
+                    let name = registry.get_station(*member).map(|station| &*station.name);
+                    format!("\n  {}: {error:#}", name.unwrap_or_default())
+                };
+                bail!(
+                    "fewer than {quorum_size} members of cell {cell} listed the station's signatures:{}",
+                    String::from_iter(failures.borrow().iter().map(describe_failure))
+                );
+            }
+            results.extend(pending.next().await.flatten());
+        }
+        let (min_wait_ms, max_wait_ms) = STRAGGLER_WAIT_RANGE_MS;
+        let elapsed_ms = environment.get_time_ms().saturating_sub(start_ms);
+        let mut timeout = pin!(environment.sleep(elapsed_ms.clamp(min_wait_ms, max_wait_ms)));
+        while (members.clone()).any(|it| is_awaited(&it) && !results.contains_key(&it))
+            && let Either::Left((Some(result), _)) = select(pending.next(), &mut timeout).await
+        {
+            results.extend(result);
+        }
+        Ok(results)
+    }
+}
+
+fn require_progress(has_advanced: bool, length: usize) -> Result<()> {
+    ensure!(
+        has_advanced && length <= MAX_LIST_LENGTH,
+        "its list has an empty page or more than {MAX_LIST_LENGTH} entries"
+    );
+    Ok(())
+}
+
+/// Returns all that `survivor` holds of the signatures of the lost `signer`.
+pub(super) async fn fetch_survivor_list(
+    environment: &impl OperatorEnvironment,
+    (cell, signer): (CellId, StationId),
+    survivor: StationId,
+) -> Result<SigningHistory> {
+    let collector = Collector {
+        environment,
+        cell,
+        signer,
+        must_be_final: false,
+    };
+    let list = (collector.fetch_list(survivor, collector.get_exposure_limit())).await?;
+    let delivery = (collector.fetch_delivery(survivor, (Vec::new(), 0), |_| true)).await?;
+    Ok(keep_all_statements(cell, vec![(survivor, list, delivery)]))
 }
 
 /// Adds to the operator's registry the records of `cell` that `member` holds, so that the record
@@ -104,58 +264,65 @@ async fn fetch_cell_records(
     }
 }
 
-/// Returns the union of the final lists of at least `q` members other than the revoked `signer`.
-/// A member that fails is asked again until `deadline_ms`; one that makes progress has no deadline.
+/// Returns the statements of the revoked `signer` that stay valid, from the final lists of at least `q`
+/// other members. A member that fails is asked again until `deadline_ms`, and as long in each later step.
 pub(super) async fn collect_final_lists(
     environment: &impl OperatorEnvironment,
     (cell, signer): (CellId, StationId),
     deadline_ms: u64,
 ) -> Result<SigningHistory> {
-    let (registry, start_ms) = (environment.get_registry(), environment.get_time_ms());
-    let quorum_size = registry.parameters().quorum.size();
-    let failures = RefCell::new(BTreeMap::new());
-    let fetch_final_list = async |member| loop {
-        match fetch_list(environment, (cell, signer), member, true).await {
-            Ok(list) => break Some(list),
-            Err(error) if environment.get_time_ms() >= deadline_ms => {
-                failures.borrow_mut().insert(member, error);
-                break None;
-            }
-            Err(_) => environment.sleep(RETRY_DELAY_MS).await,
+    let collector = Collector {
+        environment,
+        cell,
+        signer,
+        must_be_final: true,
+    };
+    let timeout_ms = deadline_ms.saturating_sub(environment.get_time_ms());
+    let get_deadline_ms = || environment.get_time_ms().saturating_add(timeout_ms);
+    let (registry, limit) = (environment.get_registry(), collector.get_exposure_limit());
+    let quorum = registry.parameters().quorum;
+    let is_declared = registry.get_capture_period(signer).is_some();
+    let fetch_latest = async |member| collector.fetch_list(member, limit).await;
+    let latest = (collector.collect_quorum(deadline_ms, |_| true, fetch_latest)).await?;
+    let first_period = match is_declared {
+        true => limit,
+        false => find_first_hidden_period(latest.values(), quorum, limit),
+    };
+    // A list starts with its latest period, or else with `limit`.
+    let fetch_earlier = async |member| {
+        let is_complete = |list: &&StatementList| {
+            list.values()
+                .max()
+                .is_none_or(|period| limit.min(*period) <= first_period)
+        };
+        match latest.get(&member).filter(is_complete) {
+            Some(list) => Ok(list.clone()),
+            None => collector.fetch_list(member, first_period).await,
         }
     };
-    let members = registry.get_members(cell).unwrap_or_default().iter();
-    let mut pending: FuturesUnordered<_> = (members.filter(|member| member.station != signer))
-        .map(|member| fetch_final_list(member.station))
-        .collect();
-    let mut lists = Vec::new();
-    while lists.len() < quorum_size {
-        if lists.len() + pending.len() < quorum_size {
-            let describe_failure = |(member, error): (&StationId, &anyhow::Error)| {
-                let name = registry.get_station(*member).map(|station| &*station.name);
-                format!("\n  {}: {error:#}", name.unwrap_or_default())
-            };
-            bail!(
-                "fewer than {quorum_size} members of cell {cell} listed the station's signatures:{}",
-                String::from_iter(failures.borrow().iter().map(describe_failure))
-            );
-        }
-        lists.extend(pending.next().await.flatten());
-    }
-    let (min_wait_ms, max_wait_ms) = STRAGGLER_WAIT_RANGE_MS;
-    let elapsed_ms = environment.get_time_ms().saturating_sub(start_ms);
-    let mut timeout = pin!(environment.sleep(elapsed_ms.clamp(min_wait_ms, max_wait_ms)));
-    while let Either::Left((Some(list), _)) = select(pending.next(), &mut timeout).await {
-        lists.extend(list);
-    }
-    lists.sort_by_key(SigningHistory::count_roots);
-    let mut history = SigningHistory::default();
-    for (index, list) in lists.into_iter().enumerate() {
-        if index < quorum_size || list.count_roots() <= MAX_OPTIONAL_LIST_LENGTH {
-            history.merge(list);
-        }
-    }
-    Ok(history)
+    let is_listed = |member: &StationId| latest.contains_key(member);
+    let lists = (collector.collect_quorum(get_deadline_ms(), is_listed, fetch_earlier)).await?;
+    let common = CommonTestimony::new(lists.values(), quorum);
+    let fetch_answer = async |member| {
+        let list = match lists.get(&member) {
+            Some(list) => list.clone(),
+            None => collector.fetch_list(member, first_period).await?,
+        };
+        let selection = match is_declared {
+            true => (Vec::new(), 0),
+            false => (common.list_other_roots(&list), first_period),
+        };
+        let delivery = collector.fetch_delivery(member, selection, |it| !common.contains(it));
+        Ok((member, list, delivery.await?))
+    };
+    let is_listed = |member: &StationId| lists.contains_key(member);
+    let answers = (collector.collect_quorum(get_deadline_ms(), is_listed, fetch_answer)).await?;
+    let mut answers = Vec::from_iter(answers.into_values());
+    remove_long_answers(&mut answers, quorum);
+    Ok(match is_declared {
+        true => keep_all_statements(cell, answers),
+        false => keep_known_statements((cell, quorum), first_period, &common, answers),
+    })
 }
 
 #[cfg(test)]
@@ -168,6 +335,7 @@ mod tests {
     use pastnet_evidence::{Record, Registry, Statement, StatementKind, hash_leaf};
     use tokio::time::Instant;
 
+    use super::super::handover::MAX_OPTIONAL_LIST_LENGTH;
     use super::*;
 
     const DEADLINE_MS: u64 = 30_000;
@@ -208,12 +376,18 @@ mod tests {
         async fn send_request(&self, station: StationId, request: &Request) -> Result<Response> {
             if let Request::ListRecords { .. } = request {
                 return Ok(Response::RecordIds(Vec::new()));
+            } else if let Request::ListTestimony(_) = request {
+                return Ok(Response::Testimony {
+                    entries: Vec::new(),
+                    has_more: false,
+                    is_final: true,
+                });
             }
             let answer = (self.get_answer)(station.0);
             self.sleep(answer.delay_ms).await;
             let sign_root = |number: usize| {
                 let statement = Statement {
-                    kind: StatementKind::Testimony,
+                    kind: StatementKind::Seal,
                     cell: CELL,
                     leaf_count: 1,
                     root: hash_leaf(format!("{station} {number}").as_bytes()),

@@ -4,8 +4,10 @@
 //! [`OperatorEnvironment`], so the simulator runs them unchanged.
 
 mod amendment;
+mod archived_indices;
 mod archived_statements;
 mod collection;
+mod handover;
 mod last_running;
 mod lease;
 mod procedure;

@@ -16,7 +16,7 @@ use pastnet_protocol::{CellId, StationId};
 use rand::CryptoRng;
 
 use super::OperatorEnvironment;
-use super::collection::{collect_final_lists, fetch_list};
+use super::collection::{collect_final_lists, fetch_survivor_list};
 use super::lease::ReplacementLease;
 use super::readiness::{
     fetch_slot_statuses, list_unrevoked_members, require_old_seals, wait_until_replaceable,
@@ -24,7 +24,7 @@ use super::readiness::{
 };
 use crate::addition::require_distinct_addresses;
 use crate::session::find_station;
-use crate::upgrade::require_upgraded_cells;
+use crate::upgrade::{require_testimony_listing, require_upgraded_cells};
 
 /// Bounds the time by which a slow cell postpones the start of the successor's tenure.
 const MAX_PUBLICATION_ESTIMATE_MS: u64 = 60_000;
@@ -120,6 +120,9 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
             }
             for cell in cells.iter().filter(|_| options.skips_wait && !is_revoked) {
                 require_old_seals(environment, *cell, retired.id).await?;
+            }
+            for &cell in &cells {
+                require_testimony_listing(environment, cell, None).await?;
             }
             let fence = async {
                 self.fence_station(&cells, &mut succession, options.timeout)
@@ -260,6 +263,7 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         // A trial run reports bad input before the irreversible revocations.
         self.sign_recovery(cell, &successions)?;
         require_upgraded_cells(environment, &[cell]).await?;
+        require_testimony_listing(environment, cell, Some(&survivors)).await?;
         let records = self.commit_revocations(&lost_ids)?;
         let request = &Request::PutRecords { records };
         let fetch_lists = async |survivor| {
@@ -269,7 +273,7 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
                 "station {survivor} answered {response:?}"
             );
             let lists = (lost_ids.iter())
-                .map(|signer| fetch_list(environment, (cell, *signer), survivor, false));
+                .map(|signer| fetch_survivor_list(environment, (cell, *signer), survivor));
             try_join_all(lists).await
         };
         let answers = (try_join_all(survivors.into_iter().map(fetch_lists)).await).context(

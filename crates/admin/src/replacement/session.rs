@@ -100,6 +100,9 @@ impl Session {
         for (survivor, roots) in survivor_roots {
             builder.add_survivor_roots(cell, survivor, roots)?;
         }
+        if let Some(archive) = &archive {
+            self.close_archived_indices(&mut builder, archive, cell)?;
+        }
         let change = builder.finish();
         match &archive {
             Some(archive) => self.commit_with_catalogs(change, archive, cell)?,

@@ -185,6 +185,11 @@ impl OperatorEnvironment for Machine<'_> {
                 has_more: false,
                 is_final: true,
             },
+            Request::ListTestimony(_) => Response::Testimony {
+                entries: Vec::new(),
+                has_more: false,
+                is_final: true,
+            },
             Request::ListRecords { .. } => Response::RecordIds(Vec::new()),
             Request::DigestSegments { .. } => {
                 match self.network.previous_release_stations.contains(&station) {

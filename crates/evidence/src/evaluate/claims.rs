@@ -149,7 +149,8 @@ fn classify_excerpt(
     let (cell, root) = (excerpt.statement.cell, &excerpt.statement.root);
     if excerpt.statement.kind == StatementKind::Testimony {
         let signature = excerpt.signatures.first().filter(|_| excerpt.is_storable)?;
-        let scope = registry.get_testimony_scope(cell, signature, root)?;
+        let scope =
+            registry.get_testimony_scope(cell, signature, (root, Some(excerpt.leaf_index)))?;
         return Some(ClaimSource::Testimony {
             excerpt_index,
             signer: CountedSigner::new(signature, scope.slot, scope.timestamps, scope.earliest_s),

@@ -148,6 +148,8 @@ pub enum VerdictRules {
     Format4,
     /// An overdue proof prevails over a later seal that is not overdue.
     Format5,
+    /// A compromised reading refutes a certified one that is not.
+    Format6,
     Current,
 }
 
@@ -288,7 +290,12 @@ impl<'a> Evaluator<'a> {
         let (groups, ordered): (SmallVec<[_; 8]>, SmallVec<[_; 8]>) = (claims.list_groups())
             .filter_map(|group| Some((group, self.order_group(group)?)))
             .unzip();
-        let conflicts = find_conflicts(&ordered);
+        let mut conflicts = find_conflicts(&ordered);
+        if self.rules > VerdictRules::Format6
+            && conflicts.iter().any(|it| ordered[*it].is_certified)
+        {
+            self.remove_compromised_conflicts(&groups, &ordered, &mut conflicts);
+        }
         let mut evaluation = Evaluation {
             has_quorum: self.as_of_ms.is_some(),
             as_of_ms: self.as_of_ms.unwrap_or(0),
@@ -342,6 +349,29 @@ impl<'a> Evaluator<'a> {
             trailing.filter(|_| self.range.to_ms < future_ms),
         );
         evaluation
+    }
+
+    /// Removes from `conflicts` each certified reading from before the compromise time that only later ones refute.
+    #[cold]
+    fn remove_compromised_conflicts(
+        &self,
+        groups: &[&[Claim<'_>]],
+        ordered: &[OrderedReading],
+        conflicts: &mut BTreeSet<usize>,
+    ) {
+        let mut uncompromised = ordered.to_vec();
+        for (reading, group) in uncompromised.iter_mut().zip(groups) {
+            let facts = self.collect_facts(group);
+            let is_compromised = |time_s| {
+                self.context.classify(facts.as_reading_ref(), time_s) == Timeliness::Compromised
+            };
+            reading.is_certified &= !self
+                .context
+                .get_trusted_s(&facts)
+                .is_some_and(is_compromised);
+        }
+        let remaining = find_conflicts(&uncompromised);
+        conflicts.retain(|it| !uncompromised[*it].is_certified || remaining.contains(it));
     }
 
     /// Returns whether `facts` are of an unrefuted reading that perhaps no honest slot lists.
@@ -499,7 +529,7 @@ impl<'a> Evaluator<'a> {
                 facts.proofs = claims.collect_proofs(group);
             }
             if self.context.is_overdue(reading.timestamp_ms, proven_s)
-                && self.rules == VerdictRules::Current
+                && self.rules >= VerdictRules::Format6
             {
                 self.prefer_timely_seals(group, &mut facts);
             }

@@ -5,6 +5,7 @@ mod bundle;
 mod changes;
 mod columns;
 mod excerpt_list;
+mod held_testimony;
 mod leaf_columns;
 mod leaf_edits;
 mod leaf_list;
@@ -27,6 +28,7 @@ pub use changes::{
     Change, ChangeCursor, ChangeKind, ChangeReport, MAX_REPORTED_CHANGES, merge_changes,
 };
 pub use excerpt_list::ExcerptList;
+pub use held_testimony::*;
 pub use leaf_columns::LeafColumns;
 pub use record_digests::{BucketDigest, RecordBuckets, list_session_record_ids};
 pub use refills::{RefillAges, RefillConflicts, SummaryTimes};
@@ -285,6 +287,8 @@ pub enum Request {
         cell: CellId,
         signer: StationId,
     },
+    /// Release 0.6 refuses it.
+    ListTestimony(TestimonyQuery),
 }
 
 impl Request {
@@ -384,6 +388,12 @@ pub enum Response {
     },
     SegmentDigests(Vec<SegmentDigest>),
     KeptSummaries(Vec<SummarySignatures>),
+    /// In ascending order of [`TestimonyCursor`]. The flags are those of [`Self::Statements`].
+    Testimony {
+        entries: Vec<HeldTestimony>,
+        has_more: bool,
+        is_final: bool,
+    },
 }
 
 impl Response {

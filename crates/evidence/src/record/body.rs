@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::stations::{self, validate_backhaul_addresses};
 use super::{
-    AddressChange, Amendment, Attestation, FieldValue, Scope, SensorBatch, SeriesRecord, SiteLink,
-    SiteList, SiteSeriesRecord, Station, ValueSecrets, hex_list,
+    AddressChange, Amendment, Attestation, ClosedIndices, FieldValue, Scope, SensorBatch,
+    SeriesRecord, SiteLink, SiteList, SiteSeriesRecord, Station, ValueSecrets, hex_list,
 };
+use crate::hash::hash_parts;
 use crate::{Hash, SlotId, get_key_period};
 
 /// What a record states. An operator key may sign only the kinds before `Parameters`: none of them
@@ -48,6 +49,7 @@ pub enum RecordBody {
     Recovery(Recovery),
     Rekeys(Rekeys),
     ValueSecrets(ValueSecrets),
+    ClosedIndices(ClosedIndices),
     RootList(RootList),
     Migration(Migration),
     RecordList(RecordList),
@@ -317,7 +319,8 @@ pub struct SlotChange {
     /// The latest key period in which the previous holder is known to have signed. Its keys from
     /// this period on, or from the period of `since_ms` if that is earlier, may still exist.
     pub last_proven_period: u32,
-    /// The statement roots for which signatures by those remaining keys still count.
+    /// The statement roots for which signatures by those remaining keys still count, and the
+    /// [`ListedPart`] ids that limit or extend that for testimony.
     #[serde(with = "hex_list")]
     pub listed_roots: Vec<Hash>,
     /// The ids of the [`RootList`] records that continue `listed_roots`. The change has no effect
@@ -333,6 +336,26 @@ pub struct SlotChange {
     /// Absent if the new holder does not get the previous holder's secret.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inheritance: Option<Inheritance>,
+}
+
+/// An entry of [`SlotChange::listed_roots`] that is about a part of what has one root.
+#[derive(Clone, Copy, Debug)]
+pub enum ListedPart {
+    /// The testimony counts for the leaf with this index.
+    Leaf(u32),
+    /// The listed root is a seal's. Testimony can have the same root, which does not count by it.
+    OnlySeal,
+}
+
+impl ListedPart {
+    pub fn compute_id(self, root: &Hash) -> Hash {
+        match self {
+            Self::Leaf(index) => {
+                hash_parts(&[b"pastnet/listed-leaf/v1", root, &index.to_be_bytes()])
+            }
+            Self::OnlySeal => hash_parts(&[b"pastnet/listed-seal/v1", root]),
+        }
+    }
 }
 
 /// The terms on which a slot's later holders check witnesses with the secret of the one that a change retires.
@@ -440,6 +463,7 @@ impl RecordBody {
             Self::Recovery(_) => "recovery",
             Self::Rekeys(_) => "rekeys",
             Self::ValueSecrets(_) => "value_secrets",
+            Self::ClosedIndices(_) => "closed_indices",
             Self::RootList(_) => "root_list",
             Self::Migration(_) => "migration",
             Self::RecordList(_) => "record_list",
@@ -454,6 +478,7 @@ impl RecordBody {
         match self {
             _ if (self.get_slot_changes().iter()).any(|change| change.inheritance.is_some()) => 7,
             Self::SiteSeries(body) if body.site_digest.is_some() => 8,
+            Self::ClosedIndices(_) => 8,
             Self::SiteSeries(_) | Self::SiteLink(_) => 7,
             Self::ValueSecrets(_) | Self::Confirmation(_) => 7,
             Self::Rekeys(rekeys)
@@ -590,6 +615,7 @@ impl RecordBody {
             Self::Sites(list) => Scope::Cell(list.cell),
             Self::Rekeys(rekeys) => Scope::Cell(rekeys.cell),
             Self::ValueSecrets(secrets) => Scope::Cell(secrets.cell),
+            Self::ClosedIndices(closed) => Scope::Cell(closed.cell),
             _ => Scope::Global,
         }
     }
@@ -645,6 +671,16 @@ impl RecordBody {
                     false => Err(format!("a site has no device in cell {}", list.cell)),
                 }
             }),
+            Self::ClosedIndices(closed) => {
+                match closed
+                    .spans
+                    .iter()
+                    .all(|it| it.sensor.cell() == closed.cell)
+                {
+                    true => Ok(()),
+                    false => Err(format!("a span's sensor is not in cell {}", closed.cell)),
+                }
+            }
             Self::Recovery(recovery) => require_distinct(
                 "recovered slots",
                 recovery.changes.iter().map(|change| change.slot),

@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use pastnet_protocol::{CellId, StationId};
 
-use crate::{Hash, Inheritance, Record, RecordBody, SlotChange, SlotId, get_key_period};
+use crate::{
+    Hash, Inheritance, ListedPart, Record, RecordBody, SlotChange, SlotId, get_key_period,
+};
 
 /// The current holder of a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +44,14 @@ impl Tenure {
     /// Returns whether the station's retired keys count for the statement with `root`.
     pub fn is_root_listed(&self, root: &Hash) -> bool {
         self.listed_roots.contains(root)
+    }
+
+    /// Returns whether they count for the leaf at `leaf_index` of the testimony with `root`, or with
+    /// `None` for all its leaves.
+    pub(super) fn is_testimony_listed(&self, root: &Hash, leaf_index: Option<u32>) -> bool {
+        let is_listed = |part: ListedPart| self.is_root_listed(&part.compute_id(root));
+        (self.is_root_listed(root) && !is_listed(ListedPart::OnlySeal))
+            || leaf_index.map(ListedPart::Leaf).is_some_and(is_listed)
     }
 
     /// Returns whether `member` must check its disk for signatures that the retirement voids. The

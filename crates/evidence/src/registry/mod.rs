@@ -240,6 +240,7 @@ impl Registry {
                 | RecordBody::Withdrawal(_)
                 | RecordBody::EndOfService(_)
                 | RecordBody::Rekeys(_)
+                | RecordBody::ClosedIndices(_)
                 | RecordBody::Series(_)
                 | RecordBody::SiteSeries(_)
                 | RecordBody::SiteLink(_)

@@ -9,8 +9,8 @@ use super::index::Topic;
 use super::membership::Membership;
 use super::{Member, Registry, Tenure, TestimonyScope};
 use crate::{
-    Declaration, Device, Hash, KEY_PERIOD_MS, Record, RecordBody, Recovery, Scope, Signature,
-    SlotId, SlotSet, Statement, Station, get_period_start_ms,
+    ClosedIndices, Declaration, Device, Excerpt, Hash, KEY_PERIOD_MS, Record, RecordBody, Recovery,
+    Scope, Signature, SlotId, SlotSet, Statement, StatementKind, Station, get_period_start_ms,
 };
 
 /// Who holds a transport key.
@@ -218,7 +218,15 @@ impl Registry {
         })
     }
 
-    /// Returns the signer's tenure if `signature` counts for the statement with `root`: the
+    /// Iterates over the `closed_indices` records of `cell`.
+    pub fn list_closed_indices(&self, cell: CellId) -> impl Iterator<Item = &ClosedIndices> {
+        (self.list_scope_records(Scope::Cell(cell))).filter_map(|record| match record.get_body() {
+            RecordBody::ClosedIndices(closed) => Some(closed),
+            _ => None,
+        })
+    }
+
+    /// Returns the signer's tenure if `signature` counts for the seal or summary with `root`: the
     /// signer is a member of `cell`, or it is retired and either the key was erased before the
     /// retirement or the replacement lists `root`. This does not verify the signature.
     pub fn get_signer_tenure(
@@ -230,6 +238,29 @@ impl Registry {
         self.get_tenure(cell, signature.station).filter(|tenure| {
             !tenure.is_key_retired(signature.period) || tenure.listed_roots.contains(root)
         })
+    }
+
+    /// Like [`Self::get_signer_tenure`], for one leaf of testimony, or with `None` for all its leaves.
+    fn get_testimony_tenure(
+        &self,
+        cell: CellId,
+        signature: &Signature,
+        (root, leaf_index): (&Hash, Option<u32>),
+    ) -> Option<&Tenure> {
+        self.get_tenure(cell, signature.station).filter(|tenure| {
+            !tenure.is_key_retired(signature.period) || tenure.is_testimony_listed(root, leaf_index)
+        })
+    }
+
+    /// Like [`Self::get_signer_tenure`], for the leaf of `excerpt`, which may be of either kind.
+    pub fn get_excerpt_tenure(&self, excerpt: &Excerpt, signature: &Signature) -> Option<&Tenure> {
+        let Statement { cell, root, .. } = &excerpt.statement;
+        match excerpt.statement.kind {
+            StatementKind::Testimony => {
+                self.get_testimony_tenure(*cell, signature, (root, Some(excerpt.leaf_index)))
+            }
+            StatementKind::Seal => self.get_signer_tenure(*cell, signature, root),
+        }
     }
 
     /// Returns the number of distinct slots whose signatures count for `statement`. This does
@@ -247,15 +278,15 @@ impl Registry {
         get_period_start_ms(period).saturating_sub(self.parameters.witness_retention_ms)
     }
 
-    /// Applies the tenure, retirement and retention rules to the testimony with `root`. This
-    /// does not verify the signature.
+    /// Applies the tenure, retirement and retention rules to a root and leaf index of testimony. The index
+    /// `None` selects all its leaves. This does not verify the signature.
     pub fn get_testimony_scope(
         &self,
         cell: CellId,
         signature: &Signature,
-        root: &Hash,
+        leaf: (&Hash, Option<u32>),
     ) -> Option<TestimonyScope> {
-        let tenure = self.get_signer_tenure(cell, signature, root)?;
+        let tenure = self.get_testimony_tenure(cell, signature, leaf)?;
         let from_ms = tenure
             .get_first_timestamp_ms()
             .max(self.get_earliest_timestamp_ms(signature.period));

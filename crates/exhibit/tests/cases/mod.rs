@@ -11,6 +11,7 @@ pub mod counters;
 mod dispute;
 mod encodings;
 mod forged_series;
+mod forks;
 mod frozen_counters;
 pub mod gauge;
 mod genuine;
@@ -219,6 +220,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     tampered::add_cases(&mut writer);
     aliases::add_cases(&mut writer);
     corrected_rules::add_cases(&mut writer);
+    forks::add_cases(&mut writer);
     unpublished::add_cases(&mut writer);
     cell_records::add_cases(&mut writer);
     colliding_ids::add_cases(&mut writer);

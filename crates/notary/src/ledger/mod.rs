@@ -30,6 +30,7 @@ pub use self::row::Source;
 pub(crate) use self::row::{Row, flag};
 pub(crate) use self::series::Series;
 pub(crate) use self::series::admission::Admission;
+use self::series::closed_indices::RecordedIndices;
 pub use self::series::compact::encode_compact_leaves;
 use self::series::forks::AlarmQueues;
 pub(crate) use self::series::forks::{PROOF_BITS, SuspectWindow};
@@ -48,6 +49,7 @@ use self::series::runs::RunBudget;
 pub(crate) use self::series::runs::list_run_rows;
 pub(crate) use self::series::stretches::StretchOutcome;
 pub(crate) use self::series::testimony::SignerScope;
+use self::series::unattested::UnattestedDeadlines;
 pub(crate) use self::series::uncertified::{FORK_MARKER, encode_uncertified_leaves};
 use self::series::vouch::UnsignedVouches;
 use self::series::window_budget::WindowBudget;
@@ -112,6 +114,8 @@ pub(crate) struct CellState {
     inherited: InheritedState,
     conditional_proofs: ConditionalKeyProofs,
     horizon: Horizon,
+    recorded_indices: RecordedIndices,
+    unattested_deadlines: UnattestedDeadlines,
     /// The time of the rows being inserted. Each method of [`Ledger`] that can insert one sets it.
     arrival: Arrival,
     counters: Counters,
@@ -163,6 +167,8 @@ impl Ledger {
             inherited: InheritedState::default(),
             conditional_proofs: ConditionalKeyProofs::default(),
             horizon: Horizon::default(),
+            recorded_indices: RecordedIndices::default(),
+            unattested_deadlines: UnattestedDeadlines::default(),
             arrival: Arrival::default(),
             counters: Counters::default(),
             quotas: Quotas::default(),
@@ -203,6 +209,8 @@ impl Ledger {
         let CellState { rules, secret, .. } = &self.state;
         self.value_secrets = registry.unwrap_value_secrets(rules.cell, secret);
         self.extend_series(registry.get_next_sensor_number(rules.cell));
+        self.load_closed_indices(registry);
+        self.load_unattested_deadlines(registry);
         let mut is_valid = true;
         for series in &mut self.series {
             let window_length = series.layout().window_length;

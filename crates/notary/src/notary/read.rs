@@ -6,7 +6,7 @@ use super::Notary;
 use crate::Result;
 use crate::context::{Context, SlotIo};
 use crate::read;
-use crate::replacement::list_statements;
+use crate::replacement::{list_statements, list_testimony};
 use crate::seal::list_unsealable;
 use crate::store::seals;
 
@@ -69,6 +69,7 @@ impl Notary {
                 Ok(Response::Unsealable(list_unsealable(io, to_ms)))
             }
             Request::ListStatements(query) => list_statements(io, &query),
+            Request::ListTestimony(query) => list_testimony(io, &query),
             Request::PutSegment { id, bytes, .. } => {
                 let is_stored = seals::restore_seal(io, id, &bytes)?;
                 let reason = format!(

@@ -3,10 +3,17 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use pastnet_evidence::read::{Response, StatementCursor, StatementQuery};
+use pastnet_evidence::read::{
+    HeldTestimony, Response, StatementCursor, StatementQuery, TestimonyQuery,
+};
 use pastnet_evidence::{KEY_PROOF_BYTES, Signature, Statement, get_key_period};
+use pastnet_protocol::StationId;
+use serde_bytes::ByteBuf;
 
 use crate::context::SlotIo;
+use crate::message::Evidence;
+use crate::packed::iterate_items;
+use crate::store::LogRecord;
 
 const PAGE_BYTES: usize = 64 << 10;
 /// The wire size of a statement and its signature, without the key proof.
@@ -59,8 +66,45 @@ pub fn list_statements(io: &SlotIo<'_>, query: &StatementQuery) -> io::Result<Re
     Ok(Response::Statements {
         statements,
         has_more: !signed.is_empty(),
-        is_final: io.context.is_caught_up
-            && !io.store.is_refilling()
-            && registry.is_station_retiring(query.cell, query.signer),
+        is_final: is_list_final(io, query.signer),
     })
+}
+
+/// Answers `Request::ListTestimony`.
+pub fn list_testimony(io: &SlotIo<'_>, query: &TestimonyQuery) -> io::Result<Response> {
+    let stored = io.store.evidence().list_ids(0).filter(|(_, id)| {
+        id.signer == query.signer
+            && Some((id.root_prefix, id.leaf_index)) > query.after
+            && (query.root_prefixes.binary_search(&id.root_prefix).is_ok()
+                || io.store.statements().find_statement(id).is_none())
+    });
+    let mut numbers = BTreeMap::from_iter(stored.map(|(number, id)| (id, number)));
+    let (mut entries, mut size_bytes) = (Vec::new(), 0);
+    while size_bytes < PAGE_BYTES
+        && let Some((_, number)) = numbers.pop_first()
+    {
+        let bytes = io.store.read_evidence(number).unwrap_or_default();
+        size_bytes += bytes.len();
+        entries.push(match LogRecord::decode(&bytes) {
+            Some(LogRecord::Evidence(Evidence::Whole(statement, signature, leaves))) => {
+                let leaves = iterate_items(leaves).map(ByteBuf::from);
+                HeldTestimony::Whole(statement, signature, leaves.collect())
+            }
+            Some(LogRecord::Evidence(Evidence::Excerpt(excerpt))) => {
+                HeldTestimony::Excerpt(excerpt)
+            }
+            _ => return Err(io::Error::other("stored testimony is unreadable")),
+        });
+    }
+    Ok(Response::Testimony {
+        entries,
+        has_more: !numbers.is_empty(),
+        is_final: is_list_final(io, query.signer),
+    })
+}
+
+fn is_list_final(io: &SlotIo<'_>, signer: StationId) -> bool {
+    io.context.is_caught_up
+        && !io.store.is_refilling()
+        && (io.context.registry).is_station_retiring(io.context.membership.cell, signer)
 }

@@ -17,7 +17,7 @@ mod voided_seals;
 pub use self::fence::{Fence, RefillMarkers};
 pub use self::inherited_secrets::InheritedSecrets;
 pub use self::key_proof_file::{KeyProofFile, KeyProofs};
-pub use self::listing::list_statements;
+pub use self::listing::{list_statements, list_testimony};
 pub use self::recent_statements::RecentStatements;
 pub use self::sealed_key_proofs::{derive_conditional_proofs, derive_key_proofs};
 pub use self::voided_certificates::list_affected_certificates;

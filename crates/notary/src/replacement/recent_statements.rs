@@ -1,6 +1,7 @@
 //! Keeps the signatures of each member's testimony, also for a time after a seal has pruned it.
 //!
-//! An exhibit can carry that testimony, so the signer's replacement must still list its roots.
+//! An exhibit can carry that testimony, so the signer's replacement must still list its roots. Only testimony
+//! that was held whole is kept, since the other leaves of an excerpt's root can have any readings.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -53,7 +54,7 @@ fn trim_groups(groups: &mut Groups, current_period: u32, is_logged: impl Fn(&Has
     groups.retain(|_, entries| !entries.is_empty());
 }
 
-/// For each member, the verified statements of all its testimony in the log, and of the rest of its
+/// For each member, the verified statements of its whole testimony in the log, and of the rest of its
 /// latest two key periods.
 pub struct RecentStatements {
     membership: Membership,

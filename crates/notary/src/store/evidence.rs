@@ -28,6 +28,12 @@ impl Evidence<'_> {
         }
     }
 
+    /// Like [`Self::get_parts`], if this has all the statement's leaves.
+    fn get_whole_parts(&self) -> Option<(&Statement, &Signature)> {
+        (self.get_parts())
+            .filter(|parts| matches!(self, Self::Whole(..)) || parts.0.leaf_count == 1)
+    }
+
     pub(super) fn list_leaves(&self) -> impl Iterator<Item = &[u8]> {
         let (packed, single) = match self {
             Self::Whole(.., leaves) => (*leaves, None),
@@ -136,7 +142,7 @@ impl SlotIo<'_> {
         }
     }
 
-    /// Keeps the `statement` of testimony that a peer holds. Returns false if `signature` is invalid.
+    /// Keeps the `statement` of testimony that an honest peer has held whole. Returns false if `signature` is invalid.
     pub fn import_statement(&mut self, statement: &Statement, signature: &Signature) -> bool {
         let is_valid =
             self.store.is_cell_testimony(statement) && self.verify_statement(statement, signature);
@@ -188,7 +194,7 @@ impl SlotIo<'_> {
             None => self.apply_evidence(&evidence, &scope),
         };
         let store = &mut *self.store;
-        if let Some((statement, signature)) = evidence.get_parts() {
+        if let Some((statement, signature)) = evidence.get_whole_parts() {
             store.statements.insert(statement, signature, has_changed);
         }
         if has_changed {
@@ -206,7 +212,7 @@ impl SlotIo<'_> {
 
     /// Replays a [`LogRecord::Evidence`], unless a replacement has voided it.
     pub fn restore_evidence(&mut self, evidence: &Evidence<'_>, location: Location) {
-        if let Some((statement, signature)) = evidence.get_parts() {
+        if let Some((statement, signature)) = evidence.get_whole_parts() {
             self.store.statements.insert(statement, signature, true);
         }
         if let Some(scope) = self.store.get_signer_scope(self.context, evidence)
@@ -255,8 +261,8 @@ impl Store {
         let (statement, signature) = evidence
             .get_parts()
             .filter(|parts| self.is_cell_testimony(parts.0))?;
-        let scope =
-            (context.registry).get_testimony_scope(self.cell(), signature, &statement.root)?;
+        let leaf = (&statement.root, evidence.get_id().leaf_index);
+        let scope = (context.registry).get_testimony_scope(self.cell(), signature, leaf)?;
         let mut exposures = context.registry.list_exposures(self.cell());
         exposures.retain(|exposure| exposure.has_key(signature.station, signature.period));
         Some(SignerScope {

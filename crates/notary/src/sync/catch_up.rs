@@ -1,14 +1,14 @@
 //! Start-up: decides when a notary has copied enough of what its peers hold to vouch, sign and
 //! answer readers.
 
-use pastnet_evidence::{Recovery, SlotId, SlotSet};
+use pastnet_evidence::{Recovery, Registry, SlotId, SlotSet};
 use pastnet_protocol::MAX_SLOTS;
 
 use super::blocks::BlockFilter;
 use super::floors::FloorSet;
 use super::history::choose_first_horizon_ms;
 use crate::Result;
-use crate::context::SlotIo;
+use crate::context::{Membership, SlotIo};
 use crate::ledger::Horizon;
 use crate::replacement::Restoration;
 use crate::store::rebuild::Rebuild;
@@ -236,16 +236,24 @@ impl CatchUp {
 /// and include them all.
 fn find_copied_survivors(io: &SlotIo<'_>, copied_slots: SlotSet) -> Option<SlotSet> {
     let (membership, registry) = (&io.context.membership, io.context.registry);
-    let is_joining = |recovery: &&Recovery| {
-        (recovery.changes.iter()).any(|change| change.station == membership.get_own_station())
-    };
     let list_survivors = |recovery: &Recovery| {
         let stations = recovery.survivors.iter();
         SlotSet::from_iter(stations.filter_map(|station| membership.find_slot(*station)))
     };
     let copied_slots = copied_slots.with(membership.slot);
-    let recoveries = registry.list_recoveries(membership.cell).filter(is_joining);
-    (recoveries.map(list_survivors))
+    (list_own_recoveries(registry, *membership).map(list_survivors))
         .find(|survivors| (*survivors - copied_slots).is_empty())
         .filter(|_| copied_slots.len() >= io.context.quorum().size())
+}
+
+/// Iterates over the recoveries that made this station a member.
+pub fn list_own_recoveries(
+    registry: &Registry,
+    membership: Membership,
+) -> impl Iterator<Item = &Recovery> {
+    registry
+        .list_recoveries(membership.cell)
+        .filter(move |recovery| {
+            (recovery.changes.iter()).any(|change| change.station == membership.get_own_station())
+        })
 }

@@ -20,6 +20,40 @@ const RELIST_PAUSE_MS: u64 = 5000;
 /// The longest pause after an answer.
 const MAX_PAUSE_MS: u64 = 5000;
 
+/// The seal intervals whose files one maintenance compares with the catalog.
+const COMPARED_INTERVALS: u64 = 1024;
+
+/// Continues the search for the latest seal that a recovery has put in the catalog, and that is not restored.
+pub fn find_missing_seals(io: &mut SlotIo<'_>) -> Result<()> {
+    let (until_ms, horizon_ms) = (
+        io.store.ledger().get_missing_until_ms(),
+        io.store.get_horizon_ms(),
+    );
+    if until_ms <= horizon_ms {
+        return Ok(());
+    }
+    let (segments, interval_ms) = (
+        io.store.segments(),
+        io.context.parameters().seal_interval_ms,
+    );
+    let mut from_ms = until_ms.saturating_sub(interval_ms.saturating_mul(COMPARED_INTERVALS));
+    if segments.list(0, from_ms, None, 1)?.is_empty() {
+        from_ms = 0;
+    }
+    let end_ms = until_ms.saturating_add(1);
+    let intact_ids = segments.list_intact(from_ms, end_ms, None, usize::MAX)?;
+    let ids = segments
+        .list(from_ms, end_ms, None, usize::MAX)?
+        .into_iter();
+    // The record has the indices of the later seals.
+    let missing_ids = ids.filter(|id| {
+        id.is_signed && id.last_ms <= until_ms && intact_ids.binary_search(id).is_err()
+    });
+    let missing_until_ms = missing_ids.fold(from_ms.max(horizon_ms), |ms, id| ms.max(id.last_ms));
+    (io.store.ledger_mut()).lower_missing_until_ms(missing_until_ms);
+    Ok(())
+}
+
 /// Returns the horizon from which a stale disk copies the seals before it votes.
 pub fn choose_first_horizon_ms(context: &Context<'_>) -> u64 {
     let horizon_ms = get_recent_start_ms(context);

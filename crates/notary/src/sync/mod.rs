@@ -238,6 +238,10 @@ impl Synchronizer {
             }
         }
         self.segments.run_maintenance(io)?;
+        if self.catch_up.is_complete {
+            self.statements.set = StatementSet::default();
+            history::find_missing_seals(io)?;
+        }
         self.advance(io)
     }
 

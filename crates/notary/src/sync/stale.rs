@@ -1,9 +1,12 @@
 //! The two sets that only a stale disk copies.
 
+use std::collections::BTreeSet;
+
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Excerpt, Signature, Statement};
-use pastnet_protocol::StationId;
+use pastnet_protocol::{MAX_SLOTS, StationId};
 
+use super::catch_up::list_own_recoveries;
 use super::reconciler::*;
 use crate::Result;
 use crate::context::SlotIo;
@@ -63,9 +66,24 @@ impl ItemSet for CertificateSet {
 
 /// The signatures of pruned testimony, which a notary lists for a replacement.
 ///
-/// The filter is a signer. An item is a statement and its signature.
+/// The filter is a signer. An item is a statement and its signature. A list states that the testimony was
+/// held whole, so a notary takes a statement only from `k + 1` peers, or from a survivor of its recovery.
 #[derive(Default)]
-pub struct StatementSet;
+pub struct StatementSet {
+    /// By slot, the missing statements that the peer has listed.
+    listed_ids: [BTreeSet<EvidenceId>; MAX_SLOTS],
+}
+
+/// More than an honest peer keeps of all members.
+const MAX_LISTED_STATEMENTS: usize = 1 << 17;
+
+/// Returns true if the sender is a survivor of the recovery by which this station is joining the cell.
+fn is_trusted_survivor(io: &SlotIo<'_>) -> bool {
+    let (membership, registry) = (io.context.membership, io.context.registry);
+    let sender = membership.get_station(io.context.sender);
+    !io.store.has_served()
+        && list_own_recoveries(registry, membership).any(|it| it.survivors.contains(&sender))
+}
 
 impl ItemSet for StatementSet {
     type Io<'a> = SlotIo<'a>;
@@ -83,6 +101,18 @@ impl ItemSet for StatementSet {
         Ok(ids.map(add_key).collect())
     }
 
+    fn accept_listed_id(&mut self, io: &SlotIo<'_>, id: EvidenceId) -> bool {
+        if !io.store.is_stale() || io.store.statements().find_statement(&id).is_some() {
+            return false;
+        }
+        let ids = &mut self.listed_ids[io.context.sender];
+        if ids.len() < MAX_LISTED_STATEMENTS {
+            ids.insert(id);
+        }
+        let lister_count = self.listed_ids.iter().filter(|it| it.contains(&id)).count();
+        lister_count > io.context.quorum().k.into() || is_trusted_survivor(io)
+    }
+
     fn is_needed(&self, io: &SlotIo<'_>, id: EvidenceId) -> Result<bool> {
         Ok(io.store.statements().find_statement(&id).is_none())
     }
@@ -94,7 +124,8 @@ impl ItemSet for StatementSet {
 
     fn store_item(&mut self, io: &mut SlotIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
         if let Some((statement, signature)) = decode_value::<(Statement, Signature)>(reply.item)
-            && !io.import_statement(&statement, &signature)
+            && (EvidenceId::new(signature.station, &statement, None) != reply.fetch.id
+                || !io.import_statement(&statement, &signature))
         {
             io.reject_message();
         }

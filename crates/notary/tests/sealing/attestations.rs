@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use pastnet_evidence::{
-    Attestation, Claim, Device, Hash, Proposal, Record, RoundClaim, Signature, Signer, Verdict,
-    compute_endorsement_digest,
+    Attestation, Claim, Device, Hash, KEY_PERIOD_MS, Proposal, Record, RoundClaim, Signature,
+    Signer, Verdict, compute_endorsement_digest,
 };
 use pastnet_notary::StationLogic;
 use pastnet_notary::message::CellMessage;
@@ -139,7 +139,8 @@ fn withheld_first_round_retires_no_verified_reading() {
     retirement.cell.is_sampling = false;
     retirement.cell.run_for(INTERVAL_MS);
     let verified_count = retirement.count_verified_readings();
-    assert!(verified_count >= 3);
+    // The later readings are dated from the end of service on, and await the attestation.
+    assert_eq!(verified_count, 2);
     let proposal = retirement.create_earliest_proposal();
     assert_eq!(retirement.reveal_attestations(&proposal), 0);
     // The endorsements of the first round make no attestation of version 3 either.
@@ -150,7 +151,10 @@ fn withheld_first_round_retires_no_verified_reading() {
     retirement.cell.run_for(2 * INTERVAL_MS);
     assert!(retirement.reveal_attestations(&proposal) > 0);
     assert!(retirement.get_stored_time_ms().unwrap() > revealed_ms);
-    assert_eq!(retirement.count_verified_readings(), verified_count);
+    retirement.cell.run_for(INTERVAL_MS);
+    let readings = read_sensor(&mut retirement.cell, [0, 1, 2, 3, 5]).readings;
+    assert!(readings.len() > 60);
+    assert_eq!(retirement.count_verified_readings(), readings.len());
 }
 
 #[test]
@@ -177,14 +181,11 @@ fn withheld_second_round_moves_the_stored_time_by_at_most_10_s() {
     }
 }
 
-/// An expected failure. `journal/two-round-attestations.md` proves that the test above implies it.
-#[test]
-#[should_panic(expected = "the secret attestation retired verified readings")]
-fn secret_attestation_in_a_partition_retires_no_verified_reading() {
+/// Returns a proposal whose second round only station 0 and the captured members have seen, for a minute.
+fn start_secret_round() -> (Retirement, Proposal) {
     let mut retirement = Retirement::start();
     retirement.cell.run_for(INTERVAL_MS);
     let proposal = retirement.create_earliest_proposal();
-    // From now on, only the captured members receive the second round of station 0.
     let mut filter = std::mem::replace(&mut retirement.cell.filter, Box::new(|_, _, _| true));
     retirement.cell.filter = Box::new(move |sender, receiver, message| {
         let is_round = matches!(
@@ -198,12 +199,56 @@ fn secret_attestation_in_a_partition_retires_no_verified_reading() {
     retirement.cell.is_sampling = false;
     retirement.cell.run_for(INTERVAL_MS);
     assert_eq!(retirement.get_stored_time_ms(), None);
+    (retirement, proposal)
+}
+
+#[test]
+fn secret_attestation_in_a_partition_retires_no_verified_reading() {
+    let (mut retirement, proposal) = start_secret_round();
     let verified_count = retirement.count_verified_readings();
     let attestations = retirement.complete_attestations(&proposal);
     put_records(&mut retirement.cell, 0..4, &attestations[..1]);
     assert!(
         retirement.count_verified_readings() >= verified_count,
         "the secret attestation retired verified readings"
+    );
+}
+
+#[test]
+fn secret_attestation_retires_no_reading_that_waited_for_one_over_an_hour_later() {
+    let (mut retirement, proposal) = start_secret_round();
+    let attestations = retirement.complete_attestations(&proposal);
+    // The partition ends after a restart, and the cell attests the record again.
+    retirement.cell.now_ms += 2 * KEY_PERIOD_MS;
+    retirement.cell.filter = Box::new(|_, _, _| true);
+    (0..7).for_each(|index| retirement.cell.restart(index));
+    retirement.cell.run_for(6 * INTERVAL_MS);
+    let stored_ms = retirement.get_stored_time_ms().unwrap();
+    let verified_count = retirement.count_verified_readings();
+    put_records(&mut retirement.cell, 0..7, &attestations[..1]);
+    assert!(retirement.get_stored_time_ms().unwrap() + KEY_PERIOD_MS < stored_ms);
+    retirement.cell.run_for(INTERVAL_MS);
+    assert_eq!(retirement.count_verified_readings(), verified_count);
+    let readings = read_sensor(&mut retirement.cell, [0, 1, 2, 3, 5]).readings;
+    assert!(
+        readings
+            .iter()
+            .filter(|it| it.verdict == Verdict::Retired)
+            .count()
+            > 60
+    );
+}
+
+/// An expected failure. `journal/two-round-attestations.md` proves that no protocol prevents it.
+#[test]
+#[should_panic(expected = "the secret attestation dates the record a minute back")]
+fn secret_attestation_in_a_partition_dates_no_record_back() {
+    let (mut retirement, proposal) = start_secret_round();
+    let attestations = retirement.complete_attestations(&proposal);
+    put_records(&mut retirement.cell, 0..4, &attestations[..1]);
+    assert!(
+        retirement.get_stored_time_ms() > Some(retirement.cell.now_ms - 60_000),
+        "the secret attestation dates the record a minute back"
     );
 }
 

@@ -177,11 +177,14 @@ pub fn send_forged_reading(cell: &mut TestCell, sensor: SensorId, keys: &[SlotKe
         let tag = WitnessCursor::new(keys.clone()).compute_tag(slot, sensor, &reading);
         witnesses.extend(&tag.unwrap_or(0).to_le_bytes()[..witness_length]);
     }
+    // After the loss of the whole cell, any successor is the origin.
     let origin = (0..STATION_COUNT).find(|slot| cell.find_holder(*slot) == CAPTURED.start);
-    let origin = origin.unwrap();
+    let key_epoch = STATION_COUNT as u16 * u16::from(origin.is_none());
+    let origin = origin.unwrap_or(0);
     let header = FrameHeader {
         sensor,
         origin: origin as u8,
+        key_epoch,
         ..FrameHeader::default()
     };
     let mut frame = [0; MAX_FRAME_BYTES];
@@ -190,7 +193,7 @@ pub fn send_forged_reading(cell: &mut TestCell, sensor: SensorId, keys: &[SlotKe
     assert!(writer.push(BlockRef { reading, witnesses }));
     let length = writer.finish(&LinkKey(keys[origin].link_key)).length;
     let (source, datagram) = (([127, 0, 0, 1], 99).into(), &frame[..length]);
-    cell.handle_input(CAPTURED.start, Input::Radio { source, datagram });
+    cell.handle_input(cell.find_holder(origin), Input::Radio { source, datagram });
     cell.deliver_outputs();
     cell.run_for(INTERVAL_MS);
 }

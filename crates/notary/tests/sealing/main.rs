@@ -10,6 +10,7 @@ mod conflicts;
 mod custody;
 mod full_disk;
 mod golden;
+mod handover;
 mod history;
 mod inheritance;
 mod known_issues;

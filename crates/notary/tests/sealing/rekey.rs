@@ -3,8 +3,7 @@
 use std::ops::Range;
 
 use pastnet_deployment::Change;
-use pastnet_evidence::RecordBody;
-use pastnet_evidence::read::{Request, Response};
+use pastnet_evidence::{Record, RecordBody};
 use pastnet_protocol::{Decimal, StationId};
 use pastnet_sensor::Sensor;
 use pastnet_storage::{FileSystem, MemoryFileSystem, Segment};
@@ -13,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::cell::{CELL, SENSOR_COUNT, STATION_COUNT, Station, TestCell};
 use crate::inheritance::declare_first_members;
+use crate::replacement::put_records;
 use crate::{
     INTERVAL_MS, assert_all_sealed, create_replacement, create_succession, start_cell, start_change,
 };
@@ -58,8 +58,8 @@ fn replace_with_edited_change(
     cell.run_for(INTERVAL_MS);
 }
 
-/// Stores `change` at `members`, and adds its stations without starting them.
-fn publish_change(cell: &mut TestCell, change: Change, members: Range<usize>) {
+/// Adds the stations of `change` without starting them, and returns its records.
+pub fn add_stations(cell: &mut TestCell, change: Change) -> Vec<Record> {
     for station in &change.stations {
         let keys = MemoryFileSystem::new(0);
         (station.write_files(&change.registry, &cell.provisioned.issuer, &keys)).unwrap();
@@ -71,12 +71,13 @@ fn publish_change(cell: &mut TestCell, change: Change, members: Range<usize>) {
         });
     }
     cell.provisioned.registry = change.registry;
-    let request = Request::PutRecords {
-        records: change.records,
-    };
-    for station_index in members {
-        assert_eq!(cell.send_request(station_index, &request), Response::Stored);
-    }
+    change.records
+}
+
+/// Stores `change` at `members`, and adds its stations without starting them.
+pub fn publish_change(cell: &mut TestCell, change: Change, members: Range<usize>) {
+    let records = add_stations(cell, change);
+    put_records(cell, members, &records);
 }
 
 /// Adds the successors of the `lost` members without starting them. The later stations survive.

@@ -418,6 +418,9 @@ pub(super) fn describe_record(registry: &Registry, record: &Record) -> String {
             format!("for the replacement of {}", describe_station(lease.station))
         }
         RecordBody::RootList(list) => format!("cell {}, {} root(s)", list.cell, list.roots.len()),
+        RecordBody::ClosedIndices(closed) => {
+            format!("cell {}, {} span(s)", closed.cell, closed.spans.len())
+        }
         RecordBody::ValueSecrets(secrets) => {
             let key_epoch = secrets.earlier_secrets.len();
             format!("cell {}, up to key epoch {key_epoch}", secrets.cell)

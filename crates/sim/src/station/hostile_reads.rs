@@ -95,6 +95,17 @@ impl Adversary {
                     is_final: true,
                 }
             }
+            // The member has listed these roots, and hides their leaves from the replacement.
+            Response::Testimony { .. }
+                if self.has_behaviour(Behaviour::OmitRows)
+                    || self.has_behaviour(Behaviour::SelectiveTestimony) =>
+            {
+                Response::Testimony {
+                    entries: Vec::new(),
+                    has_more: false,
+                    is_final: true,
+                }
+            }
             Response::RecordIds(mut ids) => {
                 self.hide_declarations(registry, &mut ids);
                 Response::RecordIds(ids)

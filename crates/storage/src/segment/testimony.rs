@@ -104,8 +104,9 @@ fn add_excerpt(registry: &Registry, supports: &mut Supports<'_>, excerpt: &Verif
     let Some(supports) = supports.filter(|_| kind == StatementKind::Testimony) else {
         return;
     };
+    let leaf = (&root, Some(excerpt.leaf_index));
     let scopes = (excerpt.signatures.iter())
-        .filter_map(|signature| registry.get_testimony_scope(cell, signature, &root));
+        .filter_map(|signature| registry.get_testimony_scope(cell, signature, leaf));
     for scope in scopes {
         for (reading, stated_s) in list_leaf_entries(&excerpt.leaf) {
             if let Ok(index) = supports.binary_search_by(|support| support.reading.cmp(&reading))

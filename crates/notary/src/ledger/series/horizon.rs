@@ -25,7 +25,14 @@ impl Ledger {
     /// Replaces the horizon, and has the windows that the previous one held back evaluated again.
     pub fn set_horizon(&mut self, horizon: Horizon) {
         let previous = std::mem::replace(&mut self.state.horizon, horizon);
-        for series in self.series.iter_mut().filter(|_| previous.from_ms > 0) {
+        if previous.from_ms > 0 {
+            self.resume_all_windows();
+        }
+    }
+
+    /// Has every window that awaits something other than blocks evaluated again.
+    pub(super) fn resume_all_windows(&mut self) {
+        for series in &mut self.series {
             series.resume_windows(&mut self.state, 0, u32::MAX);
         }
     }

@@ -3,6 +3,7 @@
 pub mod admission;
 mod anomalies;
 mod changes;
+pub mod closed_indices;
 pub mod compact;
 pub mod forks;
 pub mod horizon;
@@ -23,6 +24,7 @@ pub mod testimony;
 #[cfg(test)]
 mod tests;
 mod timestamp_runs;
+pub mod unattested;
 pub mod uncertified;
 mod view;
 pub mod vouch;

@@ -277,7 +277,9 @@ impl Series {
                 continue;
             }
             let permission = match valid.secret_numbers.get(offset) {
-                _ if !self.is_above_horizon(row, &state.horizon) => {
+                _ if !self.is_above_horizon(row, &state.horizon)
+                    || !self.fits_recorded_indices(row, state) =>
+                {
                     Err(VouchOutcome::AwaitingTestimony)
                 }
                 Some(&number @ 1..) => self.check_inherited_vouch(state, (row, number), wall_ms),
@@ -285,6 +287,12 @@ impl Series {
                 _ if (state.conditional_proofs).allows_vouch(self.sensor, row, rules) => Ok(0),
                 _ => Err(VouchOutcome::AwaitingTestimony),
             };
+            let permission = permission.and_then(|delayed_s| {
+                let deadlines = &state.unattested_deadlines;
+                Ok(deadlines
+                    .check_vouch(self.sensor, row, wall_ms)?
+                    .max(delayed_s))
+            });
             let delayed_s = match permission {
                 Ok(delayed_s) => delayed_s,
                 Err(obstacle) => {

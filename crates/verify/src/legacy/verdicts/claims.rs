@@ -65,7 +65,8 @@ fn classify_excerpt(
     let (cell, root) = (excerpt.statement.cell, &excerpt.statement.root);
     if excerpt.statement.kind == StatementKind::Testimony {
         let signature = excerpt.signatures.first()?;
-        let scope = registry.get_testimony_scope(cell, signature, root)?;
+        let scope =
+            registry.get_testimony_scope(cell, signature, (root, Some(excerpt.leaf_index)))?;
         return Some(ClaimSource::Testimony {
             scope,
             is_declared: registry.is_signature_declared(signature),
