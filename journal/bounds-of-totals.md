@@ -64,6 +64,11 @@ For each of the nine kinds, the least flag that would catch it was counted on th
 
 Flow before a scheduled reset is no longer an assumption. That costs a meter with a daily reset one exception a day, unless it is read at the time of the reset.
 
+## Cost
+
+`total --archive` of 20 counters over four days at 10 s took 0.71, 0.80, 0.74 and 0.72 s of user CPU, against 0.62, 0.70, 0.68 and 0.71 s with 0.6.0, in alternating runs on a busy machine.
+The newer build also had the release's other changes.
+
 ## A wrong guess
 
 Earlier exhibits were first compared with the new bounds as before. An empty `total_max` from a gap then allowed any greater total, and a version 4 total of 899,002 for 5 was accepted. The existing cases caught it.

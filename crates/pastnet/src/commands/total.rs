@@ -248,7 +248,7 @@ fn describe_exception(kind: ExceptionKind) -> &'static str {
             "the flow between the last reading and the scheduled reset is unknown"
         }
         ExceptionKind::Unstable => {
-            "it keeps returning to another level, and either can be false; `pastnet annotate --drop` leaves out the false ones"
+            "a reading is far from a level that it shows before or after, and either can be false; `pastnet annotate --drop` leaves out the false ones"
         }
         ExceptionKind::Jump => {
             "the change dwarfs its other flow; `pastnet annotate --max-flow` states what the meter can pass"

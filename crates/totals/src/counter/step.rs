@@ -28,7 +28,7 @@ pub enum ExceptionKind {
     MeterChange,
     /// The flow between the last reading and a scheduled reset is unknown.
     FlowBeforeReset,
-    /// The register alternates between two levels, and either can be the false one.
+    /// A reading is far from a level that the register shows before or after it, and either can be the false one.
     Unstable,
     /// No maximum flow is signed, and the change dwarfs the register's other flow.
     Jump,
