@@ -55,7 +55,7 @@ An independent tester of 0.6.0 (a model instance) listed 32 contradictions among
 ## The list
 
 - An entry has a `title` for the README and a `needs`, which replaces the labels in bold. Those had called the default window a "trade-off", and had filed a bug that loses nothing as a loss.
-- The order is by category, and then from plain use to faults beyond the budget. A rank for each bug would be finer, but every new entry would have to renumber others.
+- The order is by category, and then from plain use to faults beyond the budget. That alone put false alarms before wrong totals, so `priority` moves an entry to either end. A rank for each bug would be finer, but every new entry would have to renumber others.
 - The category `unconfirmed` has fixes that rest on an inferred cause, and promises without a test. They are not known to be broken, and not known to hold.
 - Workarounds that said to reflash a sensor now say to replace it. Most workarounds follow from the cause, and were not run.
 - An entry without a test says so, and the README counts them. Most of those need field links at full size, an earlier release or a browser, or were only reasoned from the code.

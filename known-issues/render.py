@@ -50,7 +50,9 @@ def read_issues() -> list[Issue]:
         if not 0 < len(issue.get("title", "")) <= MAX_TITLE_LENGTH:
             sys.exit(f"{path.name}: title must have 1 to {MAX_TITLE_LENGTH} characters")
         issues.append({**issue, "id": path.stem})
-    return sorted(issues, key=lambda issue: list(TRIGGERS).index(issue["needs"]))
+    return sorted(
+        issues, key=lambda issue: (-issue.get("priority", 0), list(TRIGGERS).index(issue["needs"]))
+    )
 
 
 def group_issues(issues: list[Issue]) -> dict[str, list[Issue]]:
