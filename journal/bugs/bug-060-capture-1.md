@@ -15,3 +15,6 @@
 
 **Cost.** A replacement takes three more rounds of requests, and retires one more hour of keys if the station has signed at most 64 statements in its last one. If fewer than `q - 1` members list the station's testimony, they deliver
 all of it that is unsealed. A reading whose testimony only a captured member delivers can lose that slot. None of this was timed.
+
+**On real processes.** The tester's script requires the second branch to verify, and now stops there, because the successor refuses it. `tests/known_bugs/verdicts/fork_verifies_across_replacement.py` instead requires that exactly one
+branch verifies. It shows the fault on 0.6.0, and passes now, in one run each.

@@ -15,3 +15,5 @@ refutes a certified one that is not, in both verifiers from exhibit version 7 on
 
 **What remains.** With `--archive none`, or for readings that were never archived, nobody knows the indices. Only the verdict rule then protects the past, and only of a declared sensor. The replica and the history table store
 whether a reading is refuted, so a declaration that comes later does not lift a stored conflict between two certified readings.
+
+**On real processes.** The tester's script passes, also with `undeclared`, in one run each. It was not run with an outdated survivor.
