@@ -14,6 +14,7 @@ Invalid windows were hashed only once, but all in one pass, and again at each re
 The quotas on candidates already bounded the memory. The budget applies to replayed windows too.
 
 **Results.** With only the last two rules and a budget of 2^20 steps, the case verified 20 of 20 honest readings. On disks that 0.6.0 had filled, the cell had its quorum 90 s after the upgrade.
+With all three, the case passed again, and each station used at most 0.01 of a core 80 s after the burst.
 
 **Wrong guess.** That the budget suffices. On a loaded machine it took 0.4 of a core for over two minutes, five times the estimate. The budget is now half of that, and the first rule spares the case's windows.
 

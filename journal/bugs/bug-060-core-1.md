@@ -7,6 +7,6 @@ the competing block that lifts `Misdirected`, the offered block that confirms a 
 
 **Fix.** See [outside-relays.md](../outside-relays.md). The case then learned 0 of 8 values.
 
-**Tests.** `crates/notary/tests/sealing/stretches/outside_relay.rs`.
+**Tests.** `crates/notary/tests/sealing/stretches/outside_relay.rs`. Its four tests of guesses fail without the fix.
 
 **What stays.** `guess-through-substitute`: one guess at an uncertified reading, at a member that knows nothing about the sensor's frames, or with a retired value secret.
