@@ -2,6 +2,7 @@
 REPOSITORY=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
 TOOLS_DIRECTORY=$(realpath -m "${TOOLS_DIRECTORY:-$REPOSITORY/target/tools}")
 export PASTNET=${PASTNET:-$REPOSITORY/target/release/pastnet} PYTHONDONTWRITEBYTECODE=1
+export PASTNET_ALLOW_SYNTHETIC_VALUES=1
 mkdir -p "$TOOLS_DIRECTORY"
 
 run_installer() { flock --close "$TOOLS_DIRECTORY/install.lock" "$@"; }

@@ -9,6 +9,7 @@
 #
 # Usage: tests/upgrade/create_fixture.sh RELEASED_BINARY
 set -euo pipefail
+export PASTNET_ALLOW_SYNTHETIC_VALUES=1
 binary=$(realpath "$1")
 script_directory=$(realpath "$(dirname "$0")")
 output=$script_directory/$("$binary" --version | tr ' ' -).tar.xz

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, bail, ensure};
-use pastnet_client::list_site_cells;
+use anyhow::{Context, Result, bail, ensure};
+use pastnet_client::{list_defining_cells, list_site_cells};
 use pastnet_deployment::{
     Change, ChangeBuilder, Inventory, PlanReport, QueuedRow, RadioPlan, StationAddresses,
     create_placement_rng,
@@ -22,12 +22,13 @@ pub struct Addition {
     pub inventory: Inventory,
     /// How many cells the new stations form; by default as many as the reliable ones fill.
     pub cell_count: Option<usize>,
-    /// The cells without a quorum, which get none of the sensors.
+    /// The cells without a quorum.
     pub unreachable_cells: Vec<CellId>,
 }
 
 impl Session {
-    /// Fails if `addition` or `update` concerns one of the unreachable cells. A station concerns every cell.
+    /// Fails if `addition` or `update` concerns one of the unreachable cells. A station concerns every cell,
+    /// and so does an id or a site that the registry lacks.
     pub fn require_reachable_cells(&self, addition: &Addition, update: &Update) -> Result<()> {
         let (registry, unreachable) = (self.get_registry(), &addition.unreachable_cells);
         let Some(first_cell) = unreachable.first() else {
@@ -37,14 +38,32 @@ impl Session {
             addition.inventory.stations.is_empty() && !update.changes_stations(),
             "cell {first_cell} has no quorum, and every cell must store a station's definition"
         );
-        let new_sites = addition.inventory.sensors.iter().map(|it| it.site.clone());
-        for site in new_sites.chain(update.list_sites(&registry)) {
-            let cells = list_site_cells(&registry, &[&site]).unwrap_or_default();
-            if let Some(cell) = cells.iter().find(|cell| unreachable.contains(cell)) {
-                bail!("site {site:?} has a device or a record in cell {cell}, which has no quorum");
+        let find_unreachable =
+            |cells: Vec<CellId>| cells.into_iter().find(|cell| unreachable.contains(cell));
+        let defining_cell = find_unreachable(list_defining_cells(&registry));
+        if let (Some(cell), Some(sensor)) = (defining_cell, addition.inventory.sensors.first()) {
+            bail!(
+                "cell {cell} has no quorum, and may already have the id {:?} or its site; repeat the \
+                 command once that cell has a quorum, or queue the new rows with --offline",
+                sensor.name
+            );
+        }
+        for site in update.list_sites(&registry) {
+            let cells = list_site_cells(&registry, &[&site]);
+            if let Some(cell) = cells.map_or(defining_cell, find_unreachable) {
+                bail!(
+                    "cell {cell} has no quorum, and may have a device or a record of site {site:?}"
+                );
             }
         }
         Ok(())
+    }
+
+    /// Fetches the records of a quorum of each cell of [`list_defining_cells`].
+    pub(crate) fn refresh_defining_cells(&self) -> Result<()> {
+        self.run_refresh(
+            (self.client).refresh_all_cells(|registry| Some(list_defining_cells(registry))),
+        )
     }
 
     /// Commits `addition` unless `is_dry_run`, and returns the resulting plan. Stations need the
@@ -137,14 +156,17 @@ impl Session {
         has_same_register: bool,
     ) -> Result<()> {
         let key = self.deployment.load_operator_key()?;
-        // `new_name` and the site's other devices can be in any cell.
-        self.try_refresh_all_cells();
-        let [sensor] = self.find_sensors(&[name.to_owned()])?[..] else {
-            bail!(
-                "several sensors have the id {name:?}; `pastnet retire` it, and `pastnet add` the new device"
-            );
-        };
+        let sensors = self.find_sensors(&[name.to_owned()])?;
+        if self.get_registry().find_sensor(new_name).is_none() {
+            (self.refresh_defining_cells())
+                .with_context(|| format!("cannot check that no cell has the id {new_name:?}"))?;
+        }
         let registry = self.get_registry();
+        let sensor = sensors[0];
+        ensure!(
+            registry.list_named_sensors(name) == [sensor],
+            "several sensors have the id {name:?}; `pastnet retire` it, and `pastnet add` the new device"
+        );
         if let Some(successor) = registry.get_successor(sensor)
             && registry.find_sensor(new_name) == Some(successor)
         {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_client::Client;
+use pastnet_client::list_defining_cells;
 use pastnet_deployment::{
     Change, SignedSensors, UnpublishedChange, is_topology_record, list_defined_sensors,
     list_new_cells,
@@ -187,13 +188,10 @@ impl Session {
         let new_cells = BTreeSet::from_iter(list_new_cells(&queued));
         let additions = list_addition_records(changes);
         let result = self.run_refresh(client.refresh_all_cells(|registry| {
-            let sensors = additions.iter().flat_map(list_defined_sensors);
-            let devices = sensors.flat_map(|(id, sensor)| {
-                (registry.list_site_devices(&sensor.site).into_iter()).chain([id])
-            });
-            let cells = BTreeSet::from_iter(devices.map(|device| device.cell()));
-            let mut known_cells = registry.list_cells();
-            known_cells.retain(|cell| cells.contains(cell) && !new_cells.contains(cell));
+            let mut sensors = additions.iter().flat_map(list_defined_sensors);
+            let has_sensors = sensors.next().is_some();
+            let mut known_cells = list_defining_cells(registry);
+            known_cells.retain(|cell| has_sensors && !new_cells.contains(cell));
             Some(known_cells)
         }));
         Ok((client.get_registry(), result))

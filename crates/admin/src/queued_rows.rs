@@ -1,12 +1,9 @@
 //! Signs the queued rows, once the cells can attest them at once.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use pastnet_deployment::{
-    Change, ChangeBuilder, QUEUED_ROWS_FILE, QueuedRow, is_topology_record, list_defined_sensors,
-};
+use pastnet_deployment::{Change, ChangeBuilder, QUEUED_ROWS_FILE, QueuedRow, is_topology_record};
 use pastnet_evidence::Registry;
 use pastnet_protocol::CellId;
 
@@ -57,7 +54,7 @@ impl Session {
     }
 
     /// Signs and publishes the queued rows, and returns whether there were any. They stay unsigned while
-    /// stations are queued, or while a cell that they or their sites need has no quorum.
+    /// stations are queued, or while a cell that may have their ids or sites has no quorum.
     fn publish_queued_rows(&self) -> Result<bool> {
         let rows = self.deployment.load_queued_rows()?;
         if rows.is_empty() {
@@ -70,15 +67,7 @@ impl Session {
             !(self.deployment.list_provisional_records()?.iter()).any(is_topology_record),
             "the queued sensors wait until the queued stations are published"
         );
-        self.try_refresh_all_cells();
-        let (plan, _) = self.sign_rows(&rows, &self.get_registry().list_unconfirmed_cells())?;
-        let sensors = plan.records.iter().flat_map(list_defined_sensors);
-        let sites = BTreeSet::from_iter(sensors.map(|(_, sensor)| &sensor.site));
-        let devices = sites
-            .into_iter()
-            .flat_map(|site| plan.registry.list_site_devices(site));
-        let cells = BTreeSet::from_iter(devices.map(|device| device.cell()));
-        (self.refresh_all_cells(&Vec::from_iter(cells)))
+        self.refresh_defining_cells()
             .context("the queued sensors are not signed yet")?;
         let (change, skipped_count) =
             self.sign_rows(&rows, &self.get_registry().list_unconfirmed_cells())?;

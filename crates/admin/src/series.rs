@@ -49,9 +49,10 @@ pub(crate) fn list_changed_sites<'a>(
 }
 
 impl Session {
-    /// Fetches the records of the cells that have a device or a record of one of `sites`.
+    /// Asks every cell for its records. Needs a quorum of those with a device or a record of one of `sites`.
     pub fn refresh_sites(&self, sites: &[&str]) -> Result<()> {
         let is_known = |site: &&str| !self.get_registry().list_site_sensors(site).is_empty();
+        self.try_refresh_all_cells();
         self.run_refresh(self.client.refresh_sites(sites))?;
         for site in sites {
             ensure!(is_known(site), "site {site:?} is not in the registry");
@@ -59,7 +60,7 @@ impl Session {
         Ok(())
     }
 
-    /// Like [`Self::refresh_sites`], by id.
+    /// Fetches the records of the cells that have a device or a record of one of `site_ids`.
     pub fn refresh_site_ids(&self, site_ids: &BTreeSet<String>) -> Result<()> {
         let list_cells = |registry: &Registry| {
             let directory = SiteDirectory::new(registry);
@@ -119,6 +120,7 @@ impl Session {
                 .list_missing_links(&[id.clone()].into())
                 .is_empty()
         });
+        unlinked_ids.extend(directory.list_split_sites().map(str::to_owned));
         self.link_sites(&unlinked_ids)?;
         let registry = self.get_registry();
         for description in describe_unused_records(&registry) {
@@ -149,6 +151,8 @@ impl Session {
         if site_ids.is_empty() {
             return Ok(());
         }
+        // Another machine may have given one of the sites a device in any cell.
+        self.try_refresh_all_cells();
         self.link_sites(site_ids).context(
             "the change is published, but a device may lack the link to its site's records; run `pastnet publish`",
         )?;
@@ -161,17 +165,22 @@ impl Session {
             .context("the change is published, but another machine has changed the same site")
     }
 
-    /// Refreshes `site_ids`, and publishes the links that their devices lack. Needs the operator key if
+    /// Refreshes `site_ids`, and publishes the links and device lists that their devices lack. Needs the operator key if
     /// there are any.
     fn link_sites(&self, site_ids: &BTreeSet<String>) -> Result<()> {
         for _ in 0..MAX_LINK_ROUNDS {
             self.refresh_site_ids(site_ids)?;
-            let links = SiteDirectory::new(&self.get_registry()).list_missing_links(site_ids);
-            if links.is_empty() {
+            let registry = self.get_registry();
+            let directory = SiteDirectory::new(&registry);
+            let links = directory.list_missing_links(site_ids);
+            let devices = (site_ids.iter()).flat_map(|id| directory.list_unlisted_devices(id));
+            let devices = Vec::from_iter(devices);
+            if links.is_empty() && devices.is_empty() {
                 return Ok(());
             }
             let mut builder = self.start_change(self.deployment.load_operator_key()?)?;
             builder.add_records(links)?;
+            builder.add_site_lists(devices)?;
             self.commit_change(builder.finish())?;
             self.publish_required_changes(|_| false, &[])?;
         }

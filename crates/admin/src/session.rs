@@ -125,10 +125,10 @@ impl Session {
         find_station(&self.get_registry(), name)
     }
 
-    /// Returns the sensors called `names`, after it has fetched their cells' records.
+    /// Returns the sensors called `names`, after it has asked every cell. Needs a quorum of their cells.
     pub fn find_sensors(&self, names: &[String]) -> Result<Vec<SensorId>> {
         self.run_refresh(
-            (self.client).refresh_required_cells(|registry| list_sensor_cells(registry, names)),
+            (self.client).refresh_all_cells(|registry| list_sensor_cells(registry, names)),
         )?;
         let mut sensors = Vec::new();
         for name in names {

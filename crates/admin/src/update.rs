@@ -183,6 +183,63 @@ impl Update {
         Ok(())
     }
 
+    /// Returns an error for each amendment of a retired sensor that a later device of its site would lack.
+    /// Only a correction of the past may differ from a later device, and only if that has a row too.
+    fn list_unreached_devices(&self, registry: &Registry) -> Vec<String> {
+        let listed_sensors = BTreeSet::from_iter(&self.existing_sensors);
+        let receives_value = |id: SensorId, sensor: &Sensor, value: &FieldValue| {
+            let amended = (self.amendments.values()).filter_map(|sensors| sensors.get(&id));
+            let mut sensor = sensor.clone();
+            for other in amended.flatten() {
+                sensor.replace_field(other.clone());
+            }
+            let present = sensor.replace_field(value.clone());
+            present.map(|it| it.format_value()).unwrap_or_default() == value.format_value()
+        };
+        let mut errors = Vec::new();
+        for (id, values) in self.amendments.values().flatten() {
+            let Some(retired) = registry
+                .get_sensor(*id)
+                .filter(|_| registry.is_sensor_retired(*id))
+            else {
+                continue;
+            };
+            for other_id in registry.list_site_sensors(&retired.site) {
+                let Some(other) = registry.get_sensor(other_id) else {
+                    continue;
+                };
+                let is_affected = match self.correction {
+                    Some(_) => !listed_sensors.contains(&other_id),
+                    None => !registry.is_sensor_retired(other_id),
+                };
+                if !is_affected
+                    || other.site != retired.site
+                    || other.installed_at_ms <= retired.installed_at_ms
+                {
+                    continue;
+                }
+                // A device without a predecessor has channels and a position of its own.
+                let is_shared = |value: &&FieldValue| {
+                    other.predecessor.is_some()
+                        || matches!(value, FieldValue::Site(_) | FieldValue::Attribute(..))
+                };
+                let mut missed = (values.iter().filter(is_shared))
+                    .filter(|value| !receives_value(other_id, other, value));
+                errors.extend(missed.next().map(|value| {
+                    format!(
+                        "sensor {:?} is retired, so its {} would not reach {:?}, a later device of \
+                         site {:?}; give that id a row with the new value",
+                        retired.name,
+                        value.format_field().escape_debug(),
+                        other.name,
+                        retired.site
+                    )
+                }));
+            }
+        }
+        errors
+    }
+
     fn compare_audible_stations(
         &mut self,
         registry: &Registry,
@@ -404,6 +461,7 @@ impl Session {
             update.existing_sensors.extend(&ids);
             ids.is_empty()
         });
+        errors.extend(update.list_unreached_devices(&registry));
         ensure!(errors.is_empty(), "{}", errors.join("\n"));
         update.existing_count = row_count - inventory.stations.len() - inventory.sensors.len();
         Ok(update)

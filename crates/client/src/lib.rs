@@ -42,7 +42,7 @@ pub use pastnet_rows as rows;
 pub use preview::VerdictChanges;
 pub use quorum::{MIN_STRAGGLER_WAIT, Sufficiency, collect_responses, create_straggler_wait};
 pub use reader::CellReader;
-pub use refresh::{list_sensor_cells, list_site_cells};
+pub use refresh::{list_defining_cells, list_sensor_cells, list_site_cells};
 pub use registry::{RegistrySync, RegistryWriter, get_station_name, list_member_stations};
 pub use segments::SegmentDelivery;
 pub use sensor_map::SensorMap;

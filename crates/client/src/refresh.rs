@@ -150,13 +150,24 @@ impl Client {
     }
 }
 
-/// Returns the cells of the sensors called `names`, or `None` if `registry` lacks one.
+/// Returns the cells that can define a sensor. An id or a site is new only if a quorum of each lacks it.
+pub fn list_defining_cells(registry: &Registry) -> Vec<CellId> {
+    let (mut cells, unconfirmed) = (registry.list_cells(), registry.list_unconfirmed_cells());
+    cells.retain(|cell| !unconfirmed.contains(cell));
+    cells
+}
+
+/// Returns the cells of the sensors called `names`, or `None` if `registry` lacks one. They include
+/// the cell of each device of their sites that `registry` does not define, since it can have such a name.
 pub fn list_sensor_cells(registry: &Registry, names: &[impl AsRef<str>]) -> Option<Vec<CellId>> {
     let mut cells = Vec::new();
     for name in names {
         let sensors = registry.list_named_sensors(name.as_ref());
         sensors.first()?;
-        cells.extend(sensors.iter().map(|sensor| sensor.cell()));
+        let sites = sensors.iter().filter_map(|id| registry.get_sensor(*id));
+        let undefined = (sites.flat_map(|sensor| registry.list_site_devices(&sensor.site)))
+            .filter(|device| !registry.was_sensor_defined(*device));
+        cells.extend(undefined.chain(sensors.iter().copied()).map(|id| id.cell()));
     }
     Some(cells)
 }

@@ -35,6 +35,8 @@ pub(crate) const READER_KEY_FILE: &str = "reader.key";
 const OPERATOR_KEY_FILE: &str = "operator/operator.key";
 const ROOT_KEY_FILE: &str = "root/root.key";
 const AUTHORITY_KEY_FILE: &str = "authority/authority.key";
+/// See [`Deployment::has_original_sensor_directory`].
+const ORIGINAL_SENSORS_FILE: &str = "sensors/original";
 /// Stations that run on this machine.
 pub(crate) const LOCAL_STATIONS_DIRECTORY: &str = "stations";
 /// Stations that have host addresses and await export.
@@ -203,6 +205,7 @@ impl Deployment {
             &encode_records(provisioned.registry.list_records()),
         )?;
         staging.replace_file(COVERAGE_FILE, &provisioned.coverage.encode()?)?;
+        staging.replace_file(ORIGINAL_SENSORS_FILE, &[])?;
         staging.replace_file(CONFIG_FILE, &encode_config(&config)?)?;
         transaction.commit()?;
         let report = PlanReport::new(&provisioned.registry, &provisioned.coverage);
@@ -240,6 +243,19 @@ impl Deployment {
     /// Returns the directory of simulated sensors' state, which may not exist yet.
     pub fn get_sensor_directory(&self) -> PathBuf {
         self.directory.join("sensors")
+    }
+
+    /// Returns whether the directory of sensors' state dates from `init`. A restored backup and a second
+    /// machine lack it, so a sensor without a state there may already run elsewhere.
+    pub fn has_original_sensor_directory(&self) -> bool {
+        self.directory.join(ORIGINAL_SENSORS_FILE).exists()
+    }
+
+    /// Returns the length of the registry file, in bytes.
+    pub fn read_registry_length(&self) -> Result<u64> {
+        let path = self.directory.join(REGISTRY_FILE);
+        let metadata = path.metadata();
+        Ok((metadata.with_context(|| format!("cannot read {}", path.display()))?).len())
     }
 
     /// Reads and verifies the records that this machine knows. The stations may know more.

@@ -315,11 +315,34 @@ pub(crate) fn check_sensors<'a>(
             .map_err(anyhow::Error::msg)
             .with_context(|| format!("sensor {:?}", sensor.name))
     })?;
+    let existing_names = Vec::from_iter(existing_names);
+    check_leading_zeros(sensors, &existing_names)?;
     check_distinct_names(
         "sensor",
         sensors.iter().map(|sensor| &sensor.name),
-        existing_names,
+        existing_names.into_iter(),
     )
+}
+
+/// Fails if the id of one of `sensors` is the same number as one of `existing_names`. A spreadsheet
+/// saves `0100` as `100`.
+fn check_leading_zeros(sensors: &[SensorSpec], existing_names: &[&str]) -> Result<()> {
+    fn get_number(name: &str) -> Option<&str> {
+        (name.bytes().all(|byte| byte.is_ascii_digit())).then(|| name.trim_start_matches('0'))
+    }
+    let numbers = (existing_names.iter()).filter_map(|name| Some((get_number(name)?, *name)));
+    let numbers = HashMap::<_, _>::from_iter(numbers);
+    for SensorSpec { name, .. } in sensors {
+        if let Some(other) = get_number(name).and_then(|number| numbers.get(number))
+            && other != name
+        {
+            bail!(
+                "sensor id {name:?} differs from {other:?} only by leading zeros; format the \
+                 spreadsheet's column as text, or choose another id"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Checks that `name` is not empty, not too long and free of control characters.

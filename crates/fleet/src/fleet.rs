@@ -18,6 +18,7 @@ use pastnet_storage::OsFileSystem;
 use rayon::prelude::*;
 
 use crate::device::Device;
+use crate::issued_list::IssuedList;
 use crate::store::{StateLog, States, Store, lock_sensors};
 use crate::worker::{RunContext, Worker};
 use crate::workload::NoReadings;
@@ -29,13 +30,15 @@ const SENSORS_PER_THREAD: usize = 20_000;
 pub struct Fleet {
     /// Sorted by sensor id.
     devices: Vec<Device>,
-    store: Option<Store>,
+    store: Option<(Store, IssuedList)>,
+    /// The sensors whose states were issued on opening, and are not stored yet.
+    new_sensors: Vec<SensorId>,
     _locks: Vec<File>,
 }
 
 impl Fleet {
     /// Locks and loads the `selection`, or all sensors, and issues the states of those that have
-    /// never run. Fails if another process runs one of them.
+    /// never run. Fails if another process runs one of them, or if one was issued and has no state here.
     pub fn open(
         deployment: &Deployment,
         registry: &Registry,
@@ -63,6 +66,12 @@ impl Fleet {
         let (mut store, states) = Store::open(Arc::new(files), locked_sensors).with_context(|| {
             format!("cannot use the states in {}; running sensors from older or new ones would reuse indices", path.display())
         })?;
+        let issued_list = IssuedList::new(deployment.get_directory());
+        let issued_sensors = issued_list.load_sensors()?;
+        // The list lacks the sensors of earlier releases, and those of a process that was interrupted.
+        let known_sensors = states.keys().chain(&store.exported_sensors).copied();
+        let unlisted = known_sensors.filter(|sensor| !issued_sensors.contains(sensor));
+        issued_list.add_sensors(&Vec::from_iter(unlisted))?;
         if let Some(&sensor) = selection.and(store.exported_sensors.iter().next()) {
             let name = registry.get_sensor(sensor).map_or("", |entry| &entry.name);
             bail!("the state of sensor {name:?} was exported to a device, so it cannot run here");
@@ -84,6 +93,15 @@ impl Fleet {
                 store.mark_stable_shards()?;
             }
         }
+        let new_sensors = list_new_sensors(registry, &sensors, &states);
+        if let Some(&sensor) = new_sensors.iter().find(|id| issued_sensors.contains(id)) {
+            let name = registry.get_sensor(sensor).map_or("", |entry| &entry.name);
+            bail!(
+                "the state of sensor {name:?} was already issued, and {} lacks it, as after a restore. \
+                 A second state would be a clone; `pastnet replace-sensor` gives its site a new device",
+                path.display()
+            );
+        }
         let stored_sensors = Vec::from_iter(states.keys().copied());
         let devices = load_devices(deployment, registry, &sensors, states)?;
         let running_sensors = Vec::from_iter(devices.iter().map(|device| device.info.id));
@@ -92,19 +110,27 @@ impl Fleet {
         }
         Ok(Self {
             devices,
-            store: Some(store),
+            store: Some((store, issued_list)),
+            new_sensors,
             _locks: locks,
         })
+    }
+
+    /// Returns the sensors that got their first state on this machine when the fleet was opened. Until
+    /// it runs or exports them, dropping it leaves no trace of those states.
+    pub fn list_new_sensors(&self) -> &[SensorId] {
+        &self.new_sensors
     }
 
     /// Moves the state of this fleet's only sensor to the new file `path`, for a real device, and
     /// returns the addresses of its relays in order. The sensor never runs on this machine again.
     pub fn export_state(mut self, path: &Path) -> Result<Vec<SocketAddr>> {
-        let (Some(store), Some(device)) = (&self.store, self.devices.pop()) else {
+        let (Some((store, issued_list)), Some(device)) = (&self.store, self.devices.pop()) else {
             bail!("the fleet has no stored sensor to export");
         };
         let relays = device.relays.to_vec();
         store.export_state(device, path)?;
+        issued_list.add_sensors(&self.new_sensors)?;
         Ok(relays)
     }
 
@@ -119,6 +145,7 @@ impl Fleet {
         Ok(Self {
             devices: load_devices(deployment, registry, &sensors, States::new())?,
             store: None,
+            new_sensors: Vec::new(),
             _locks: Vec::new(),
         })
     }
@@ -205,6 +232,7 @@ impl Fleet {
         let mut workloads: Vec<_> = (0..thread_count).map(create_workload).collect();
         let result = run_partitions(
             self.store.as_ref(),
+            &mut self.new_sensors,
             &mut partitions,
             &mut workloads,
             options,
@@ -217,17 +245,19 @@ impl Fleet {
 
 /// Runs the first partition on the calling thread, so a single sensor needs no other.
 fn run_partitions<W: Workload>(
-    store: Option<&Store>,
+    store: Option<&(Store, IssuedList)>,
+    new_sensors: &mut Vec<SensorId>,
     partitions: &mut [Vec<Device>],
     workloads: &mut [W],
     options: &RunOptions,
 ) -> Result<RunReport> {
     let logs: Vec<Option<StateLog>> = match store {
-        Some(store) => store
-            .create_logs(partitions)?
-            .into_iter()
-            .map(Some)
-            .collect(),
+        Some((store, issued_list)) => {
+            let logs = store.create_logs(partitions)?;
+            issued_list.add_sensors(new_sensors)?;
+            new_sensors.clear();
+            logs.into_iter().map(Some).collect()
+        }
         None => partitions.iter().map(|_| None).collect(),
     };
     let context = &RunContext::new(options, partitions.len());
@@ -264,6 +294,13 @@ fn list_selected_sensors(registry: &Registry, selection: Option<&[SensorId]>) ->
     sensors
 }
 
+/// Returns those of `sensors` that need a first state.
+fn list_new_sensors(registry: &Registry, sensors: &[SensorId], states: &States) -> Vec<SensorId> {
+    (sensors.iter().copied())
+        .filter(|&sensor| !states.contains_key(&sensor) && !registry.is_sensor_retired(sensor))
+        .collect()
+}
+
 fn load_devices(
     deployment: &Deployment,
     registry: &Registry,
@@ -271,9 +308,7 @@ fn load_devices(
     mut states: States,
 ) -> Result<Vec<Device>> {
     let is_retired = |sensor| registry.is_sensor_retired(sensor);
-    let new_sensors: Vec<_> = (sensors.iter().copied())
-        .filter(|&sensor| !states.contains_key(&sensor) && !is_retired(sensor))
-        .collect();
+    let new_sensors = list_new_sensors(registry, sensors, &states);
     if !new_sensors.is_empty() {
         deployment.require_published_sensors(registry, &new_sensors)?;
         let (issuer, wall_ms) = (deployment.load_issuer()?, get_wall_time_ms());

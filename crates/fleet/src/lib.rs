@@ -8,6 +8,7 @@ mod clock;
 mod device;
 mod fleet;
 mod history;
+mod issued_list;
 mod options;
 mod radio;
 mod recorder;

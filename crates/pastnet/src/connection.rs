@@ -1,7 +1,9 @@
 //! A blocking client of a deployment's stations, for commands.
 
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use pastnet_client::{Client, ClientError, Page, Query, list_sensor_cells, list_site_cells};
@@ -12,6 +14,10 @@ use tokio::runtime::Runtime;
 
 /// The workers only move bytes and handle short responses; verification has its own threads.
 const WORKER_THREAD_COUNT: usize = 4;
+/// In the run directory. Holds the length that `registry` had when a quorum of every cell last answered.
+const FULL_REFRESH_FILE: &str = "full-refresh";
+/// How long that file spares a selection the records of the other cells.
+const MAX_FULL_REFRESH_AGE: Duration = Duration::from_secs(600);
 
 /// A deployment, its client and the runtime that drives the client.
 pub struct Connection {
@@ -40,6 +46,32 @@ impl Connection {
             client,
             runtime,
         })
+    }
+
+    /// Like [`Self::open_selection`] if every cell has recently answered and `registry` is unchanged since.
+    /// Otherwise it asks every cell, since any can hold another sensor with one of the names.
+    pub fn open_complete_selection(
+        directory: &Path,
+        sensors: &[String],
+        sites: &[String],
+    ) -> Result<Self> {
+        let deployment = Deployment::open(directory)?;
+        let path = deployment.get_run_directory().join(FULL_REFRESH_FILE);
+        let read_age = || fs::metadata(&path).ok()?.modified().ok()?.elapsed().ok();
+        if read_age().is_some_and(|age| age < MAX_FULL_REFRESH_AGE)
+            && fs::read_to_string(&path).ok()
+                == Some(deployment.read_registry_length()?.to_string())
+        {
+            return Self::open_selection(directory, sensors, sites);
+        }
+        let connection = Self::open(directory)?;
+        if connection.list_unreachable_cells().is_empty() {
+            let length = deployment.read_registry_length()?.to_string();
+            // A failure, as in a read-only directory, only costs the next command time.
+            let _ = fs::create_dir_all(deployment.get_run_directory())
+                .and_then(|()| fs::write(&path, length));
+        }
+        Ok(connection)
     }
 
     /// Fetches the acknowledged records of every cell; see [`Client::refresh_all_scopes`].
@@ -103,11 +135,18 @@ impl Connection {
 
     /// Asks every cell for its records, and warns of one that has no quorum.
     pub fn try_refresh_all_cells(&self) -> Arc<Registry> {
-        let results = self.runtime.block_on(self.client.try_refresh_all_cells());
-        if let Some(error) = results.into_values().find_map(Result::err) {
+        self.list_unreachable_cells();
+        self.client.get_registry()
+    }
+
+    /// Like [`Self::try_refresh_all_cells`], and returns the cells without a quorum.
+    pub fn list_unreachable_cells(&self) -> Vec<CellId> {
+        let mut results = self.runtime.block_on(self.client.try_refresh_all_cells());
+        results.retain(|_, result| result.is_err());
+        if let Some(Err(error)) = results.values().next() {
             tracing::warn!("recently added sensors may be unknown: {error}");
         }
-        self.client.get_registry()
+        results.into_keys().collect()
     }
 
     /// Returns the sensor called `name`, after it has fetched the records of its cell. Without a quorum

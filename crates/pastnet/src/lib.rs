@@ -13,6 +13,7 @@ mod exhibit_list;
 pub mod inventory;
 mod record_id;
 pub mod replay_workload;
+mod sensor_guards;
 mod series_record;
 mod services;
 mod site_arguments;

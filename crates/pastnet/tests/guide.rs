@@ -6,7 +6,7 @@ mod common;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use common::{Cluster, EXECUTABLE};
+use common::{ALLOW_SYNTHETIC_VARIABLE, Cluster, EXECUTABLE};
 
 const BLOCK_SEPARATOR: &str = "=== next block ===";
 
@@ -76,6 +76,8 @@ fn every_command_of_the_guide_succeeds_and_prints_its_output() {
         .args(["-euo", "pipefail", "-c", &script])
         .current_dir(cluster.get_path(""))
         .env("PATH", search_path)
+        // A reader answers the question of `fleet`.
+        .env(ALLOW_SYNTHETIC_VARIABLE, "1")
         .env_remove("PASTNET_DEPLOYMENT")
         .stdin(Stdio::null())
         .output()

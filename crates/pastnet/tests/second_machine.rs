@@ -239,7 +239,6 @@ fn cell_without_a_quorum_stops_no_command_about_another_cell() {
         "configure",
         "key list",
         "declare --sensor sensor-0 --at now --reason test --yes",
-        "replace-sensor --id sensor-0 --new-id successor",
     ] {
         run_line(&cluster, line);
     }

@@ -173,6 +173,7 @@ class Cluster:
         environment = dict(
             os.environ,
             PASTNET_DEPLOYMENT=deployment or self.deployment,
+            PASTNET_ALLOW_SYNTHETIC_VALUES="1",
             NO_COLOR="1",
             TOKIO_WORKER_THREADS="2",
             RAYON_NUM_THREADS="2",

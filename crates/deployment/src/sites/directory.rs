@@ -135,6 +135,10 @@ impl<'a> SiteDirectory<'a> {
         }
     }
 
+    pub(super) fn list_site_ids(&self) -> impl Iterator<Item = &str> {
+        self.placements.keys().copied()
+    }
+
     pub(super) fn list_placements(&self, site_id: &str) -> &[Placement<'a>] {
         self.placements.get(site_id).map_or(&[], Vec::as_slice)
     }

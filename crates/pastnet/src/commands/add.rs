@@ -117,6 +117,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         addition.inventory.stations.len(),
         addition.inventory.sensors.len(),
     );
+    let is_ineffective = update.kept_count > 0 && changed_count + station_count + sensor_count == 0;
     if !arguments.update {
         report_unapplied_changes(&update)?;
     } else if changed_count > 0 {
@@ -138,7 +139,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 format_timestamp(from_ms)
             ),
             false => println!(
-                "This describes the readings from now on; --correct-past includes the earlier ones.\n"
+                "This describes the readings from now on. To include the earlier ones, add \
+                 --correct-past --overwrite-amendments, now or later.\n"
             ),
         }
         if !arguments.dry_run {
@@ -165,6 +167,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         session.publish_additions()?;
         session.complete_sensors(&existing_sensors, None)?;
     }
+    ensure!(
+        !is_ineffective,
+        "nothing was corrected: the table has only present values. Add --overwrite-amendments to give \
+         them to the earlier readings, and --from to limit those"
+    );
     let verb = if arguments.dry_run {
         "Would add"
     } else {

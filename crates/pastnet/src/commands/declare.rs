@@ -1,6 +1,6 @@
 //! `pastnet declare`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::ArgGroup;
 use futures::future::join_all;
-use pastnet_client::ClientError;
 use pastnet_client::rows::format_timestamp;
+use pastnet_client::{ClientError, list_sensor_cells};
 use pastnet_deployment::import::{
     ColumnNames, Field, MAX_LISTED_ROWS, TableKind, find_recognized_column,
 };
@@ -89,6 +89,8 @@ struct Input<'a> {
     read_at: TypedTime,
     /// The time of each cell of the devices minus this machine's, if a quorum has told it.
     clock_offsets_ms: BTreeMap<CellId, i64>,
+    /// The devices that this command has declared, which [`Self::resolve`] omits.
+    declared_devices: HashSet<Device>,
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
@@ -98,11 +100,40 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         false => Connection::open(directory)?,
     };
     let mut input = Input::read(&connection, &arguments)?;
+    declare_devices(&connection, &mut input)?;
+    if arguments.stations.is_empty() {
+        declare_namesakes(directory, &mut input).context(
+            "the declaration is in force, but another sensor may have one of its ids; repeat the command",
+        )?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Declares the sensors that have a declared id in a cell that was not asked. This comes last, so that
+/// no other cell delays the first declaration.
+fn declare_namesakes(directory: &Path, input: &mut Input<'_>) -> Result<()> {
+    let connection = Connection::open(directory)?;
+    let registry = connection.try_refresh_all_cells();
+    let get_name = |device: &Device| match device {
+        Device::Sensor(id) => Some(&registry.get_sensor(*id)?.name),
+        Device::Station(_) => None,
+    };
+    let names = Vec::from_iter(input.declared_devices.iter().filter_map(get_name));
+    let registry = connection.refresh_required_cells(|it| list_sensor_cells(it, &names))?;
+    match input.resolve(&registry)?.is_empty() {
+        true => Ok(()),
+        false => declare_devices(&connection, input),
+    }
+}
+
+/// Declares the devices of `input` that this command has not declared yet.
+fn declare_devices(connection: &Connection, input: &mut Input<'_>) -> Result<()> {
+    let arguments = input.arguments;
     // Without a quorum it is still sent, since the stations that store it spread it later.
-    let refresh_result = input.refresh(&connection, FIRST_CLOCK_TIMEOUT);
+    let refresh_result = input.refresh(connection, FIRST_CLOCK_TIMEOUT);
     let registry = connection.client.get_registry();
     let compromises = add_refresh_error(input.resolve(&registry), &refresh_result)?;
-    let declarations = create_declarations(&connection, &compromises, &arguments.reason)?;
+    let declarations = create_declarations(connection, &compromises, &arguments.reason)?;
     let offset_ms = input.clock_offsets_ms.values().min().copied();
     let now_ms = get_wall_time_ms().saturating_add_signed(offset_ms.unwrap_or(0));
     for declaration in declarations.iter().take(MAX_PRINTED_LINES) {
@@ -125,11 +156,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .cloned()
         .map(RecordBody::Declaration)
         .collect();
-    let records = sign_records(&connection, bodies, now_ms)?;
-    confirm_records(&connection, &records, arguments.yes)?;
-    submit_records(&connection, &records)?;
+    let records = sign_records(connection, bodies, now_ms)?;
+    confirm_records(connection, &records, arguments.yes)?;
+    submit_records(connection, &records)?;
     if !arguments.yes || refresh_result != Ok(true) {
-        let has_clocks = (input.refresh(&connection, LAST_CLOCK_TIMEOUT))
+        let has_clocks = (input.refresh(connection, LAST_CLOCK_TIMEOUT))
             .context("cannot check that the declaration names the present devices; repeat it")?;
         let current = input.resolve(&connection.client.get_registry());
         ensure!(
@@ -143,7 +174,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
              if that clock is wrong, repeat the command with the right time and withdraw this declaration"
         );
     }
-    Ok(ExitCode::SUCCESS)
+    (input.declared_devices).extend(compromises.iter().map(|(device, ..)| *device));
+    Ok(())
 }
 
 /// Warns if a compromise time is later than `cell_now_ms` or than this machine's clock.
@@ -217,6 +249,7 @@ impl<'a> Input<'a> {
             table: None,
             read_at: TypedTime::Now(jiff::Timestamp::now()),
             clock_offsets_ms: BTreeMap::new(),
+            declared_devices: HashSet::new(),
         };
         if let Some(path) = &arguments.sensors_file {
             let mut table = input.read_table(&connection.client.get_registry(), path);
@@ -272,6 +305,7 @@ impl<'a> Input<'a> {
         for name in &arguments.stations {
             devices.push((Device::Station(find_station(registry, name)?), None));
         }
+        devices.retain(|(device, _)| !self.declared_devices.contains(device));
         let create_compromise = |(device, at_ms): (Device, Option<u64>)| {
             let resolve_time = |time: Option<TypedTime>| {
                 let time_ms = time.map(|time| self.resolve_time(registry, device, time));

@@ -131,10 +131,11 @@ impl Arguments {
             client,
             runtime,
         } = &connection;
-        // A new site can be in any cell.
+        // Any cell can have a new site, or another sensor with one of the names.
+        let registry = connection.try_refresh_all_cells();
         let sites = match self.sites.is_empty() {
             true => Vec::new(),
-            false => self.sites.list_sites(&connection.try_refresh_all_cells())?,
+            false => self.sites.list_sites(&registry)?,
         };
         let refresh_result = connection.refresh_selection(&self.sensors, &sites);
         let request = self.create_request(&client.get_registry());

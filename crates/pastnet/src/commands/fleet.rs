@@ -13,6 +13,7 @@ use pastnet_fleet::{Fleet, Pace, RunOptions, Shard};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::arguments::{DeploymentArgument, parse_duration};
+use crate::sensor_guards::{confirm_synthetic_values, require_unused_sensors};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -39,6 +40,9 @@ pub struct Arguments {
     /// deployment and its own I, and keep that assignment
     #[arg(long, value_name = "I/N", value_parser = parse_shard, default_value = "0/1")]
     shard: Shard,
+    /// Do not ask for confirmation, as before invented values enter a site from a sensor table
+    #[arg(long)]
+    yes: bool,
 }
 
 /// The options that `fleet` and `sensor` share.
@@ -160,6 +164,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .run
         .run_fleet(arguments.thread_count.map_or(0, usize::from), || {
             let deployment = Deployment::open(&arguments.deployment.directory)?;
-            Fleet::open_shard(&deployment, &deployment.load_registry()?, arguments.shard)
+            let registry = deployment.load_registry()?;
+            let fleet = Fleet::open_shard(&deployment, &registry, arguments.shard)?;
+            require_unused_sensors(&fleet, &deployment, arguments.yes)?;
+            confirm_synthetic_values(&fleet, &registry, arguments.yes)?;
+            Ok(fleet)
         })
 }

@@ -92,7 +92,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let directory = &arguments.deployment.directory;
     let connection = match arguments.all {
         true => Connection::open(directory)?,
-        false => Connection::open_selection(directory, &arguments.sensors, &arguments.sites)?,
+        false => {
+            Connection::open_complete_selection(directory, &arguments.sensors, &arguments.sites)?
+        }
     };
     // Another operator may have added sensors or variables, whose absence would make the result incomplete.
     let refresh_result = match arguments.all {

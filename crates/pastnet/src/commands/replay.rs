@@ -20,6 +20,7 @@ use crate::arguments::{DecimalArgument, DeploymentArgument, parse_duration};
 use crate::confirmation::require_confirmation;
 use crate::connection::Connection;
 use crate::replay_workload::{Replay, ReplaySource};
+use crate::sensor_guards::require_unused_sensors;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// This many of a file's first values identify it among a sensor's readings.
@@ -187,6 +188,7 @@ fn replay_column(arguments: &Arguments, sensor_name: &str, column: &LoggerColumn
         page.context("nothing was replayed; are the stations running (`pastnet up`)?")?;
     }
     let mut fleet = Fleet::open(&connection.deployment, &registry, Some(&[sensor]))?;
+    require_unused_sensors(&fleet, &connection.deployment, arguments.yes)?;
     let (reading_count, is_drained) = (fleet.get_sensor(sensor))
         .map_or((0, true), |state| (state.next_index(), state.is_drained()));
     // Holds the file's own time of the last value that was replayed.

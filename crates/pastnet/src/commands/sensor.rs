@@ -11,6 +11,7 @@ use pastnet_fleet::Fleet;
 use super::fleet::RunArguments;
 use crate::arguments::DeploymentArgument;
 use crate::connection::Connection;
+use crate::sensor_guards::{confirm_synthetic_values, require_unused_sensors};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -37,6 +38,9 @@ pub struct Arguments {
     /// Export a state that sends its values unencrypted, as firmware up to release 0.5 needs
     #[arg(long, requires = "export")]
     plain_values: bool,
+    /// Do not ask for confirmation, as before invented values enter a site from a sensor table
+    #[arg(long)]
+    yes: bool,
     #[command(flatten)]
     run: RunArguments,
 }
@@ -49,6 +53,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .use_current_thread()
         .build_global()?;
     let name = &arguments.id;
+    let takes_readings = arguments.export.is_none();
     let open_fleet = || {
         let deployment = Deployment::open(&arguments.deployment.directory)?;
         let registry = deployment.load_registry()?;
@@ -59,6 +64,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             fleet.get_sensor(sensor).is_some(),
             "sensor {name:?} has been replaced"
         );
+        require_unused_sensors(&fleet, &deployment, arguments.yes)?;
+        if takes_readings {
+            confirm_synthetic_values(&fleet, &registry, arguments.yes)?;
+        }
         drop(registry);
         release_free_memory();
         Ok(fleet)

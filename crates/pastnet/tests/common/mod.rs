@@ -24,6 +24,8 @@ use tempfile::TempDir;
 
 /// The binary under test.
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_pastnet");
+/// Lets `fleet` and `sensor` run the sensors of a table.
+pub const ALLOW_SYNTHETIC_VARIABLE: &str = "PASTNET_ALLOW_SYNTHETIC_VALUES";
 /// Long enough for a loaded machine with two cores.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -122,6 +124,7 @@ impl Cluster {
             .current_dir(self.directory.path())
             .env("PASTNET_DEPLOYMENT", self.get_path("deployment"))
             .env("RUST_LIB_BACKTRACE", "0")
+            .env(ALLOW_SYNTHETIC_VARIABLE, "1")
             .stdin(Stdio::null());
         command
     }
