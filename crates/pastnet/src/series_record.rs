@@ -139,7 +139,7 @@ impl SeriesArguments {
         Ok(units)
     }
 
-    fn resolve_times(&self, registry: &Registry) -> Result<(u64, Option<u64>)> {
+    pub fn resolve_times(&self, registry: &Registry) -> Result<(u64, Option<u64>)> {
         let resolve_time = |time: TypedTime| {
             (time.resolve_ms(registry.get_time_zone())).map_err(anyhow::Error::msg)
         };

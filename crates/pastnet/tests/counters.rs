@@ -162,6 +162,24 @@ fn unit_of_a_retired_device_does_not_stop_later_totals() {
 }
 
 #[test]
+fn rating_can_derive_the_variable_of_a_retired_device() {
+    let cluster = start_cluster("id,site,variables,units,sample period\na,weir,discharge,cfs,1s");
+    cluster.run_ok(&["replace-sensor", "--id", "a", "--new-id", "b"]);
+    fs::write(
+        cluster.get_path("stage.csv"),
+        "id,variables,units\nb,stage,ft",
+    )
+    .unwrap();
+    let update = "add --sensors-file stage.csv --update --correct-past --reason gauge --yes";
+    cluster.run_ok(&Vec::from_iter(update.split(' ')));
+    let rating = "rating add --site weir --variable stage --coefficient 2 --exponent 1 --max-stage 9 --unit m3/s --reason survey --yes --from";
+    let list_arguments = |from| Vec::from_iter(rating.split(' ').chain([from]));
+    let error = cluster.run_failing(&list_arguments("2020-01-01T00:00:00Z"));
+    assert!(error.contains("measures \"discharge\""), "{error}");
+    cluster.run_ok(&list_arguments("now"));
+}
+
+#[test]
 fn annotations_resolve_the_exceptions_of_a_register_with_two_loggers() {
     let cluster = start_cluster("id,site,variables,units,sample period\na,pump,volume,m3,200ms");
     replay_values(

@@ -216,6 +216,26 @@ fn exceptions_and_estimates_are_in_the_totals_and_the_report() {
 }
 
 #[test]
+fn rate_of_a_replaced_device_stops_only_the_counter_totals_of_its_own_time() {
+    let mut season = Season::new(History::new(1));
+    amend_sensor(
+        &mut season.cell,
+        NEW_SENSOR,
+        Some(0),
+        FieldValue::Unit(0, "m3".to_owned()),
+    );
+    let is_accepted = |hour| {
+        let request = TotalsRequest {
+            kind: "counter".parse().unwrap(),
+            boundaries_ms: vec![get_time_ms(hour), END_MS],
+            ..season.header.totals.clone().unwrap()
+        };
+        SiteIntegrator::new(&season.cell.registry, "weir", &request).is_ok()
+    };
+    assert_eq!([20, 60].map(is_accepted), [false, true]);
+}
+
+#[test]
 fn invalid_modulus_is_reported() {
     let directory = tempfile::tempdir().unwrap();
     let gauge = Gauge::with_register(

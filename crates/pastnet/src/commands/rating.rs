@@ -135,16 +135,23 @@ impl RatingArguments {
     /// Returns the rating. Fails if it could give no discharge for `series`.
     fn create_rating(&self, registry: &Registry, series: &SeriesArguments) -> Result<Rating> {
         let (units, spans) = (series.list_units(registry)?, series.list_spans(registry)?);
-        let is_measured = |name: &str| {
-            (spans.iter()).any(|span| span.stage.is_none() && span.variable.name == name)
+        let list_devices = |name: &str| {
+            let measured =
+                (spans.iter()).filter(|span| span.stage.is_none() && span.variable.name == name);
+            Vec::from_iter(measured.map(|span| span.sensor))
         };
+        let (from_ms, _) = series.resolve_times(registry)?;
+        let is_retired =
+            |id| (registry.get_end_of_service_ms(id)).is_some_and(|end_ms| end_ms <= from_ms);
         ensure!(
-            is_measured(&series.variable),
+            !list_devices(&series.variable).is_empty(),
             "variable {:?} is derived; expected a measured stage",
             series.variable
         );
         ensure!(
-            !is_measured(&self.derived_variable),
+            list_devices(&self.derived_variable)
+                .into_iter()
+                .all(is_retired),
             "site {:?} measures {:?}; pass another --derived-variable",
             series.site,
             self.derived_variable
