@@ -11,6 +11,8 @@
 **Tests.** `crates/notary/tests/sealing/handover.rs` runs the operator's procedure on real nodes with five kinds of false claim, and `crates/model/tests/handover.rs` checks the rules. In the simulator, a captured member with
 `omit_rows` or `selective_testimony` withholds its delivery. Its thief cannot yet choose the slots of a witness, so no random schedule reaches the two certificates.
 
+Without the fix, each of the five certifies both branches.
+
 **Wrong guess.** I first wanted to count the listers of a root. One leaf that is written back makes every honest member a lister.
 
 **Cost.** A replacement takes three more rounds of requests, and retires one more hour of keys if the station has signed at most 64 statements in its last one. If fewer than `q - 1` members list the station's testimony, they deliver
