@@ -42,6 +42,7 @@ SERIES_COLUMNS = ["qualifier", "corrected_value", "rating"]
 COLUMNS += SERIES_COLUMNS
 FLAG = 'ice, "thin"'
 MIXED_UNITS_PATTERN = re.compile(r"the (?:shift|offset) (\w+) .* has one number for values in the")
+CONTINUATION_PATTERN = re.compile(r"the (?:rating|shift) (\w+) of .* continues (?:this|an earlier) ")
 ORPHANED_RECORD_PATTERN = re.compile(r"the \w+ (\w+) of .* would be on no sensor of that site")
 
 
@@ -276,7 +277,7 @@ class SeriesHistory(History):
 
     def run_signed(self, *arguments: str) -> str:
         """First withdraws each record in force that the command would apply to two units, or
-        leave on no sensor of its site.
+        leave on no sensor of its site, and each continuation that it conflicts with.
 
         Returns nothing if the command's own record is refused for two units.
         """
@@ -287,6 +288,7 @@ class SeriesHistory(History):
                 return result.stdout
             print(result.stderr)
             refusal = MIXED_UNITS_PATTERN.search(result.stderr)
+            refusal = refusal or CONTINUATION_PATTERN.search(result.stderr)
             if not refusal and "--correct-past" in arguments:
                 refusal = ORPHANED_RECORD_PATTERN.search(result.stderr)
             assert refusal, result.stderr
