@@ -42,7 +42,9 @@ SERIES_COLUMNS = ["qualifier", "corrected_value", "rating"]
 COLUMNS += SERIES_COLUMNS
 FLAG = 'ice, "thin"'
 MIXED_UNITS_PATTERN = re.compile(r"the (?:shift|offset) (\w+) .* has one number for values in the")
-CONTINUATION_PATTERN = re.compile(r"the (?:rating|shift) (\w+) of .* continues (?:this|an earlier) ")
+CONTINUATION_PATTERN = re.compile(
+    r"the (?:rating|shift) (\w+) of .* continues (?:this|an earlier) "
+)
 ORPHANED_RECORD_PATTERN = re.compile(r"the \w+ (\w+) of .* would be on no sensor of that site")
 
 

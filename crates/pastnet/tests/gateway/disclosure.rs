@@ -218,7 +218,17 @@ fn check_sites(cluster: &Cluster, basin: &Basin) {
     }
 }
 
-fn check_owners(cluster: &Cluster, basin: &Basin) {
+fn check_owners(seed: u64) {
+    let (cluster, basin) = &start_basin(seed);
+    let token = issue_token(cluster, &["--name", "observatory"]);
+    wait_until("the gateway has the revocation", || {
+        (0..SITE_COUNT).any(|site| {
+            let target = format!("/api/v1/voided?site={}&variable=flow", format_site(site));
+            send_with_token(cluster, &token, &target)
+                .body
+                .contains("device-")
+        })
+    });
     let mut served_routes = BTreeSet::new();
     for owner in BTreeSet::from_iter(basin.list_devices().values().map(|it| it.1)) {
         let name = format_owner(owner);
@@ -264,18 +274,11 @@ fn no_output_has_a_marker_of_another_site() {
 }
 
 #[test]
-fn no_output_has_a_marker_of_another_owner() {
-    for seed in [1, 2] {
-        let (cluster, basin) = start_basin(seed);
-        let token = issue_token(&cluster, &["--name", "observatory"]);
-        wait_until("the gateway has the revocation", || {
-            (0..SITE_COUNT).any(|site| {
-                let target = format!("/api/v1/voided?site={}&variable=flow", format_site(site));
-                send_with_token(&cluster, &token, &target)
-                    .body
-                    .contains("device-")
-            })
-        });
-        check_owners(&cluster, &basin);
-    }
+fn no_output_has_a_marker_of_another_owner_with_seed_1() {
+    check_owners(1);
+}
+
+#[test]
+fn no_output_has_a_marker_of_another_owner_with_seed_2() {
+    check_owners(2);
 }
