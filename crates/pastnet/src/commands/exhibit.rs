@@ -86,7 +86,7 @@ pub struct Arguments {
     /// Archive to take cosignatures and timestamp tokens from [default: the local gateway's archive]
     #[arg(long, value_name = "LOCATION", conflicts_with = "archive")]
     tokens_from: Option<String>,
-    /// Before `pastnet migrate`: include the locations of other sensors and of all stations
+    /// Include what the proof cannot withhold about other sites and, before `pastnet migrate`, about all stations
     #[arg(long, visible_alias = "disclose")]
     disclose_locations: bool,
     /// Print the exhibits that this deployment directory and its gateway have made
