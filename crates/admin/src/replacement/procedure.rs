@@ -94,8 +94,10 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         // A trial run reports bad input before the irreversible revocation.
         self.sign_replacement(&succession)?;
         require_upgraded_cells(environment, &cells).await?;
-        if cells.is_empty() && !options.skips_wait {
-            let wait = wait_until_spool_is_empty(environment, retired.id, options.timeout);
+        // A member's wait for its cell includes the spool. A revoked station can no longer deliver one.
+        if (cells.is_empty() || options.skips_wait) && !is_revoked {
+            let timeout = options.timeout * u32::from(!options.skips_wait);
+            let wait = wait_until_spool_is_empty(environment, retired.id, timeout);
             environment.run_unlocked(wait).await??;
         }
         if !cells.is_empty() {

@@ -26,6 +26,8 @@ struct Network {
     dead_stations: RefCell<Vec<StationId>>,
     /// The members that keep their connections alive, and answer nothing.
     stalling_stations: Vec<StationId>,
+    /// The station whose spool has frames.
+    spooling_station: Option<StationId>,
     /// The members that lack their old seals.
     refilling_stations: RefCell<Vec<StationId>>,
     /// The stations that answer as release 0.5.0 does.
@@ -54,6 +56,7 @@ impl Network {
             provisioned,
             dead_stations: RefCell::new(Vec::from_iter(dead_station)),
             stalling_stations: Vec::new(),
+            spooling_station: None,
             refilling_stations: RefCell::default(),
             previous_release_stations: Vec::new(),
             skips_wait: false,
@@ -178,6 +181,10 @@ impl OperatorEnvironment for Machine<'_> {
         Ok(match request {
             Request::Status => Response::Status(serde_json::to_string(&Status {
                 slots: cells.iter().map(create_slot).collect(),
+                relay: pastnet_evidence::read::RelayStatus {
+                    spooled_frames: u64::from(self.network.spooling_station == Some(station)),
+                    ..Default::default()
+                },
                 ..Status::default()
             })?),
             Request::ListStatements(_) => Response::Statements {
@@ -310,6 +317,27 @@ async fn member_that_runs_but_does_not_report_its_spool_is_not_revoked() {
     let error = result.unwrap().unwrap_err().to_string();
     assert!(error.contains("declare it if it is captured"), "{error}");
     assert!(!network.published.borrow().is_station_revoked(StationId(0)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn station_with_a_spool_is_not_revoked_without_a_wait_or_when_it_stops_answering() {
+    for (skips_wait, is_relay) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut network = Network::new(8, None);
+        let registry = network.published.borrow().clone();
+        let mut stations = registry.list_stations();
+        let station = (stations
+            .find(|it| list_station_cells(&registry, it.id).is_empty() == is_relay))
+        .unwrap();
+        (network.spooling_station, network.skips_wait) = (Some(station.id), skips_wait);
+        let stop_station = async {
+            tokio::time::sleep(Duration::from_secs(20)).await;
+            network.dead_stations.borrow_mut().push(station.id);
+        };
+        let (result, ()) = tokio::join!(network.replace_station(0, &station.name, 0), stop_station);
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains("spool has 1 frames"), "{error}");
+        assert!(!network.published.borrow().is_station_revoked(station.id));
+    }
 }
 
 #[tokio::test(start_paused = true)]

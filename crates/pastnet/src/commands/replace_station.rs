@@ -45,7 +45,7 @@ pub struct Arguments {
     /// How long to wait for the cell's previous replacement, and for members that do not answer
     #[arg(long, value_name = "DURATION", default_value = "15m", value_parser = parse_duration)]
     timeout: Duration,
-    /// Do not wait. Readings that miss more than f - 1 slots' witnesses never verify
+    /// Do not wait, and fail if the station has a spool. Readings that miss more than f - 1 slots' witnesses never verify
     #[arg(long, conflicts_with = "timeout")]
     no_wait: bool,
     /// Skip the confirmation
