@@ -34,6 +34,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Segment format](segment-format.md)
 - [A full disk](full-disk.md)
 - [Model check of one cell](model-check.md)
+- [A successor learns its slot's past from a record](closed-indices.md)
 
 ## Outages and slow links
 
@@ -52,6 +53,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Why the remaining losses remain](remaining-losses.md)
 - [No member's word deletes a spooled frame](spool-confirmations.md)
 - [Reads on saturated links](reads-on-full-links.md)
+- [Draining through a relay that must learn no value](outside-relays.md)
 
 ## The registry and its commands
 
@@ -70,6 +72,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Other users and other commands of one machine](local-access.md)
 - [Faults of the registry that stay open](registry-open-limits.md)
 - [The root key confirms definitions](confirmations.md)
+- [Ids and sites in cells that do not answer](names-in-silent-cells.md)
 
 ## Readers and the gateway
 
@@ -99,6 +102,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Reading logger files](logger-files.md)
 - [A logger file's layout comes from names, and its times must be monotonic](logger-layout-by-name.md)
 - [A site's exhibit skips a device's absence](absences.md)
+- [Bounds wherever the readings leave a choice](bounds-of-totals.md)
+- [One check decides what leaves](disclosure-check.md)
 
 ## The archive and the public log
 
@@ -108,6 +113,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The public log](public-log.md)
 - [Verification under a recipient's policy](verification-policy.md)
 - [The verifier page](verifier-page.md)
+- [What the history table takes as evidence](history-table-follows-evidence.md)
 
 ## Speed
 
@@ -157,3 +163,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The season's check depended on the time of day](test-season-time-of-day.md)
 - [Tests that depended on timing](test-timing-reviews.md)
 - [An independent test of counters and site records](totals-independent-test.md)
+- [The documents' contradictions, and the list of open bugs](contradictions.md)
