@@ -127,9 +127,19 @@ pub fn require_unused_sensors(
         ),
         Err(error) => {
             tracing::warn!("cannot check that no other machine has issued the sensors: {error:#}");
+            let is_confirmed = is_confirmed || has_first_station_keys(deployment)?;
             require_confirmation("A second state would be a clone. Issue them?", is_confirmed)
         }
     }
+}
+
+/// Returns whether `deployment` has the keys of its first station. No backup has them, so they identify
+/// the machine on which an earlier release ran `init`.
+fn has_first_station_keys(deployment: &Deployment) -> Result<bool> {
+    let registry = deployment.load_registry()?;
+    let first = registry.list_stations().next();
+    let directory = first.and_then(|station| deployment.open_station(&station.name).ok());
+    Ok(directory.is_some_and(|it| it.get_keys_directory().exists()))
 }
 
 /// Returns the name of one of `sensors` that has a reading.

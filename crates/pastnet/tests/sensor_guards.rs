@@ -104,6 +104,13 @@ fn restored_machine_issues_no_second_state() {
 }
 
 #[test]
+fn machine_of_an_earlier_init_exports_before_its_stations_start() {
+    let cluster = Cluster::initialize(7, 1, &[]);
+    fs::remove_dir_all(cluster.get_path("deployment/sensors")).unwrap();
+    cluster.run_ok(&split_words("sensor --id sensor-0 --export first.state"));
+}
+
+#[test]
 fn backup_is_private_and_complete_below_any_directory() {
     let cluster = Cluster::initialize(7, 1, &[]);
     let script = format!(
