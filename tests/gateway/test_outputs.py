@@ -177,6 +177,9 @@ class History:
 
     def amend_sensors(self, *options: str) -> None:
         # `keeper` stays as it is, so that the feeds' selections always name something.
+        retired_rows = {
+            name: row.copy() for name, row in self.table.items() if name not in self.in_service
+        }
         for row in self.random.sample(list(self.table.values())[1:], 3):
             column, values = self.random.choice(
                 [("site", SITES), ("variables", VARIABLES), ("units", UNITS)]
@@ -186,7 +189,13 @@ class History:
             row[column] = ";".join(parts)
             print(row)
         write_table(self.cluster.directory, self.table)
-        self.run_signed("add", "--sensors-file", "sensors.csv", "--update", *options)
+        arguments = ("add", "--sensors-file", "sensors.csv", "--update", *options)
+        # Only a correction may give a retired sensor a value that its site's later devices lack.
+        if "is retired, so its" in self.cluster.try_command(*arguments, "--dry-run").stderr:
+            assert "--correct-past" not in options
+            self.table.update(retired_rows)
+            write_table(self.cluster.directory, self.table)
+        self.run_signed(*arguments)
 
     def correct_sensors(self) -> None:
         self.amend_sensors(
