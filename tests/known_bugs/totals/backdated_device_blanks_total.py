@@ -1,12 +1,14 @@
 """A device that a stolen operator key adds must not change its site's total for an earlier time.
 
 The thief signs a silent parallel meter with the installation time 0. With `control` it has the present time.
+recovered: three members are lost and recovered first, and nobody runs `migrate`.
 """
 
+import sys
 import time
 
 from clusters import start_cluster
-from harness import IS_CONTROL, check_condition, format_time, run_main
+from harness import IS_CONTROL, STATIONS, check_condition, format_time, run_main
 from records import issue_key, sign_record
 
 
@@ -21,6 +23,9 @@ def main():
     arguments = ["total", "--site", "pump", "--variable", "discharge"]
     arguments += ["--from", format_time(start_s), "--to", format_time(start_s + 5)]
     expected = cluster.run_command(*arguments).stdout
+    if "recovered" in sys.argv:
+        cluster.kill_stations(*STATIONS[4:])
+        cluster.run_command("recover-cell", "--lost", *STATIONS[4:], "--reason=Fire", "--yes")
     installed_ms = int(time.time() * 1000) if IS_CONTROL else 0
     variables, attributes = [["discharge", "m3/s"]], {"parallel meter": "yes"}
     definition = ["south", "pump", variables, 1000, 1, installed_ms, None, None, attributes]
