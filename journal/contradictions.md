@@ -42,6 +42,7 @@ An independent tester of 0.6.0 (a model instance) listed 32 contradictions among
 | The guide promised a taint within 5 s to every reader | The history table takes a minute, which the brief allows. The year-ten benchmark's 10 s is its own limit |
 | The alert rules said that only one needs the stations' metrics | `PastnetSpoolSmall` does too |
 | The systemd unit said that any failed write stops a station | A full disk does not |
+| The table of `exhibit`'s options gave `--site` all rows of a device that has moved | Those while it was at the site, as that page's first section says |
 | `outages.md` said that a long silence loses about ten readings | That was fixed before 0.6.0, and its test requires every proof |
 
 ## No contradiction
