@@ -63,7 +63,7 @@ add_mutation skip-catch-up 'Durability|Stability|Ordering|Taint' crates/notary/s
 add_mutation never-declare-a-fork MissedAlarm crates/notary/src/alarm/mod.rs \
     's/(fn assemble_record\(.*\{)$/\1 if IS_MUTATED { return None; }/'
 add_mutation replace-without-statements Stability crates/admin/src/replacement/collection.rs \
-    's/^ +(history\.add_statements\(.*;)$/if !IS_MUTATED { \1 }/'
+    's/^ +(\(statement\.cell, signature\.station\) == .*)$/!IS_MUTATED \&\& \1/'
 add_mutation replace-without-cell-records 'Taint|Stability' crates/deployment/src/succession.rs \
     's/(let listed_records = endorsed)\./\1.filter(|_| !IS_MUTATED)./'
 add_mutation drop-uncertified-seal Durability crates/notary/src/store/seals.rs \
