@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Simulates every scenario but those of the whole basin, and checks each history with both checkers.
+# Simulates every scenario but those of the whole basin, the small ones with faults on three seeds, and checks each history with both checkers.
 set -euo pipefail
 # The longest scenarios run on one core for minutes, so they go before the checks that can use every core.
 renice --priority 5 $$ > /dev/null
@@ -7,5 +7,5 @@ source "$(dirname "$0")/../environment.sh"
 cd "$REPOSITORY"
 shopt -s extglob
 
-python3 tests/promises/scenarios.py --binary "$PASTNET" --jobs $((($(nproc) + 1) / 2)) \
+python3 tests/promises/scenarios.py --binary "$PASTNET" --jobs "${JOBS:-$((($(nproc) + 1) / 2))}" --seed-count 3 \
     scenarios/!(basin-*).toml crates/sim/tests/regressions/*.toml

@@ -46,6 +46,9 @@ def read_cases() -> list[Case]:
     for path in sorted((REPOSITORY / "known-issues").glob("*.toml")):
         for case in tomllib.loads(path.read_text()).get("cases", []):
             cases.append(Case(case["id"], case["kind"], case["command"].split()))
+    for case in cases:
+        if case.kind == "intermittent" and case.command[0].endswith("simulated_scenario.py"):
+            sys.exit(f"{case.id} is a deterministic simulation, expected the kind `slow`")
     return cases
 
 

@@ -25,6 +25,12 @@ def update_checksum(exhibit: Path, name: str) -> None:
     path.write_text(re.sub(rf"\w+(?=  {re.escape(name)}\n)", digest, path.read_text()))
 
 
+def has_only_completeness_objections(output: str) -> bool:
+    """`verify` names changed rows, totals and records before completeness, and labels the rest."""
+    has_later_objection = re.search(r"^\s*(Missing evidence|Not checked)\b", output, re.MULTILINE)
+    return "evidence, but completeness is unproven" in output and not has_later_objection
+
+
 class Clients:
     def __init__(self, cluster: Cluster, gateway_urls: list[str], root_fingerprint: str) -> None:
         self.cluster = cluster
@@ -84,9 +90,7 @@ class Clients:
         elif interface == "exhibit" and is_complete:
             shutil.copyfile(directory / "readings.csv", path)
             self.sensors_by_exhibit[directory] = sensors
-            self.verify_exhibit(
-                directory, {0} if self.recovered_sensors.isdisjoint(sensors) else {0, 3}
-            )
+            self.verify_exhibit(directory, {0})
             self.check_disclosure(directory, sensors)
         return is_complete
 
@@ -109,7 +113,7 @@ class Clients:
         sensors = self.sensors_by_exhibit[directory]
         start_ms, records_path = get_time_ms(), directory.with_suffix(".records")
         self.cluster.run_command("records", directory, "--output", records_path)
-        is_unchanged = (self.declared_names | self.recovered_sensors).isdisjoint(sensors)
+        is_unchanged = self.declared_names.isdisjoint(sensors)
         exit_codes = {0} if is_unchanged else {0, 3}
         header, *lines = (directory / "readings.csv").read_text().splitlines(keepends=True)
         verified_lines = [line for line in lines if ",verified," in line]
@@ -128,7 +132,15 @@ class Clients:
     def verify_exhibit(self, directory: Path, expected_exit_codes: set[int], *flags: str) -> int:
         root_flag = f"--root={self.root_fingerprint}"
         result = self.cluster.run_command("verify", *flags, directory, root_flag)
-        if result.returncode not in expected_exit_codes:
+        is_recovered = not self.recovered_sensors.isdisjoint(
+            self.sensors_by_exhibit.get(directory, [])
+        )
+        is_excused = (
+            is_recovered
+            and result.returncode == 3
+            and has_only_completeness_objections(result.stdout)
+        )
+        if result.returncode not in expected_exit_codes and not is_excused:
             detail = f"{directory}: exit code {result.returncode}: {result.stdout}{result.stderr}"
             self.cluster.record_violation("exhibit", detail)
         return result.returncode

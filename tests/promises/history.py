@@ -159,7 +159,7 @@ class SensorHistory:
     repeated: set[Reading] = field(default_factory=set)
     # The indices that the sensor removed from a full buffer, and the readings per witness window.
     evicted_indices: set[int] = field(default_factory=set)
-    # Those that an honest station has heard which never stops or loses data.
+    # Those that an honest station has heard which had the time to spool them, and keeps its data.
     custodian_indices: set[int] = field(default_factory=set)
     deferred_indices: set[int] = field(default_factory=set)
     # Whether a fault may forge the sensor's custody receipts, or destroy the frames that have them.
@@ -214,6 +214,8 @@ class History:
     max_delivery_delay_ms: int = 7 * 86_400_000
     witness_retention_ms: int = 180 * 86_400_000
     k: int = 2
+    # The stations that the run replaces or recovers, if the recorder states them.
+    predecessors: list[str] | None = None
     station_declarations: dict[str, list[Declaration]] = field(default_factory=dict)
 
 
@@ -323,7 +325,7 @@ def load_events(events: Iterable[Event], history: History, is_thief: bool = Fals
         elif kind == "setup":
             cells = event.get("cells", [])
             parameters = {"max_delivery_delay_ms", "witness_retention_ms", "k", "seal_interval_ms"}
-            for key in event.keys() & parameters:
+            for key in event.keys() & {*parameters, "predecessors"}:
                 setattr(history, key, event[key])
         elif kind == "declared":
             declarations[event["id"]].acknowledged_ms = at_ms

@@ -519,14 +519,16 @@ class Checker:
         if min(times_ms) > sensor.rekeyed_ms:
             return False
         inherited_ms = min(history.max_delivery_delay_ms, history.witness_retention_ms)
-        # Origins pace fewer than `n - k` rekey messages, unless a captured member prevents it.
+        # Origins pace fewer than `n - k` rekey messages.
         is_paced = len(sensor.rekey_times_ms) < len(sensor.stations) - history.k
-        is_paced = is_paced and sensor.copies_from_ms == math.inf
         is_rekeying = any(
             sensor.recovered_ms <= ms <= max(times_ms) for ms in sensor.rekey_times_ms
         )
+        declared = history.station_declarations.keys() & sensor.stations
+        if history.predecessors is not None:
+            declared &= set(history.predecessors)
         return (
-            bool(history.station_declarations)
+            bool(declared)
             or now_ms - min(*times_ms, sensor.recovered_ms) >= inherited_ms
             or (is_rekeying and not is_paced)
         )

@@ -54,11 +54,14 @@ class DeclaredStationsTest(unittest.TestCase):
 
 class RecoveryTest(unittest.TestCase):
     def test_pending_reading_needs_five_rekey_messages_before_it_or_a_declaration(self) -> None:
-        for rekey_count, rekeyed_s, is_declared, expected in [
-            (4, 90, False, {"liveness"}),
-            (5, 90, False, set()),
-            (5, 110, False, {"liveness"}),
-            (3, 110, True, set()),
+        # `station-1` stays a member, and `station-9` is a predecessor in another cell.
+        for rekey_count, rekeyed_s, declared_station, expected in [
+            (4, 90, None, {"liveness"}),
+            (5, 90, None, set()),
+            (5, 110, None, {"liveness"}),
+            (3, 110, "station-0", set()),
+            (3, 110, "station-1", {"liveness"}),
+            (3, 110, "station-9", {"liveness"}),
         ]:
             later = Reading(1, 200_000, ("1",))
             times_ms = {READING: 100_000, later: 200_000}
@@ -72,10 +75,11 @@ class RecoveryTest(unittest.TestCase):
             ]
             answer = Answer("test", "sensor", 0, 10**9, 300_000, 300_000, True, False, True, rows)
             history = History({"sensor": sensor}, [answer].copy, [])
-            if is_declared:
-                history.station_declarations["station-0"] = [Declaration(250_000, 250_000)]
+            history.predecessors, sensor.copies_from_ms = ["station-0", "station-9"], 0
+            if declared_station:
+                history.station_declarations[declared_station] = [Declaration(250_000, 250_000)]
             rules = set(check_history(history).violations)
-            self.assertEqual(rules, expected, (rekey_count, rekeyed_s, is_declared))
+            self.assertEqual(rules, expected, (rekey_count, rekeyed_s, declared_station))
 
 
 class UnknownClockTest(unittest.TestCase):

@@ -144,6 +144,9 @@ pub struct Setup {
     pub k: usize,
     /// Station names by cell.
     pub cells: Vec<Vec<String>>,
+    /// The stations that the run replaces or recovers, if the driver states them.
+    #[serde(default)]
+    pub predecessors: Option<Vec<String>>,
     pub clock_tolerance_ms: u64,
     pub witness_retention_ms: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use anyhow::Result;
 
 use crate::checker::{Checker, Report};
-use crate::history::{Event, HISTORY_VERSION, HistoryWriter, Rule, SensorFacts, Setup};
+use crate::history::{Event, HISTORY_VERSION, HistoryWriter, Row, Rule, SensorFacts, Setup};
 use crate::scenario::FaultKind;
 use crate::timeline::Timeline;
 use crate::topology::Topology;
@@ -40,6 +40,12 @@ impl Recorder {
             version: HISTORY_VERSION,
             k: parameters.quorum.k.into(),
             cells: cells.iter().copied().map(list_names).collect(),
+            predecessors: Some(Vec::from_iter(
+                (timeline.faults.iter())
+                    .filter(|fault| fault.kind.is_succession())
+                    .flat_map(|fault| &fault.stations)
+                    .map(|station| topology.get_station_name(*station).to_owned()),
+            )),
             clock_tolerance_ms: parameters.clock_tolerance_ms,
             witness_retention_ms: parameters.witness_retention_ms,
             max_delivery_delay_ms: (topology.registry.list_delivery_limits().next_back())
@@ -106,6 +112,11 @@ impl Recorder {
     /// Returns whether every reading of `sensor` that can reach a verdict has been seen with one.
     pub fn is_settled(&self, sensor: &str) -> bool {
         self.lock().checker.is_settled(sensor)
+    }
+
+    /// Returns whether `row` is a reading that `sensor` took and got an ack for.
+    pub fn is_acked(&self, sensor: &str, row: &Row) -> bool {
+        self.lock().checker.is_acked(sensor, row)
     }
 
     /// Ends the history and returns the checker's report.

@@ -1,9 +1,8 @@
 //! Fixed seeds, regression scenarios, and properties of the simulator itself.
 
-use std::io::Write;
 use std::path::Path;
 
-use pastnet_sim::checker::{Checker, Report, check_history};
+use pastnet_sim::checker::{Checker, Report, Violation, Yield, check_history};
 use pastnet_sim::expected_failures::{ExpectedFailures, Outcome};
 use pastnet_sim::history::{Event, HistoryWriter, Rule, Verdict, read_history};
 use pastnet_sim::scenario::{Scenario, generate_outage_scenario, generate_scenario};
@@ -21,8 +20,8 @@ deployment = { stations = 7 }
 sensors = [{ count = 2, sample_period = "1s" }]
 "#;
 
-/// Returns the scenarios in `directory`, each with its file's stem. Those with over 100 sensors are
-/// only validated; `tests/checks/scenarios.sh` runs them.
+/// Returns the scenarios in `directory`, each with its file's stem. Those with over 100 sensors or
+/// of over a day are only validated; `tests/checks/scenarios.sh` runs them.
 fn load_scenarios(directory: &str) -> Vec<(String, Scenario)> {
     let entries = std::fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(directory)).unwrap();
     let mut scenarios = Vec::from_iter(entries.map(|entry| {
@@ -32,6 +31,7 @@ fn load_scenarios(directory: &str) -> Vec<(String, Scenario)> {
     }));
     scenarios.retain(|(_, scenario)| {
         (scenario.sensors.iter().map(|class| class.count)).sum::<usize>() <= 100
+            && scenario.duration.ms <= 86_400_000
     });
     assert!(!scenarios.is_empty(), "{directory} is empty");
     scenarios
@@ -46,8 +46,6 @@ fn run_scenario(name: &str, scenario: &Scenario) -> Result<Report, String> {
         .get_outcome(name, scenario, &report)
     {
         Outcome::Failed(failure) => return Err(format!("{name}: {failure}")),
-        // Unlike `eprintln!`, this is not captured.
-        Outcome::UnexpectedPass(text) => writeln!(std::io::stderr().lock(), "{text}").unwrap(),
         Outcome::Passed | Outcome::ExpectedFailure(_) => {}
     }
     Ok(report)
@@ -123,28 +121,65 @@ fn several_relays_transmit_an_ack_only_if_the_round_trip_is_long() {
 }
 
 #[test]
-fn expected_failure_accepts_only_the_listed_keys() {
-    let failures: ExpectedFailures =
-        toml::from_str(r#"known = { fails = ["max_gap"], cause = "a test" }"#).unwrap();
-    let report = simulate_with_faults("").unwrap();
-    let get_outcome = |name, expect| {
-        let text = format!("{MINIMAL_SCENARIO}expect = {{ {expect} }}");
-        failures.get_outcome(name, &Scenario::parse(&text).unwrap(), &report)
-    };
+fn expected_failure_accepts_only_the_listed_keys_within_their_bounds() {
     let (one_miss, two_misses) = ("max_gap = '1ms'", "max_gap = '1ms', max_packet_bytes = 1");
-    assert!(matches!(
-        get_outcome("known", ""),
-        Outcome::UnexpectedPass(_)
-    ));
-    assert!(matches!(
-        get_outcome("known", one_miss),
-        Outcome::ExpectedFailure(_)
-    ));
-    assert!(matches!(
-        get_outcome("known", two_misses),
-        Outcome::Failed(_)
-    ));
-    assert!(matches!(get_outcome("other", one_miss), Outcome::Failed(_)));
+    let mut report = simulate_with_faults("").unwrap();
+    let violation = Violation {
+        rule: Rule::Liveness,
+        detail: String::new(),
+        at_ms: 0,
+    };
+    for (entry, expect, violation_count, is_accepted) in [
+        ("fails = { max_gap = 2 }", one_miss, 0, true),
+        ("fails = { max_gap = 0.5 }", one_miss, 0, false),
+        ("fails = { max_gap = 2 }", two_misses, 0, false),
+        ("fails = { max_gap = 2 }", "", 0, false),
+        ("fails = { max_gap = 2 }, seed_count = 9", "", 0, true),
+        ("fails = { max_gap = 2, liveness = 6 }", one_miss, 0, false),
+        ("fails = { liveness = 6 }", "", 6, true),
+        ("fails = { liveness = 6 }", "", 7, false),
+    ] {
+        let failures: ExpectedFailures =
+            toml::from_str(&format!("known = {{ {entry}, cause = 'a test' }}")).unwrap();
+        let scenario =
+            Scenario::parse(&format!("{MINIMAL_SCENARIO}expect = {{ {expect} }}")).unwrap();
+        report.violations = vec![violation.clone(); violation_count.min(5)];
+        report.violation_counts = [(Rule::Liveness, violation_count as u64)].into();
+        let has_failed = |name| {
+            matches!(
+                failures.get_outcome(name, &scenario, &report),
+                Outcome::Failed(_)
+            )
+        };
+        assert_eq!(has_failed("known"), !is_accepted, "{entry} with {expect}");
+        assert_eq!(
+            has_failed("other"),
+            !expect.is_empty() || violation_count > 0
+        );
+    }
+}
+
+#[test]
+fn backhaul_limit_is_missed_without_a_measurement() {
+    let text = format!("{MINIMAL_SCENARIO}expect.max_backhaul_bytes_per_reading = 1e9");
+    let scenario = Scenario::parse(&text).unwrap();
+    let mut report = simulate_scenario(&scenario, None).unwrap();
+    assert_eq!(scenario.expect.list_misses(&report), [""; 0]);
+    report.backhaul = None;
+    assert_eq!(scenario.expect.list_misses(&report).len(), 1);
+}
+
+#[test]
+fn samples_count_as_skipped_while_a_sensor_waits_for_the_time() {
+    let faults = r#"faults = [
+        { kind = "sensor_power_loss", at = "40s", duration = "1s", resets_clock = true, sensors = {} },
+        { kind = "jam", at = "40s", duration = "20s", sensors = {} },
+    ]"#;
+    let text = MINIMAL_SCENARIO.replace("30s", "90s") + faults;
+    let report = simulate_scenario(&Scenario::parse(&text).unwrap(), None).unwrap();
+    let Yield { taken, skipped, .. } = report.all_sensors;
+    // Each sensor is off for one of its 90 samples, and misses at most two at its installation.
+    assert!((174..=180).contains(&(taken + skipped)), "{report}");
 }
 
 #[test]

@@ -166,7 +166,7 @@ fn run_seed(
     totals.finished.fetch_add(1, Ordering::Relaxed);
     match outcome {
         Outcome::Passed => {}
-        Outcome::UnexpectedPass(text) | Outcome::ExpectedFailure(text) => println!("{text}"),
+        Outcome::ExpectedFailure(text) => println!("{text}"),
         Outcome::Failed(failure) => {
             totals.failed.fetch_add(1, Ordering::Relaxed);
             println!("seed {seed}: {failure}");

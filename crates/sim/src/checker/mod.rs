@@ -18,12 +18,12 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::history::{Event, RadioTraffic, Rule, Setup, Subject, Usage, read_history};
+use crate::history::{Event, RadioTraffic, Row, Rule, Setup, Subject, Usage, read_history};
 use declarations::Declarations;
 pub use latency::{Delay, Percentiles};
 use report::{QueryCounts, Violations};
 pub use report::{Report, Violation, Yield};
-use sensor_log::SensorLog;
+use sensor_log::{ReadingKey, SensorLog};
 
 /// A request fails at most this long after the fault that hit it has ended.
 const MAX_REQUEST_MS: u64 = 20_000;
@@ -146,8 +146,12 @@ impl Checker {
                     (self.get_log(sensor)?.first_declaration)
                         .get_or_insert((*compromise_ms, *at_ms));
                 }
-                if let Subject::Station(_) = subject {
-                    (self.sensors.values_mut()).for_each(|log| log.has_declared_station = true);
+                if let (Subject::Station(name), Some(setup)) = (subject, &self.setup)
+                    && (setup.predecessors.as_ref()).is_none_or(|names| names.contains(name))
+                {
+                    for log in self.sensors.values_mut() {
+                        log.has_declared_predecessor |= setup.cells[log.facts.cell].contains(name);
+                    }
                 }
                 self.declarations.start_declaration(
                     id,
@@ -247,6 +251,13 @@ impl Checker {
                         || log.may_lack_verdict(offset, self.last_event_ms)
                 })
         })
+    }
+
+    /// Returns whether `row` is a reading that `sensor` took and got an ack for.
+    pub fn is_acked(&self, sensor: &str, row: &Row) -> bool {
+        (self.sensors.get(sensor))
+            .and_then(|log| log.get_genuine(ReadingKey::from_row(row)))
+            .is_some_and(|taken| taken.acked_ms.is_some())
     }
 
     /// Ends the check. A sensor without a final query is a violation, so a truncated history cannot pass.

@@ -136,8 +136,8 @@ pub(super) struct SensorLog {
     pub rekey_count: usize,
     /// The most rekey messages that origins can pace so that every reading has a quorum of tags: `n - k - 1`.
     max_paced_rekey_count: usize,
-    /// Whether a station has been declared, whose successor then has no inherited secret.
-    pub has_declared_station: bool,
+    /// Whether a replaced member of the cell has been declared, whose successor then has no inherited secret.
+    pub has_declared_predecessor: bool,
     /// The time of each skipped sample.
     pub skipped_ms: Vec<u64>,
     /// The compromise time and the start of an operator's first declaration of the sensor.
@@ -177,7 +177,7 @@ impl SensorLog {
             has_stale_keys: false,
             recovery_times_ms: None,
             rekey_count: 0,
-            has_declared_station: false,
+            has_declared_predecessor: false,
             skipped_ms: Vec::new(),
             first_declaration: None,
             last_withdrawal_ms: None,
@@ -383,14 +383,13 @@ impl SensorLog {
 
     /// Returns whether the successors of a recovery can check all readings from `first_ms` to `last_ms`
     /// with inherited secrets at `now_ms`. From its rekeying on, a sensor may leave out too many tags, unless
-    /// the origins pace its messages. A captured member can prevent that.
+    /// the origins pace its messages.
     fn has_inherited_witnesses(&self, first_ms: u64, last_ms: u64, now_ms: u64) -> bool {
-        let is_paced =
-            self.rekey_count <= self.max_paced_rekey_count && self.facts.copies_from_ms.is_none();
+        let is_paced = self.rekey_count <= self.max_paced_rekey_count;
         self.recovery_times_ms
             .is_some_and(|[recovered_ms, rekeyed_ms]| {
                 let span_ms = now_ms.saturating_sub(first_ms.min(recovered_ms));
-                !self.has_declared_station
+                !self.has_declared_predecessor
                     && (last_ms < rekeyed_ms || is_paced)
                     && span_ms < self.inherited_range_ms
             })

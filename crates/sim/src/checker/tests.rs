@@ -103,6 +103,7 @@ fn start_checker_for_cell(member_count: usize) -> Checker {
         cells: vec![Vec::from_iter(
             (0..member_count).map(|slot| format!("station-{slot}")),
         )],
+        predecessors: Some(vec!["station-0".to_owned(), "station-9".to_owned()]),
         clock_tolerance_ms: 2000,
         witness_retention_ms: 1_000_000,
         max_delivery_delay_ms: Some(500_000),
@@ -623,11 +624,14 @@ fn unacked_reading_may_be_lost_only_by_eviction_from_a_full_buffer_after_a_fault
 
 #[test]
 fn reading_after_a_recovery_needs_a_verdict_with_an_inherited_secret_or_the_new_keys() {
-    for (is_declared, is_rekeyed, expected) in [
-        (true, false, &[][..]),
-        (true, true, &[Rule::Liveness]),
-        (false, false, &[Rule::Liveness]),
-        (false, true, &[Rule::Liveness]),
+    // `station-1` stays a member, and `station-9` is a predecessor in another cell.
+    for (declared_station, is_rekeyed, expected) in [
+        (Some("station-0"), false, &[][..]),
+        (Some("station-0"), true, &[Rule::Liveness]),
+        (Some("station-1"), false, &[Rule::Liveness]),
+        (Some("station-9"), false, &[Rule::Liveness]),
+        (None, false, &[Rule::Liveness]),
+        (None, true, &[Rule::Liveness]),
     ] {
         let create_ack = |index, at_ms| Event::Acked {
             requested_at_ms: None,
@@ -639,9 +643,9 @@ fn reading_after_a_recovery_needs_a_verdict_with_an_inherited_secret_or_the_new_
             cell: 0,
             at_ms: 105_000,
         }];
-        events.extend(is_declared.then(|| Event::Declaring {
+        events.extend(declared_station.map(|name| Event::Declaring {
             id: "station".to_owned(),
-            subject: Subject::Station("station-0".to_owned()),
+            subject: Subject::Station(name.to_owned()),
             compromise_ms: 0,
             stored_ms: None,
             at_ms: 105_000,

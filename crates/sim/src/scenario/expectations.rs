@@ -18,7 +18,7 @@ pub struct Expectations {
     pub min_two_period_percent: Option<f64>,
     /// The most readings and samples that honest sensors may lose or skip.
     pub max_lost: Option<u64>,
-    /// The most samples that honest sensors may skip.
+    /// The most samples that honest sensors may skip, for a full buffer or while they wait for keys or the time.
     pub max_skipped: Option<u64>,
     /// The most readings of honest sensors that may never verify, whatever the reason.
     pub max_unverified: Option<u64>,
@@ -30,7 +30,8 @@ pub struct Expectations {
     pub max_taint_delay: Option<Interval>,
     /// The bytes of the stations' responses to sweeps, per reading.
     pub max_read_bytes_per_reading: Option<f64>,
-    /// The bytes between stations after the warm-up, per reading. Only the simulator checks it.
+    /// The bytes between stations after the warm-up, per reading. Only the simulator measures it, so
+    /// any other run misses it.
     pub max_backhaul_bytes_per_reading: Option<f64>,
     /// The least number of point queries with a complete answer.
     pub min_point_queries: Option<u64>,
@@ -94,7 +95,7 @@ impl Expectations {
             ("max_downlinks_per_reading", self.max_downlinks_per_reading, downlinks),
             ("max_radio_bytes_per_reading", self.max_radio_bytes_per_reading, radio_bytes),
             ("max_read_bytes_per_reading", self.max_read_bytes_per_reading, report.read_bytes_per_reading),
-            ("max_backhaul_bytes_per_reading", self.max_backhaul_bytes_per_reading, report.backhaul.as_ref().map_or(0.0, Traffic::get_bytes_per_reading)),
+            ("max_backhaul_bytes_per_reading", self.max_backhaul_bytes_per_reading, report.backhaul.as_ref().map_or(f64::NAN, Traffic::get_bytes_per_reading)),
         ];
         let get_limit = |deadline: Option<Deadline>| deadline.map(|deadline| deadline.within);
         let ack_p99 = (healthy.acked > 0).then_some(report.ack_latency_with_healthy_relay.p99_ms);
@@ -120,7 +121,11 @@ impl Expectations {
             }
         }
         for (key, maximum, value) in maximums {
-            if let Some(maximum) = maximum.filter(|maximum| value > *maximum) {
+            if maximum.is_some() && value.is_nan() {
+                misses.push(format!(
+                    "{key}: not measured, expected a run with --simulate"
+                ));
+            } else if let Some(maximum) = maximum.filter(|maximum| value > *maximum) {
                 misses.push(format!(
                     "{key}: {}, expected at most {maximum}",
                     round_value(value)

@@ -306,6 +306,27 @@ impl FaultKind {
             )
     }
 
+    /// Returns whether the stations may make up rows or testimony, or show them to only some of their
+    /// peers and readers.
+    pub fn falsifies_evidence(&self) -> bool {
+        let is_falsifying = |behaviour: &Behaviour| {
+            use Behaviour::*;
+            !matches!(
+                behaviour,
+                DropFrames
+                    | ReplayFrames
+                    | DelayFrames
+                    | FakeAcks
+                    | WithholdReplies
+                    | InvalidShares
+                    | AnswerLate
+                    | HideDeclarations
+                    | ConfirmUnsaved
+            )
+        };
+        matches!(self, Self::Capture { behaviours } if behaviours.iter().any(is_falsifying))
+    }
+
     /// Returns whether the fault gives the stations' slots to new stations.
     pub fn is_succession(&self) -> bool {
         matches!(self, Self::Replace {} | Self::Recover {})

@@ -18,8 +18,8 @@ pub struct CertificateProbe {
     heard: HashSet<(usize, u32)>,
     /// Those of an [`Event::HeardByCustodian`].
     heard_by_custodian: HashSet<(usize, u32)>,
-    /// By sensor and station, whether a frame between them needs that event.
-    custodians: HashMap<(usize, StationId), bool>,
+    /// By sensor, whether its frames need that event.
+    may_lose_custody: HashMap<usize, bool>,
     /// The sensors that have sent a fragment, whose blocks this probe does not reassemble.
     fragmenting_sensors: HashSet<SensorId>,
     /// A bitmap of the slots that have testified, by index into `Topology::sensors` and reading index.
@@ -44,9 +44,9 @@ impl CertificateProbe {
             .filter(|(frame, ..)| !self.fragmenting_sensors.contains(&frame.sensor()))?;
         let sensor_index = context.topology.find_sensor(frame.sensor())?;
         let (plan, timeline) = (&context.topology.sensors[sensor_index], &context.timeline);
-        let is_custodian = *(self.custodians.entry((sensor_index, station))).or_insert_with(|| {
-            timeline.may_lose_custody(plan) && timeline.is_custodian(station, plan)
-        });
+        let is_custodian = *(self.may_lose_custody.entry(sensor_index))
+            .or_insert_with(|| timeline.may_lose_custody(plan))
+            && timeline.is_custodian(station, plan, at_ms..at_ms + 1);
         for index in blocks.iter().map(|block| block.reading.index) {
             if is_custodian && self.heard_by_custodian.insert((sensor_index, index)) {
                 (context.recorder).record_event(Event::HeardByCustodian {

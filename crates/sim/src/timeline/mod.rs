@@ -6,6 +6,7 @@
 mod selection;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_protocol::{SensorId, StationId};
@@ -20,6 +21,8 @@ use crate::topology::{SensorPlan, Topology};
 
 /// The `end_ms` of a fault without a duration.
 pub const NEVER: u64 = u64::MAX;
+/// A relay has started, or has spooled a frame that its cell does not save, within this time.
+const MAX_SPOOL_DELAY_MS: u64 = 30_000;
 
 /// One fault with its targets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -368,24 +371,44 @@ impl Timeline {
         };
         let has_custodian = self.has_uniform_reception
             && sensor.class.max_frame_bytes.is_none()
-            && relays.iter().any(|relay| self.is_custodian(*relay, sensor));
+            && relays
+                .iter()
+                .any(|relay| self.is_custodian(*relay, sensor, 0..NEVER));
         !has_custodian
             && (self.faults.iter().any(breaks_custody)
                 || (relays.iter()).any(|relay| self.is_impaired(*relay, NEVER - 1)))
     }
 
-    /// Returns whether `station` must deliver every block of `sensor` that it hears: it is honest, never
-    /// stops or loses data, and the radio corrupts no frame. Released firmware evicts streamed blocks,
-    /// which no relay spools, for forged receipts.
-    pub fn is_custodian(&self, station: StationId, sensor: &SensorPlan) -> bool {
-        let keeps_frames = |fault: &ScheduledFault| match fault.kind {
-            FaultKind::Interference { radio } => radio.corruption == 0.0,
-            FaultKind::BackhaulOutage {} | FaultKind::Link { .. } | FaultKind::Slow { .. } => true,
-            _ => !fault.stations.contains(&station),
-        };
+    /// Returns whether `station` must deliver every block of `sensor` that it hears in `heard_ms`: it is
+    /// honest and keeps its data from then on, runs until it has spooled the block, and the radio corrupts no
+    /// frame. Released firmware evicts streamed blocks, which no relay spools, for forged receipts.
+    pub fn is_custodian(
+        &self,
+        station: StationId,
+        sensor: &SensorPlan,
+        heard_ms: Range<u64>,
+    ) -> bool {
         let class = &sensor.class;
         let is_released = class.emulates_release_0_2 || class.emulates_release_0_5;
-        !(self.has_radio_corruption || is_released || self.is_impaired(station, NEVER - 1))
+        let spooled_ms = heard_ms.end.saturating_add(MAX_SPOOL_DELAY_MS);
+        let keeps_frames = |fault: &ScheduledFault| match fault.kind {
+            FaultKind::Interference { radio } => radio.corruption == 0.0,
+            FaultKind::Capture { .. } if is_released => {
+                !(sensor.audible_stations.iter()).any(|id| fault.stations.contains(id))
+                    && !fault.stations.contains(&station)
+            }
+            FaultKind::BackhaulOutage {}
+            | FaultKind::Partition { .. }
+            | FaultKind::Link { .. }
+            | FaultKind::Slow { .. } => true,
+            _ if !fault.stations.contains(&station) => true,
+            _ if fault.kind.may_lose_certificates() => false,
+            _ => {
+                fault.end_ms.saturating_add(MAX_SPOOL_DELAY_MS) <= heard_ms.start
+                    || spooled_ms <= fault.start_ms
+            }
+        };
+        !(self.has_radio_corruption || self.is_impaired(station, NEVER - 1))
             && self.faults.iter().all(keeps_frames)
     }
 

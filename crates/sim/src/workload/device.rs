@@ -14,6 +14,9 @@ use crate::topology::SensorPlan;
 const PARTS_PER_MILLION: i128 = 1_000_000;
 /// A sensor keeps a time key this long for a sample that is due.
 const MAX_KEY_ERASURE_DELAY_MS: u64 = 1_100;
+/// A new sensor has no time to date a sample with. Its wait counts as skipped samples from this long after
+/// its first boot, or from one sample period after it if that is later.
+const INSTALLATION_MS: u64 = 30_000;
 
 /// The means by which a device acts on the world.
 pub struct Environment<'a> {
@@ -43,6 +46,10 @@ pub struct Device {
     unpersisted: Vec<Reading>,
     request_timer: RequestTimer,
     level: i64,
+    /// The true time before which no sample counts as missed in a wait.
+    sampled_until_ms: u64,
+    /// Whether the firmware schedules no sample, because it waits for keys or the time.
+    is_waiting: bool,
     /// The timestamp of the last persisted reading.
     pub last_timestamp_ms: u64,
     /// The time, by the sensor's own clock, before whose key period all time keys must be erased.
@@ -67,6 +74,8 @@ impl Device {
             unpersisted: Vec::new(),
             request_timer: RequestTimer::default(),
             level: random.random_range(0..5000),
+            sampled_until_ms: 0,
+            is_waiting: false,
             last_timestamp_ms: 0,
             erased_until_ms: 0,
         }
@@ -84,6 +93,9 @@ impl Device {
         if self.sensor.is_none() && !self.is_destroyed {
             let sensor = load_firmware(&self.flash, &self.plan.class)?;
             self.local_boot_ms = local_ms;
+            let installation_ms = INSTALLATION_MS.max(self.plan.class.sample_period.ms);
+            self.sampled_until_ms = now_ms + installation_ms * u64::from(self.boot_ms == 0);
+            self.is_waiting = sensor.get_next_sample_time().is_none();
             (self.sensor, self.boot_ms, self.is_closed) = (Some(sensor), now_ms, false);
         }
         Ok(())
@@ -119,6 +131,7 @@ impl Device {
     }
 
     pub fn handle_timeout(&mut self, now_ms: u64, environment: &mut Environment<'_>) {
+        self.record_missed_samples(now_ms, environment.recorder);
         let local_ms = self.to_local_time(now_ms);
         let is_sample_due = |sensor: &dyn Firmware| {
             sensor
@@ -127,6 +140,8 @@ impl Device {
         };
         if now_ms < self.end_ms && self.sensor.as_deref().is_some_and(is_sample_due) {
             self.take_measurement(now_ms, <dyn Firmware>::take_sample, environment);
+            let next_ms = now_ms + self.plan.class.sample_period.ms / 2;
+            self.sampled_until_ms = self.sampled_until_ms.max(next_ms);
         }
         let Some(sensor) = &mut self.sensor else {
             return;
@@ -250,8 +265,35 @@ impl Device {
         }
     }
 
+    /// Records a skipped sample for each point of the grid that has passed while the firmware waited.
+    fn record_missed_samples(&mut self, now_ms: u64, recorder: &Recorder) {
+        let Some(sensor) = &self.sensor else {
+            return;
+        };
+        let due_ms = sensor.get_next_sample_time();
+        if !std::mem::replace(&mut self.is_waiting, due_ms.is_none()) {
+            self.sampled_until_ms = self.sampled_until_ms.max(now_ms);
+            return;
+        }
+        let period_ms = self.plan.class.sample_period.ms;
+        // A sample that is taken late stands for the last point.
+        let may_be_late = due_ms.is_none_or(|due_ms| due_ms <= self.to_local_time(now_ms));
+        let until_ms = match now_ms < self.end_ms {
+            true => now_ms.saturating_sub(period_ms * u64::from(may_be_late)),
+            false => self.end_ms,
+        };
+        let phase_ms = self.plan.id.get_phase_ms() % period_ms;
+        let first_ms = (self.sampled_until_ms - phase_ms).next_multiple_of(period_ms) + phase_ms;
+        for at_ms in (first_ms..until_ms).step_by(period_ms as usize) {
+            let sensor = self.plan.name.clone();
+            recorder.record_event(Event::Skipped { sensor, at_ms });
+            self.sampled_until_ms = at_ms + 1;
+        }
+    }
+
     /// Persists and transmits until the sensor is idle or its power fails.
     fn flush(&mut self, now_ms: u64, environment: &mut Environment<'_>) {
+        self.record_missed_samples(now_ms, environment.recorder);
         let local_ms = self.to_local_time(now_ms);
         let mut frame = [0; MAX_FRAME_BYTES];
         while let Some(sensor) = &mut self.sensor {

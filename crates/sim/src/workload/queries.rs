@@ -201,7 +201,7 @@ pub fn format_values(payload: &[u8]) -> Option<Values> {
     )
 }
 
-fn convert_reading(reading: &Reading) -> Option<Row> {
+pub(super) fn convert_reading(reading: &Reading) -> Option<Row> {
     Some(Row {
         index: reading.index,
         timestamp_ms: reading.timestamp_ms,

@@ -16,8 +16,8 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::RunContext;
+use super::queries::convert_reading;
 use crate::history::Rule;
-use crate::scenario::FaultKind;
 
 /// The time after the final read in which the copy must equal it. It covers a few rate-limited reads.
 const CONVERGENCE_MS: u64 = 180_000;
@@ -49,8 +49,8 @@ pub struct ReplicaCheck {
     mark: Option<CellCursor>,
     answers: Vec<Answer>,
     random: ChaCha8Rng,
-    /// Whether no station lies, so that every row of a read is in an honest station's log.
-    are_stations_honest: bool,
+    /// From this time a member may lie, so that a row of a read need not be in an honest station's log.
+    lies_from_ms: u64,
     pub is_restart_due: bool,
 }
 
@@ -78,8 +78,13 @@ impl ReplicaCheck {
             mark: None,
             answers: Vec::new(),
             random: timeline.create_random("replica", cell.0.into()),
-            are_stations_honest: !(context.scenario.faults.iter())
-                .any(|fault| matches!(fault.kind, FaultKind::Capture { .. })),
+            lies_from_ms: (timeline.faults.iter())
+                .filter(|fault| fault.kind.falsifies_evidence())
+                .filter(|fault| {
+                    (topology.list_members(cell)).any(|id| fault.stations.contains(&id))
+                })
+                .map(|fault| fault.start_ms)
+                .fold(u64::MAX, u64::min),
             is_restart_due: false,
         })
     }
@@ -212,22 +217,29 @@ impl ReplicaCheck {
                         .then(|| format!("expected {expected:?}, found {actual:?}"))
                 })
             };
+            // Beyond `k` declared stations, a void seal can replace the testimony after the read.
+            let declared_count = answer.records.1.iter().flatten().count();
+            let may_lose_proofs = declared_count > registry.parameters().quorum.k.into();
             if let Some(difference) = find_difference(&|expected, actual| {
                 expected.verdict != Verdict::Verified
                     || actual.is_some_and(|actual| {
-                        // A void seal can replace the testimony after the read.
-                        matches!(
-                            actual.verdict,
-                            Verdict::Verified | Verdict::NotariesCompromised
-                        )
+                        actual.verdict == Verdict::Verified
+                            || actual.verdict == Verdict::NotariesCompromised && may_lose_proofs
                     })
             }) {
                 let detail = format!("the replica of sensor {}: {difference}", answer.sensor.0);
                 (context.recorder).record_violation(Rule::Stability, detail, now_ms);
                 return false;
             }
+            let sensor_index = context.topology.find_sensor(answer.sensor);
+            let name =
+                &context.topology.sensors[sensor_index.expect("a read is of known sensors")].name;
+            let is_acked = |reading: &Reading| {
+                convert_reading(reading).is_some_and(|row| context.recorder.is_acked(name, &row))
+            };
             answer.difference = find_difference(&|expected, actual| {
-                is_converged(expected, actual, self.are_stations_honest)
+                is_converged(expected, actual, answer.returned_ms < self.lies_from_ms)
+                    && (actual.is_some() || !is_acked(expected))
             });
             answer.is_final && answer.difference.is_some()
         });

@@ -10,7 +10,7 @@ use pastnet_client::{
     CellFollower, CellUpdate, FollowerOptions, FollowerStart, Operation, RangeUpdate, Reading,
 };
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Registry, Verdict, VerdictContext};
+use pastnet_evidence::{Registry, VerdictContext};
 use pastnet_protocol::{CellId, SensorId};
 
 use super::RunContext;
@@ -74,8 +74,7 @@ impl Sweeps {
                 replica.apply_update(context, update.clone(), now_ms);
                 has_updates = true;
             }
-            for mut range in std::mem::take(&mut update.ranges) {
-                self.restore_closed_proofs(&update, &mut range);
+            for range in std::mem::take(&mut update.ranges) {
                 record_range(context, &update, &range, now_ms);
                 self.store_closed_readings(context, range);
             }
@@ -106,30 +105,6 @@ impl Sweeps {
         self.follower = CellFollower::new(registry, cell, start, options, seed);
         (self.follower).merge_registry(&context.topology.get_latest_registry());
         self.follower.handle_timeout(now_ms);
-    }
-
-    /// Adds their earlier proofs to the closed readings that have been read again. The stations may have
-    /// replaced those by a later seal, which a declaration can void. The replica forgets them, as `query` does.
-    fn restore_closed_proofs(&self, update: &CellUpdate, range: &mut RangeUpdate) {
-        let sensor = range.range.sensor;
-        let Some(closed_readings) = self.closed_readings.get(&sensor) else {
-            return;
-        };
-        for reading in &mut range.readings {
-            let closed = (closed_readings.get(&reading.index))
-                .filter(|closed| closed.as_reading_ref() == reading.as_reading_ref());
-            let Some(closed) = closed.and_then(|closed| closed.facts.as_deref()) else {
-                continue;
-            };
-            let mut facts = reading.facts.take().expect("a follower keeps the facts");
-            facts.proofs.retain(|proof| !closed.proofs.contains(proof));
-            facts.proofs.extend(closed.proofs.iter().cloned());
-            if reading.verdict == Verdict::NotariesCompromised {
-                *reading = VerdictContext::new(&update.registry, sensor, update.proof.as_of_ms)
-                    .evaluate(&facts);
-            }
-            reading.facts = Some(facts);
-        }
     }
 
     fn store_closed_readings(&mut self, context: &RunContext, update: RangeUpdate) {
@@ -196,6 +171,10 @@ pub fn has_no_limits(context: &RunContext) -> bool {
     *expect
         == Expectations {
             is_sealed: expect.is_sealed,
+            max_lost: expect.max_lost,
+            max_skipped: expect.max_skipped,
+            max_unverified: expect.max_unverified,
+            max_gap: expect.max_gap,
             ..Expectations::default()
         }
 }

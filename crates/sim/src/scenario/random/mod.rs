@@ -151,21 +151,19 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     }
     links::add_field_conditions(&mut generator.scenario);
     generator.add_retirement();
-    add_history(&mut generator.scenario, is_rolling);
+    add_history(&mut generator.scenario);
     add_low_disks(&mut generator.scenario);
     generator.scenario.faults.sort_by_key(|fault| fault.at.ms);
     generator.scenario
 }
 
 /// Makes all but the last seconds of a run old history, which a refill copies after it votes. A pause
-/// of a second then keeps the member without its old seals for as long as many faults last. If the
-/// losses are rolling, each copy must end before the next loss, or too many members would lack the old seals.
-fn add_history(scenario: &mut Scenario, is_rolling: bool) {
+/// of a second then keeps the member without its old seals for as long as many faults last.
+fn add_history(scenario: &mut Scenario) {
     let random = &mut crate::create_random(scenario.seed, "history", 0);
     if random.random_ratio(3, 4) {
         let [recent_ms, pause_ms] = [[0, 10_000, 30_000], [0, 1000, 3000]]
             .map(|values_ms| values_ms[random.random_range(0..values_ms.len())]);
-        let pause_ms = if is_rolling { pause_ms / 10 } else { pause_ms };
         scenario.deployment.recent_history = Some(Interval { ms: recent_ms });
         scenario.deployment.history_pause = Some(Interval { ms: pause_ms });
     }
