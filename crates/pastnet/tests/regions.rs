@@ -57,22 +57,25 @@ fn cell_without_a_quorum_stops_no_command_about_another() {
     let write_table = |rows: String| {
         std::fs::write(cluster.get_path("new.csv"), format!("id,site\n{rows}")).unwrap()
     };
-    write_table(format!("twin,{}\n", stopped.site));
+    // The stopped cell may have any new id.
+    write_table(format!("twin,{}\n", working.site));
     let error = cluster.run_failing(&["add", "--sensors-file", "new.csv"]);
-    assert!(error.contains("in cell 0, which has no quorum"), "{error}");
+    assert!(error.contains("cell 0 has no quorum"), "{error}");
+    let update = ["add", "--sensors-file", "new.csv", "--update", "--yes"];
+    write_table(format!("{},{}\n", working.name, stopped.site));
+    let error = cluster.run_failing(&update);
+    assert!(error.contains("cell 0 has no quorum"), "{error}");
+    let mut others = registry.list_cell_sensors(pastnet_protocol::CellId(1));
+    let site = &others.nth(1).unwrap().1.site;
     write_table(format!(
-        "{},{}\na,a\nb,b\nc,c\nd,{}\n",
-        stopped.name, stopped.site, working.site
+        "{},{}\n{},{site}\n",
+        stopped.name, stopped.site, working.name
     ));
-    cluster.run_ok(&["add", "--sensors-file", "new.csv"]);
+    cluster.run_ok(&update);
     let registry = cluster.open_deployment().load_registry().unwrap();
     assert_eq!(registry.find_sensor("twin"), None);
-    for name in ["a", "b", "c", "d"] {
-        assert_eq!(registry.find_sensor(name).unwrap().cell().0, 1);
-    }
-    write_table("a,weir\n".to_owned());
-    cluster.run_ok(&["add", "--sensors-file", "new.csv", "--update", "--yes"]);
-    cluster.run_ok(&["query", "--site", "weir"]);
+    assert_eq!(registry.list_site_sensors(site).len(), 2);
+    cluster.run_ok(&["query", "--site", site]);
 }
 
 #[test]
