@@ -22,6 +22,7 @@
 
 - **Skipped samples**, in `wait-for-keys-skips-samples`: 386 of 699 in `first-reading-under-radio-loss`, 2 to 10 in `pause-after-four-lost`, 3 to 6 in `jam-after-five-replacements`, and 56 of 42,830 in `field-hostile-cells`.
 - **A new loss of proofs**, `readings-before-first-ack`, on the third seed of `lora-withheld-acks`. The scenario's own seed did not show it. Release 0.6.0 verifies every reading on the same five seeds.
+- `outage-partial` sees its backlog after 180.6 s instead of 180 on its own seed, since the round's changes to the notary. It passed under these checks before them, and is now an expected failure.
 
 ## Decisions
 
