@@ -4,10 +4,10 @@ The old station is on another host, and runs for OUTAGE_S longer. The sensor hea
 control: it is switched off at its revocation.
 """
 
+import random
 import time
 
 from commands import read_text
-from gateways import find_free_port
 from harness import (
     IS_CONTROL,
     Cluster,
@@ -58,7 +58,8 @@ def main():
         "Renewal",
         "--yes",
     )
-    host = f"127.0.0.1:{find_free_port()}"
+    # The successor binds the next port too, so it gets a loopback address of its own.
+    host = f"127.200.{random.randrange(256)}.{random.randrange(1, 255)}:10000"
     cluster.run_command(*replacement, "--host", host)
     if IS_CONTROL:
         old_station.terminate()
