@@ -36,7 +36,7 @@ def main() -> None:
     cluster.run_command("up")
     day_s = (time.time() // DAY_S - 40) * DAY_S
     move_s, archive = day_s + 1800, os.path.join(cluster.deployment, "gateway", "archive")
-    table = write_file(cluster, "move.csv", "id,site\nsensor-0,ranch\n")
+    table = write_file(cluster, "move.csv", "id,site\nsensor-0,ranch\nsuccessor-0,ranch\n")
     cluster.run_command(
         *("add", "--sensors-file", table, "--update", "--correct-past"),
         *("--from", format_time(move_s), "--reason", "Moved", "--yes"),
