@@ -31,6 +31,7 @@ from exhibit_schema import (
     CELL_DECLARATION,
     SINGLE_ROUND_ATTESTATION,
     SKELETON,
+    SPARE_ENTRY,
     VERSION_1_CONTENT,
     check_sensor_lists,
     convert_value,
@@ -43,6 +44,7 @@ from exhibit_sites import (
     Succession,
     create_sensor,
     hash_site_id,
+    is_spare_attribute,
     list_adoptions,
     parse_series,
     parse_site_series,
@@ -111,6 +113,29 @@ def has_stable_ids(kind: str, entries: list[Any]) -> bool:
     return any(item["site"] is not None or item["variables"] for item in ids)
 
 
+def list_spare_attributes(kind: str, entries: list[Any]) -> Iterator[tuple[int, str, str]]:
+    """Yields the sensor's index in the record, the name and the value of each spare attribute."""
+    for index, entry in enumerate(entries[kind == "amendment" :] if kind in ID_KINDS else []):
+        if not isinstance(entry, list):
+            continue
+        if kind == "amendment":
+            pairs = [item["attribute"] for item in entry if "attribute" in item]
+        else:
+            pairs = list(entry[8].items())
+        yield from ((index, name, text) for name, text in pairs if is_spare_attribute(name))
+
+
+def check_spare_entry(kind: str, spare: JsonValue, entries: list[Any]) -> None:
+    """Raises ValueError unless spare has exactly the spare attributes of the other entries."""
+    is_inline = any(list_spare_attributes(kind, entries))
+    require(not is_inline, "a spare attribute is outside the last entry")
+    if spare is not WITHHELD:
+        sensor_count = len(entries) - (kind == "amendment")
+        require(len(spare) == sensor_count, "the last entry lacks one object for each sensor")
+        is_spare = all(is_spare_attribute(name) for item in spare for name in item)
+        require(is_spare, "the last entry has an attribute that affects totals")
+
+
 def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str, Any, list[Any]]]:
     """Returns a record's id, its skeleton, and its kind, header and entries."""
     skeleton, texts = content, []
@@ -143,11 +168,13 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
     # An entry with stable ids can be withheld, so the header does not decide these versions.
     if kind in ("site_series", "site_link") or (kind in ID_KINDS and document["version"] == 7):
         version = 7
-    if kind == "closed_indices" or (kind == "site_series" and len(texts) == 2):
+    has_spare_entry = kind in ID_KINDS and document["version"] == 8
+    if has_spare_entry or kind == "closed_indices" or (kind == "site_series" and len(texts) == 2):
         version = 8
     require(document["version"] == version, "a record has an unknown version")
     digests, entries = [], []
-    schemas = list_entry_schemas(kind, value, len(texts))
+    schemas = list_entry_schemas(kind, value, len(texts) - has_spare_entry)
+    schemas += [SPARE_ENTRY] * has_spare_entry
     require(len(schemas) == len(texts), f"a {kind} has {len(texts)} entries, not {len(schemas)}")
     for text, schema in zip(texts, schemas, strict=True):
         if match := re.fullmatch(rb'\{"digest":"([0-9a-fA-F]{64})"\}', text):
@@ -156,7 +183,9 @@ def parse_content(signer: bytes, content: bytes) -> tuple[bytes, Json, tuple[str
         else:
             digests.append(hash_parts(b"pastnet/entry/v2", text))
             entries.append(convert_value(parse_json(text), schema).get("value"))
-    require(version == 7 or not has_stable_ids(kind, entries), "stable ids need version 7")
+    if has_spare_entry:
+        check_spare_entry(kind, entries.pop(), entries)
+    require(version >= 7 or not has_stable_ids(kind, entries), "stable ids need version 7")
     record_id = hash_parts(b"pastnet/record-id/v2", signer, hash_parts(skeleton), *digests)
     return record_id, document, (kind, value, entries)
 

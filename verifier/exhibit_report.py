@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from itertools import groupby, pairwise
 
 from exhibit_encoding import HOUR_MS, NEVER, Json, Reading, format_time, parse_values
-from exhibit_registry import Registry
+from exhibit_registry import Registry, list_spare_attributes
 from exhibit_tokens import Token, TokenChecker
 from exhibit_totals import SiteTotals
 from exhibit_verdicts import Page, Verdict
@@ -15,7 +15,7 @@ from exhibit_voided import VoidedDevices, parse_only_row
 
 TEMPLATE_VERSIONS = {  # The exhibit version of each template, by its hash.
     "ebf2b93bccc469660871f175e760d0d515094b6f3a7c7de6a94c9560b5a1b468": 6,
-    "f128f60f2a53ac2ce9114e1e4bd1ab5659bb584f955fe1f83228c2f1e74a5215": 7,
+    "8a5d8e7a7f15cc14984d209d8f05e76061eda38279390696a35aa505646a004b": 7,
 }
 LABELS = "case_reference", "preparer", "fingerprint_source", "verifier_source"
 ENTITIES = str.maketrans({"&": "&amp;", "<": "&lt;", ">": "&gt;", '"': "&quot;"})
@@ -106,6 +106,22 @@ def list_estimates(totals: SiteTotals) -> Iterator[dict[str, str]]:
         yield {"site": totals.site, "id": record_id[:12], "author": author}
 
 
+def describe_spare_attributes(registry: Registry) -> Iterator[Row]:
+    attributes: dict[int, set[tuple[str, str]]] = defaultdict(set)
+    for record in registry.records.values():
+        for index, name, text in list_spare_attributes(record.kind, record.entries):
+            header, is_amendment = record.value, record.kind == "amendment"
+            sensor = header["sensors"][index] if is_amendment else header["first_sensor"] + index
+            if text:
+                attributes[sensor].add((name, text))
+    for sensor, pairs in sorted(attributes.items()):
+        is_defined = registry.list_versions(sensor)
+        yield {
+            "sensor": registry.find_sensor(sensor).name if is_defined else f"#{sensor}",
+            "text": "; ".join(f"{name}: {text}" for name, text in sorted(pairs)),
+        }
+
+
 class Report:
     """Collects the facts that come from the rows, and renders report.html."""
 
@@ -179,6 +195,7 @@ class Report:
             ],
             "estimates": [row for item in totals for row in list_estimates(item)],
             "devices": [*devices],
+            "attributes": [*describe_spare_attributes(registry)],
             "absences": [
                 {
                     "sensor": registry.find_sensor(item["sensor"]).name,

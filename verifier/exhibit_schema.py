@@ -163,6 +163,7 @@ SKELETON = ExactMembers(
 SENSOR_DETAILS = U64[1:], range(1, 8), U64, Nullable((float, float)), Nullable(U32)
 STABLE_IDS = ExactMembers(site=Nullable(str), variables=TextMap())
 SENSOR = OptionalTail((str, str, [(str, str)], *SENSOR_DETAILS, TextMap(), STABLE_IDS))
+SPARE_ENTRY = {"value": [TextMap()]}
 FIELD = Variants(
     {
         "site": str,

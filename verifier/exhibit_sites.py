@@ -43,6 +43,14 @@ class Sensor:
         return self.site if self.site_id is None else self.site_id
 
 
+def normalize_attribute(name: str) -> str:
+    return name.replace("_", " ").encode().lower().decode()
+
+
+def is_spare_attribute(name: str) -> bool:
+    return normalize_attribute(name) not in ("counter rollover", "parallel meter", "same register")
+
+
 def create_sensor(entry: list[JsonValue]) -> Sensor:
     """Returns the description that the entry of a sensor_range defines."""
     sensor = Sensor(*entry[:6], *entry[7:9])

@@ -37,7 +37,7 @@ from exhibit_encoding import (
 from exhibit_frozen_counter import Counter, CounterReading, MeterChange, compute_margin_ms
 from exhibit_registry import Registry
 from exhibit_series import Channel, SeriesEntry
-from exhibit_sites import Sensor, list_withdrawn_ids
+from exhibit_sites import Sensor, list_withdrawn_ids, normalize_attribute
 from exhibit_units import VOLUMES, find_spellings, parse_rate
 
 TOTAL_COLUMNS = "site,variable,from,to,total,unit,coverage,covered_ms,gap_ms,overlap_ms,overlaps"
@@ -114,7 +114,7 @@ def list_attributes(description: Sensor, name: str) -> list[str]:
     return [
         value
         for key, value in sorted(description.attributes.items())
-        if value and convert_to_lower(key.replace("_", " ")) == name
+        if value and normalize_attribute(key) == name
     ]
 
 

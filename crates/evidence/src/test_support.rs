@@ -224,6 +224,17 @@ impl TestCell {
         self.insert_record(self.sign_record(&self.root_key, body))
     }
 
+    /// Like [`Self::add_root_record`], with spare attributes that no copy can withhold.
+    pub fn add_record_with_inline_attributes(&mut self, body: RecordBody) -> Record {
+        let issued_at_ms = START_MS + self.registry.len() as u64;
+        let record = (self.root_key).sign_with_inline_attributes(
+            &self.registry.fingerprint(),
+            issued_at_ms,
+            body,
+        );
+        self.insert_record(record.expect("body is well-formed"))
+    }
+
     /// Signs `body` with the operator key and inserts it.
     pub fn add_operator_record(&mut self, body: RecordBody) -> Record {
         self.insert_record(self.sign_record(&self.operator_key, body))

@@ -57,10 +57,12 @@ fn create_populated_cell() -> TestCell {
         attributes: [("depth".to_owned(), "3 m".to_owned())].into(),
         ..create_sensor("remote")
     };
-    cell.add_operator_record(RecordBody::Sensors(SensorBatch::new(
-        REMOTE_SENSOR,
-        [remote_sensor],
-    )));
+    let definition = cell.operator_key.sign_with_inline_attributes(
+        &cell.registry.fingerprint(),
+        START_MS + cell.registry.len() as u64,
+        RecordBody::Sensors(SensorBatch::new(REMOTE_SENSOR, [remote_sensor])),
+    );
+    cell.registry.insert_all(vec![definition.unwrap()]).unwrap();
     cell.add_operator_record(RecordBody::Sites(SiteList {
         cell: CELL,
         sites: vec![Site {

@@ -29,6 +29,17 @@ pub enum ForeignContent {
          archive proves whole days; make the exhibit from the stations, leave out that day (UTC), or pass --disclose"
     )]
     Readings(u32),
+    #[error("this would disclose the spare attributes of record {0:.12}")]
+    SpareAttributes(String),
+}
+
+/// Logs the result of [`pastnet_verify::describe_spare_attributes`] for an output.
+pub(crate) fn warn_of_disclosure(attributes: &[(String, String)]) {
+    for (sensor, text) in attributes {
+        tracing::warn!(
+            "the output discloses these attributes of device {sensor:?}, because an earlier release signed them: {text:?}"
+        );
+    }
 }
 
 /// What the recipient of an output may learn.
@@ -44,6 +55,8 @@ pub trait Recipient {
 pub struct Contents {
     sensors: BTreeSet<SensorId>,
     series_records: Vec<Record>,
+    /// A record that shows spare attributes which it could withhold.
+    spare_record: Option<Record>,
     readings: BTreeSet<(SensorId, u64)>,
 }
 
@@ -51,6 +64,9 @@ impl Contents {
     /// Adds the entries that `records` do not withhold.
     pub fn add_records(&mut self, records: &[Record]) {
         for record in records {
+            if record.find_spare_entry().is_some() {
+                self.spare_record = Some(record.clone());
+            }
             match record.get_body() {
                 RecordBody::Sensors(batch) => {
                     let defined = batch
@@ -112,6 +128,9 @@ impl Contents {
     ) -> Result<(), ForeignContent> {
         if let Some(id) = (self.sensors.iter()).find(|id| !recipient.may_know_sensor(**id)) {
             return Err(ForeignContent::Description(id.0));
+        }
+        if let Some(record) = &self.spare_record {
+            return Err(ForeignContent::SpareAttributes(hex::encode(record.id())));
         }
         for record in &self.series_records {
             // A copy that a migration has ended has no target.

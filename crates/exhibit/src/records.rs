@@ -9,9 +9,9 @@ use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{Hash, Record, Registry};
 use pastnet_protocol::SensorId;
 use pastnet_verify::format::EvidencePage;
-use pastnet_verify::{RecordsFile, VerifyOptions, verify_exhibit};
+use pastnet_verify::{RecordsFile, VerifyOptions, describe_spare_attributes, verify_exhibit};
 
-use crate::disclosure::{Contents, SiteRecipient};
+use crate::disclosure::{Contents, SiteRecipient, warn_of_disclosure};
 use crate::export::{read_quorum_page, split_page};
 use crate::{ExhibitEntry, refresh_sites};
 
@@ -254,6 +254,7 @@ async fn export_records_with(
             &SiteRecipient::new(&registry, &request.site_ids, &sites, sensors),
         )?;
     }
+    warn_of_disclosure(&describe_spare_attributes(&registry, &records));
     Ok(RecordsFile {
         records,
         pages,

@@ -15,7 +15,7 @@ use pastnet_verify::{Findings, Header, MAX_WHOLE_FILE_BYTES, write_derived_files
 use tempfile::TempDir;
 
 use crate::LogSubjects;
-use crate::disclosure::{Contents, SiteRecipient};
+use crate::disclosure::{Contents, SiteRecipient, warn_of_disclosure};
 use crate::records::select_records;
 
 /// The content of each of [`ENCLOSED_FILES`].
@@ -322,6 +322,7 @@ impl UnprovedExhibit {
         }
         fs::write(directory.join(LOG_PROOF_FILE), bytes)?;
         let findings = write_derived_files(directory, self.fingerprint)?;
+        warn_of_disclosure(&findings.disclosed_attributes);
 
         for entry in fs::read_dir(directory)? {
             File::open(entry?.path())?.sync_all()?;

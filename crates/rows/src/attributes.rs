@@ -1,17 +1,7 @@
 //! The attributes that both the import and the totals of counters interpret.
 
+pub use pastnet_evidence::{ROLLOVER_ATTRIBUTE, SAME_REGISTER_ATTRIBUTE, is_attribute};
 use pastnet_protocol::Decimal;
-
-/// The attribute whose value is the modulus of a counter's register.
-pub const ROLLOVER_ATTRIBUTE: &str = "counter rollover";
-
-/// The attribute whose value `yes` or `true` states that a device reads the register of the one that it replaced.
-pub const SAME_REGISTER_ATTRIBUTE: &str = "same register";
-
-/// Returns whether the column `name` is a spelling of `attribute`.
-pub fn is_attribute(name: &str, attribute: &str) -> bool {
-    (name.replace('_', " ")).eq_ignore_ascii_case(attribute)
-}
 
 /// Returns the value of the attribute `counter rollover`, if `text` is a valid one.
 pub fn parse_modulus(text: &str) -> Option<Decimal> {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
+pub use pastnet_evidence::{PARALLEL_ATTRIBUTE, is_totals_attribute};
 use pastnet_evidence::{Registry, Sensor, SeriesEffect, Variable};
 use pastnet_protocol::SensorId;
 use pastnet_rows::{
@@ -17,21 +18,6 @@ use super::counter_records::{apply_counter_entries, list_counter_entries};
 use super::exceptions::Estimate;
 use super::{Rules, TotalKind, TotalsRequest, VolumeUnit, get_max_hold_ms};
 use crate::ranges::{collect_ranges, subtract_ranges};
-
-/// The attribute whose value `yes` or `true` states that a device's flow adds to that of the site's
-/// other devices.
-pub const PARALLEL_ATTRIBUTE: &str = "parallel meter";
-
-/// Returns whether totals depend on the attribute `name`.
-pub fn is_totals_attribute(name: &str) -> bool {
-    [
-        PARALLEL_ATTRIBUTE,
-        ROLLOVER_ATTRIBUTE,
-        SAME_REGISTER_ATTRIBUTE,
-    ]
-    .iter()
-    .any(|attribute| is_attribute(name, attribute))
-}
 
 /// Returns the devices of `site`, from the oldest to the newest.
 pub fn list_devices<'a>(registry: &'a Registry, site: &str) -> Result<Vec<(SensorId, &'a Sensor)>> {

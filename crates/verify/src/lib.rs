@@ -48,7 +48,10 @@ pub use cosigning::{
     CosignedRows, CosigningFindings, LaterRecord, LogFindings, LogSource, PolicyOptions, RowTally,
 };
 pub use files::{MAX_WHOLE_FILE_BYTES, Unreadable};
-pub use findings::{CERTIFICATION_DELAY_MS, ChangeCause, Findings, SensorFindings, VerdictChange};
+pub use findings::{
+    CERTIFICATION_DELAY_MS, ChangeCause, Findings, SensorFindings, VerdictChange,
+    describe_spare_attributes,
+};
 pub use gaps::Gap;
 pub use header::Header;
 pub use manifest::write_manifest;

@@ -473,7 +473,7 @@ impl RecordBody {
         }
     }
 
-    /// Returns the least format version that can express this body.
+    /// Returns the least format version that can express this body, with any spare attributes in their sensors' entries.
     pub(super) fn get_version(&self) -> u8 {
         match self {
             _ if (self.get_slot_changes().iter()).any(|change| change.inheritance.is_some()) => 7,

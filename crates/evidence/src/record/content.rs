@@ -6,6 +6,8 @@ use hex::FromHex;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
+use super::attributes::SPARE_ENTRY_VERSION;
+use super::entries::encode_values;
 use super::{RecordBody, hex_option, version_1};
 use crate::hash::hash_parts;
 use crate::{Error, Hash, Result};
@@ -52,11 +54,23 @@ pub(super) struct Content {
 impl Content {
     pub fn new(issued_at_ms: u64, supersedes: Option<Hash>, body: RecordBody) -> Self {
         Self {
-            version: body.get_version(),
+            version: match body.list_spare_attributes().is_empty() {
+                true => body.get_version(),
+                false => SPARE_ENTRY_VERSION,
+            },
             issued_at_ms,
             supersedes,
             body,
         }
+    }
+
+    fn encode_entries(&self) -> serde_json::Result<Vec<String>> {
+        if self.version != SPARE_ENTRY_VERSION || !self.body.describes_sensors() {
+            return self.body.encode_entries();
+        }
+        let mut body = self.body.clone();
+        let spare_entry = encode_values([body.take_spare_attributes()])?;
+        Ok([body.encode_entries()?, spare_entry].concat())
     }
 
     /// Returns the text. Each salt is a keyed digest of its entry, so signing needs no randomness.
@@ -81,7 +95,7 @@ impl Content {
             let salt = hex::encode(&digest[..SALT_BYTES]);
             format!("{{\"salt\":\"{salt}\",{}", &value[1..])
         };
-        let values = self.body.encode_entries()?;
+        let values = self.encode_entries()?;
         let entries: Vec<String> = values.iter().enumerate().map(add_salt).collect();
         let entries = entries.iter().map(|entry| EntryText::Disclosed(entry));
         Ok(ContentText {
@@ -176,19 +190,23 @@ impl<'a> ContentText<'a> {
                 let skeleton: Skeleton<RecordBody, IgnoredAny> =
                     serde_json::from_str(&self.skeleton).map_err(convert_error)?;
                 let mut body = skeleton.header;
-                // Stable ids raise the version, and an entry that has them can be withheld.
-                let may_withhold_ids = version == 7
-                    && matches!(body, RecordBody::Sensors(_) | RecordBody::Amendment(_));
-                body.decode_entries(&self.entries).map_err(convert_error)?;
-                if body.get_version() != version && !may_withhold_ids {
+                // Stable ids and spare attributes raise the version, and their entries can be withheld.
+                let may_withhold_cause = version >= 7 && body.describes_sensors();
+                match may_withhold_cause && version == SPARE_ENTRY_VERSION {
+                    true => body.decode_with_spare_entry(&self.entries),
+                    false => body.decode_entries(&self.entries),
+                }
+                .map_err(convert_error)?;
+                if body.get_version() != version && !may_withhold_cause {
                     let cause = format!("its content is not of version {version}");
                     return Err(Error::malformed(FORMAT, cause));
                 }
-                Ok(Content::new(
-                    skeleton.issued_at_ms,
-                    skeleton.supersedes,
+                Ok(Content {
+                    version,
+                    issued_at_ms: skeleton.issued_at_ms,
+                    supersedes: skeleton.supersedes,
                     body,
-                ))
+                })
             }
             _ => Err(Error::UnsupportedVersion {
                 format: FORMAT,

@@ -22,6 +22,8 @@ pub(crate) enum EntrySubject {
     WithdrawnRecord(crate::Hash),
     /// The name, location or addresses of a station, which no proof needs.
     StationDetails,
+    /// The attributes of sensors that no total depends on.
+    SpareAttributes,
 }
 
 /// Every entry but a station's, whose fields stand beside the salt.
@@ -30,7 +32,9 @@ struct ValueEntry<T> {
     value: T,
 }
 
-fn encode_values<T: Serialize>(values: impl IntoIterator<Item = T>) -> Result<Vec<String>> {
+pub(super) fn encode_values<T: Serialize>(
+    values: impl IntoIterator<Item = T>,
+) -> Result<Vec<String>> {
     let entries = values.into_iter().map(|value| ValueEntry { value });
     entries.map(|entry| serde_json::to_string(&entry)).collect()
 }
@@ -171,9 +175,13 @@ impl RecordBody {
         }
     }
 
-    /// Returns whom entry `index` describes. It depends on the header alone.
+    /// Returns whom entry `index` describes. It does not depend on which entries are withheld.
     pub(crate) fn get_entry_subject(&self, index: usize) -> EntrySubject {
         match self {
+            Self::Sensors(batch) if index == batch.sensors.len() => EntrySubject::SpareAttributes,
+            Self::Amendment(amendment) if index > amendment.sensors.len() => {
+                EntrySubject::SpareAttributes
+            }
             Self::Sensors(batch) => {
                 EntrySubject::Sensors(vec![SensorId(batch.first_sensor.0 + index as u32)])
             }

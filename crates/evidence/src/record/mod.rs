@@ -2,6 +2,7 @@
 
 mod amendments;
 mod attestation;
+mod attributes;
 mod body;
 mod cell_declaration;
 mod closed_indices;
@@ -31,6 +32,10 @@ use zeroize::Zeroizing;
 
 pub use amendments::{Amendment, FieldValue, SensorAmendment, Site, SiteList};
 pub use attestation::{Attestation, MAX_ATTESTED_RECORDS, Proposal, RoundClaim};
+pub use attributes::{
+    PARALLEL_ATTRIBUTE, ROLLOVER_ATTRIBUTE, SAME_REGISTER_ATTRIBUTE, collect_spare_attributes,
+    is_attribute, is_totals_attribute,
+};
 pub use body::*;
 pub use cell_declaration::{CompromiseCause, CompromiseClaim, CompromiseProof, Finding};
 pub use closed_indices::{ClosedIndices, IndexSpan};
@@ -347,6 +352,22 @@ impl RecordKey {
             fingerprint,
             &Content::new(issued_at_ms, Some(superseded), body),
         )
+    }
+
+    /// Like [`Self::sign_record`], but leaves spare attributes in their sensors' entries, as release 0.6.0 did.
+    #[cfg(feature = "test-support")]
+    pub fn sign_with_inline_attributes(
+        &self,
+        fingerprint: &RootFingerprint,
+        issued_at_ms: u64,
+        body: RecordBody,
+    ) -> Result<Record> {
+        let version = body.get_version();
+        let content = Content {
+            version,
+            ..Content::new(issued_at_ms, None, body)
+        };
+        self.sign_content(fingerprint, &content)
     }
 
     fn sign_content(&self, fingerprint: &RootFingerprint, content: &Content) -> Result<Record> {

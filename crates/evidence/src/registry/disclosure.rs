@@ -42,7 +42,7 @@ impl Disclosure {
             EntrySubject::WithdrawnRecord(id) => registry
                 .get_record(&id)
                 .is_none_or(|withdrawn| self.needs_entry(registry, withdrawn, 0)),
-            EntrySubject::StationDetails => false,
+            EntrySubject::StationDetails | EntrySubject::SpareAttributes => false,
         }
     }
 
@@ -82,7 +82,7 @@ impl Disclosure {
         let is_cancellation = |record: &Record, index: usize| {
             matches!(record.get_body(), RecordBody::Sensors(batch)
                 if registry.is_root_key(record.get_signer())
-                    && batch.sensors[index].is_none()
+                    && matches!(batch.sensors.get(index), Some(None))
                     && cancelled_devices.contains(&SensorId(batch.first_sensor.0 + index as u32)))
         };
         let withhold_entries = |record: &Record| {

@@ -433,6 +433,8 @@ impl Registry {
         let mut indices = HashMap::new();
         let mut merged: Vec<Record> = Vec::new();
         for record in records {
+            // Whoever made the copy can show or withhold that entry, so nothing may depend on it.
+            let record = record.withhold_spare_entry()?;
             match indices.entry(record.id()) {
                 Entry::Vacant(entry) => {
                     entry.insert(merged.len());

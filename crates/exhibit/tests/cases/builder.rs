@@ -244,15 +244,23 @@ pub fn amend_sensor(
     corrected_from_ms: Option<u64>,
     value: FieldValue,
 ) {
-    let record = cell.add_root_record(RecordBody::Amendment(Amendment {
+    let record = cell.add_root_record(create_amendment(sensor, corrected_from_ms, value));
+    cell.activate_record(&record, END_MS);
+}
+
+pub fn create_amendment(
+    sensor: SensorId,
+    corrected_from_ms: Option<u64>,
+    value: FieldValue,
+) -> RecordBody {
+    RecordBody::Amendment(Amendment {
         sensors: vec![SensorAmendment {
             sensor,
             changes: vec![value],
         }],
         corrected_from_ms,
         reason: "typing error".to_owned(),
-    }));
-    cell.activate_record(&record, END_MS);
+    })
 }
 
 /// Declares `sensor` compromised from `at_ms` if `is_stolen`, and otherwise ends its service then.

@@ -29,6 +29,7 @@ pub mod renewed;
 mod service_start;
 mod site_records;
 pub mod sites;
+mod spare_attributes;
 mod tampered;
 mod unpublished;
 mod voided;
@@ -229,6 +230,7 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     renewed::add_cases(&mut writer);
     voided::add_cases(&mut writer);
     absences::add_cases(&mut writer);
+    spare_attributes::add_cases(&mut writer);
     service_start::add_cases(&mut writer);
     writer.add_case(
         "dispute",

@@ -52,10 +52,8 @@ fn later_declaration_of_a_sensor_is_named_and_voids_no_signature() {
     );
 }
 
-/// An expected failure: the fields that an amendment gives one sensor are one entry.
-#[test]
-#[should_panic(expected = "the exhibit has the next owner")]
-fn exhibit_omits_the_attributes_of_a_device_at_its_next_site() {
+/// Returns `registry.txt` of an exhibit whose device then moved to the site `ranch` of `J. Smith`.
+fn read_records_of_moved_device() -> String {
     let (directory, mut history) = (tempfile::tempdir().unwrap(), History::new(1));
     let owner = FieldValue::Attribute("owner".to_owned(), "J. Smith".to_owned());
     let amendment = history
@@ -70,9 +68,18 @@ fn exhibit_omits_the_attributes_of_a_device_at_its_next_site() {
         }));
     history.cell.activate_record(&amendment, END_MS);
     history.write(directory.path());
-    let records = read_text(directory.path(), "registry.txt");
-    assert!(
-        !records.contains("J. Smith"),
-        "the exhibit has the next owner"
-    );
+    read_text(directory.path(), "registry.txt")
+}
+
+#[test]
+fn exhibit_omits_the_attributes_of_a_device_at_its_next_site() {
+    assert!(!read_records_of_moved_device().contains("J. Smith"));
+}
+
+/// An expected failure: the site and the position that an amendment gives one sensor are one entry.
+#[test]
+#[should_panic(expected = "the exhibit has the next site")]
+fn exhibit_omits_the_name_of_the_next_site_of_a_device() {
+    let records = read_records_of_moved_device();
+    assert!(!records.contains("ranch"), "the exhibit has the next site");
 }

@@ -299,7 +299,12 @@ fn device_is_described_as_in_the_period() {
     let (directory, mut gauge) = (tempfile::tempdir().unwrap(), create_flow_gauge());
     for (from_ms, right) in [(0, "WR-1"), (START_MS + DAY_MS, "WR-2"), (END_MS, "WR-3")] {
         let value = FieldValue::Attribute("right".to_owned(), right.to_owned());
-        amend_sensor(&mut gauge.cell, SENSOR, Some(from_ms), value);
+        let record = (gauge.cell).add_record_with_inline_attributes(create_amendment(
+            SENSOR,
+            Some(from_ms),
+            value,
+        ));
+        gauge.cell.activate_record(&record, END_MS);
     }
     amend_sensor(
         &mut gauge.cell,

@@ -10,7 +10,9 @@ use std::fmt;
 
 use anyhow::Result;
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Reading, Registry, RootFingerprint, get_period_start_ms};
+use pastnet_evidence::{
+    Reading, Record, Registry, RootFingerprint, collect_spare_attributes, get_period_start_ms,
+};
 use pastnet_protocol::{CellId, Payload, ReadingRef, SensorId};
 use pastnet_rows::format_timestamp;
 use serde::Serialize;
@@ -76,6 +78,9 @@ pub struct Findings {
     /// the time from its first to its last at those.
     #[serde(skip)]
     pub(crate) moved_devices: BTreeMap<SensorId, std::ops::Range<u64>>,
+    /// See [`describe_spare_attributes`].
+    #[serde(skip)]
+    pub disclosed_attributes: Vec<(String, String)>,
     /// The start of the first and the end of the last key period of the readings' signatures.
     pub key_periods_ms: Option<(u64, u64)>,
     pub anchors: Anchors,
@@ -140,6 +145,25 @@ pub struct Findings {
     /// records then confirm nothing.
     #[serde(skip)]
     pub(crate) has_superseded_summaries: bool,
+}
+
+/// Returns, by id, the name of each device whose spare attributes `records` show, with their names and values.
+pub fn describe_spare_attributes<'a>(
+    registry: &Registry,
+    records: impl IntoIterator<Item = &'a Record>,
+) -> Vec<(String, String)> {
+    Vec::from_iter(
+        collect_spare_attributes(records)
+            .into_iter()
+            .map(|(id, attributes)| {
+                let pairs = attributes
+                    .iter()
+                    .map(|(name, value)| format!("{name}: {value}"));
+                let name =
+                    (registry.get_sensor(id)).map_or(format!("#{}", id.0), |it| it.name.clone());
+                (name, Vec::from_iter(pairs).join("; "))
+            }),
+    )
 }
 
 impl Findings {
@@ -315,6 +339,7 @@ impl<'a> FindingsBuilder<'a> {
             declarations_as_of_ms: u64::MAX,
             records_as_of_ms: None,
             moved_devices: BTreeMap::new(),
+            disclosed_attributes: describe_spare_attributes(registry, registry.list_records()),
             key_periods_ms: None,
             anchors: Anchors::default(),
             cosigning: None,

@@ -249,6 +249,13 @@ fn collect_lists(
         ("devices", list_sensors(&describe_device)),
         ("absences", absences.collect()),
         (
+            "attributes",
+            Vec::from_iter(
+                (findings.disclosed_attributes.iter())
+                    .map(|(sensor, text)| create_row!(sensor = sensor, text = text)),
+            ),
+        ),
+        (
             "compromises",
             list_sensors(&|it| Some(create_row!(from = format_time(it.compromise_time_ms?)))),
         ),
