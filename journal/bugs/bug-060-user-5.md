@@ -24,7 +24,7 @@ On a deployment that 0.6.0 provisioned, the report lists the old values, and an 
 **Cost.** One digest for each such record in an exhibit; speed was not measured. A cell of 0.6.0 refuses such a record until it is upgraded. An exhibit can no longer show a harmless attribute, such as a water right's number.
 
 **What remains.**
-- Values that an earlier release signed are still disclosed.
+- Values that an earlier release signed are still disclosed (`known-issues/old-spare-attributes.toml`).
 - The name and position of a moved device's other site are too (`known-issues/moved-device-description.toml`).
-- By reading the code, and not tried: if two operator-signed definitions of one id both count and differ only in spare attributes, stations call the sensor undefined, while a verifier sees equal definitions.
-  The rows are the same under either. Conversely, equal definitions of versions 7 and 8 with spare attributes differ for a verifier, so that no exhibit can be made until the root key defines the sensor.
+- New with this fix (`known-issues/definitions-differ-in-spare-attribute.toml`): if two operator-signed definitions of one id both count and differ only in spare attributes, stations call the sensor undefined, while a verifier sees equal definitions.
+  The rows are the same under either. By reading the code, and not tried: equal definitions of versions 7 and 8 with spare attributes differ for a verifier, so that no exhibit can be made until the root key defines the sensor.

@@ -365,3 +365,42 @@ fn version_2_records_match_the_golden_file() {
     };
     assert_eq!(list_bodies(&stored), list_bodies(&expected));
 }
+
+fn create_definition_with_gate_code(code: &str) -> RecordBody {
+    let sensor = Sensor {
+        attributes: [("Gate code".to_owned(), code.to_owned())].into(),
+        ..create_sensor("gated")
+    };
+    RecordBody::Sensors(SensorBatch::new(SensorId::new(CELL, 40), [sensor]))
+}
+
+/// An expected failure: the record's id covers the entry that has both the definition and the attribute.
+#[test]
+#[should_panic(expected = "the copy has the gate code")]
+fn spare_attribute_of_an_earlier_release_is_withheld() {
+    let mut cell = TEST_CELL.clone();
+    cell.add_record_with_inline_attributes(create_definition_with_gate_code("4711"));
+    let records = (cell
+        .registry
+        .disclose_records([], &[SensorId::new(CELL, 40)]))
+    .unwrap();
+    assert!(
+        collect_spare_attributes(&records).is_empty(),
+        "the copy has the gate code"
+    );
+}
+
+/// An expected failure: only a registry with whole records compares the spare attributes.
+#[test]
+#[should_panic(expected = "only the verifier has a definition")]
+fn definitions_that_differ_in_a_spare_attribute_have_one_result() {
+    let (mut cell, id) = (TEST_CELL.clone(), SensorId::new(CELL, 40));
+    for code in ["4711", "4712"] {
+        cell.add_operator_record(create_definition_with_gate_code(code));
+    }
+    let records = cell.registry.disclose_records([], &[id]).unwrap();
+    let disclosed = Registry::from_disclosed_records(cell.registry.fingerprint(), records).unwrap();
+    let is_verifier_alone =
+        disclosed.get_sensor(id).is_some() && cell.registry.get_sensor(id).is_none();
+    assert!(!is_verifier_alone, "only the verifier has a definition");
+}
