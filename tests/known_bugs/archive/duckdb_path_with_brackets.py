@@ -22,7 +22,7 @@ def main():
     kill_process(gateway)
     try:
         connection = require_condition(open_history_table(cluster, name), "no snapshot")
-        result = connection.sql("SELECT count(*) FROM sites").fetchone()
+        result = connection.execute("SELECT count(*) FROM sites").fetchone()
     except duckdb.Error as error:
         result = error
     check_condition(result == (2,), f"counting `sites` gives {result}; expected 2")
