@@ -102,7 +102,9 @@ fn check_totals(registry: &Registry, readings: &[Reading], variable: &str, kind:
             .map(|total| total.as_ref().map(|text| text.parse::<f64>().unwrap()));
         assert!(maximum.is_none() || minimum <= maximum, "{period:?}");
         assert!(
-            period.covered_ms < period.to_ms - period.from_ms || period.is_provisional || minimum == maximum,
+            period.covered_ms < period.to_ms - period.from_ms
+                || period.is_provisional
+                || minimum == maximum,
             "{period:?}"
         );
     }

@@ -13,7 +13,9 @@ use pastnet_deployment::{
     Change, SignedSensors, UnpublishedChange, is_topology_record, list_defined_sensors,
     list_new_cells,
 };
-use pastnet_evidence::{Device, Record, RecordBody, Registry, Scope, Station, Subject};
+use pastnet_evidence::{
+    Device, Record, RecordBody, Registry, Scope, SeriesEffect, Station, Subject,
+};
 use pastnet_protocol::{CellId, SensorId, StationId};
 
 use crate::Session;
@@ -102,8 +104,8 @@ fn find_unstored_revocation<'a>(published: &'a Registry, record: &Record) -> Opt
     }
 }
 
-/// Returns whether `record` is not in `published`, which has a later one that sets the same thing. Such records apply
-/// in the order of their attestations, so it would override that one.
+/// Returns whether `record` is not in `published`, which has a later one that sets or ends the same thing. Such records
+/// apply in the order of their attestations, so it would override that one, or miss it.
 fn is_superseded(published: &Registry, record: &Record) -> bool {
     let is_later = |other: &Record| {
         other.get_issued_at_ms() > record.get_issued_at_ms() && published.is_record_effective(other)
@@ -113,14 +115,28 @@ fn is_superseded(published: &Registry, record: &Record) -> bool {
             RecordBody::DeliveryLimit(_) => {
                 (published.list_delivery_limits()).any(|(other, _)| is_later(other))
             }
-            RecordBody::Amendment(body) => (body.sensors.iter())
-                .any(|it| published.list_amendments(it.sensor).iter().any(is_later)),
+            RecordBody::Amendment(body) => body.sensors.iter().any(|it| {
+                let ends = published.list_service_end_records(Device::Sensor(it.sensor));
+                (published.list_amendments(it.sensor).iter().chain(ends)).any(is_later)
+            }),
+            RecordBody::Sensors(_) => (list_defined_sensors(record)
+                .filter_map(|(_, sensor)| sensor.predecessor))
+            .any(|predecessor| published.list_amendments(predecessor).iter().any(is_later)),
+            RecordBody::SiteSeries(body) => body.entry.iter().any(|entry| {
+                let is_conversion = |effect: &SeriesEffect| {
+                    matches!(effect, SeriesEffect::Rating(_) | SeriesEffect::Shift(_))
+                };
+                is_conversion(&entry.series.effect)
+                    && (published.list_site_records(&entry.site_id)).any(|(other, target)| {
+                        is_conversion(&target.entry.effect) && is_later(other)
+                    })
+            }),
             _ => false,
         }
 }
 
 /// Describes `records` as the kinds of record that they are, such as "2 series, 1 sites".
-fn describe_records(records: &[Record]) -> String {
+pub(crate) fn describe_records(records: &[Record]) -> String {
     let mut kinds = Vec::from_iter(records.iter().map(|record| record.get_body().get_kind()));
     kinds.sort_unstable();
     let counts = kinds.chunk_by(|left, right| left == right);
@@ -220,9 +236,16 @@ impl Session {
                 revision.remaining.push(Vec::new());
                 continue;
             }
-            if !change.is_provisional() && records.iter().any(|it| is_superseded(published, it)) {
+            // A change that a station holds in part spreads, and is completed.
+            if !records
+                .iter()
+                .any(|it| is_stored(it) || is_topology_record(it))
+                && records.iter().any(|it| is_superseded(published, it))
+            {
+                let sensors = records.iter().flat_map(list_defined_sensors);
+                discarded_ids.sensors.extend(sensors.map(|(id, _)| id));
                 let cause = "another machine has published a later change of the same thing";
-                let remaining = revision.discard_records(records, |it| !is_stored(it), cause);
+                let remaining = revision.discard_records(records, |_| true, cause);
                 revision.remaining.push(remaining);
                 continue;
             }
@@ -257,7 +280,7 @@ impl Session {
                 !change.adds_sensors() && !is_stored(record) && discarded_ids.is_named_by(record)
             };
             let records =
-                revision.discard_records(&records, is_orphan, "their stations are discarded");
+                revision.discard_records(&records, is_orphan, "their devices are discarded");
             revision.remaining.push(records);
         }
         if !revision.causes.is_empty() {

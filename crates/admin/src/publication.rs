@@ -12,7 +12,7 @@ use pastnet_protocol::CellId;
 use pastnet_supervisor::start_services;
 
 use crate::Session;
-use crate::outbox::{has_station, list_stations};
+use crate::outbox::{describe_records, has_station, list_stations};
 use crate::series::list_changed_sites;
 
 /// How long to wait for a new local station to catch up. It continues in the background.
@@ -95,6 +95,10 @@ impl Session {
                 let is_own = (change.records.iter())
                     .any(|record| self.committed_records.borrow().contains(&record.id()));
                 let is_required = is_own || change.records.iter().any(&is_required);
+                if !is_own && !self.committed_records.borrow().is_empty() {
+                    let kinds = describe_records(&change.records);
+                    tracing::warn!("also publishing the change of an earlier command ({kinds})");
+                }
                 let result = self.write_change(&change, is_own);
                 match result.and_then(|()| self.release_confirmation(&change)) {
                     Ok(is_contested) => {

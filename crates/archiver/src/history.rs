@@ -64,6 +64,7 @@ impl Archiver {
             true => self.get_closed_months().end_ms,
             false => 0,
         });
+        let mut has_backlog = false;
         loop {
             sleep(POLL_INTERVAL).await;
             // The first pass over a long history takes hours.
@@ -77,13 +78,13 @@ impl Archiver {
             };
             let previous_count =
                 std::mem::replace(&mut record_count, self.client.get_registry().len());
-            if from_ms.is_none() && previous_count == record_count {
+            if from_ms.is_none() && previous_count == record_count && !has_backlog {
                 continue;
             }
             let started_at = Instant::now();
             listed_at = from_ms.map_or(listed_at, |_| started_at);
             let result = self.update_history(&mut writer, from_ms).await;
-            let has_backlog = result.as_ref().is_ok_and(|it| it.has_backlog);
+            has_backlog = result.as_ref().is_ok_and(|it| it.has_backlog);
             for _ in 0..result.as_ref().map_or(0, |it| it.damaged_count) {
                 self.report_damage(
                     "history",

@@ -85,6 +85,17 @@ impl Health {
         }
     }
 
+    /// Adds the records of this machine's interrupted changes, which no reader's registry has.
+    pub fn assess_outbox(&mut self, queued_records: &[Record]) {
+        for record in queued_records {
+            let id = hex::encode(&record.id()[..6]);
+            if !(self.problems.get(&Cause::RecordUnpublished)).is_some_and(|ids| ids.contains(&id))
+            {
+                self.add_problem(Cause::RecordUnpublished, &id);
+            }
+        }
+    }
+
     /// Adds what lets this machine's owner fabricate a history, if any station has a real host.
     pub fn assess_machine(&mut self, deployment: &Deployment, registry: &Registry) {
         if registry.list_stations().all(|station| station.is_local()) {

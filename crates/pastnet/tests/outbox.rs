@@ -246,6 +246,7 @@ fn reader_neither_applies_nor_publishes_a_queued_revocation() {
     office.run_ok(&["query", "--sensor", "sensor-0"]);
     laptop.run_ok(&["query", "--sensor", "sensor-0"]);
     assert_eq!(fetch_registry(&laptop).get_record(&revocation.id()), None);
+    assert!(office.get_status()["problems"]["record_unpublished"].is_array());
     let error = office.run_failing(&["publish"]);
     assert!(error.contains("repeat `pastnet key revoke`"), "{error}");
 }

@@ -87,6 +87,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             sample_verdicts(&client, arguments.timeout)
         )
     });
+    health.assess_outbox(&deployment.list_final_records()?);
     health.assess_machine(&deployment, &client.get_registry());
     let gateway_directory = deployment.get_gateway_directory();
     let gateway_pid = Service::for_gateway(&deployment).find_pid()?;
