@@ -228,7 +228,7 @@ impl Update {
                 errors.extend(missed.next().map(|value| {
                     format!(
                         "sensor {:?} is retired, so its {} would not reach {:?}, a later device of \
-                         site {:?}; give that id a row with the new value",
+                         site {:?}; give that id a row too, with the value that it should have",
                         retired.name,
                         value.format_field().escape_debug(),
                         other.name,

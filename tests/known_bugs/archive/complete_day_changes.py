@@ -8,10 +8,12 @@ control: no station is off.
 
 import json
 import time
+import urllib.parse
 from pathlib import Path
 
 import duckdb
 
+from gateways import send_request
 from harness import (
     IS_CONTROL,
     Cluster,
@@ -72,6 +74,16 @@ def main() -> None:
     times = ["--from", format_time(midnight_s - DAY_S), "--to", format_time(midnight_s)]
     selection = ["--site=site-0", "--variable=discharge", "--format=jsonl", *times]
     total = json.loads(cluster.run_command("total", *selection).stdout)
+    query = {
+        "site": "site-0",
+        "variable": "discharge",
+        "format": "jsonl",
+        "from": times[1],
+        "to": times[3],
+    }
+    path = "/api/v1/totals?" + urllib.parse.urlencode(query)
+    body = send_request(cluster.get_gateway_address(), path)[2]
+    check_condition(json.loads(body) == total, "/api/v1/totals equals `pastnet total`")
     expected = total["total"], total["covered_ms"]
     check_condition(
         first_result == expected,

@@ -134,7 +134,7 @@ fn every_interface_gives_the_exact_totals_of_a_site_with_two_devices() {
             .contains("no site \"pond\"")
     );
 
-    let unit_table = "id,variables,units\nb,flow,cfs\n";
+    let unit_table = "id,variables,units\nb,flow,cfs\nb2,flow,l/s\n";
     fs::write(cluster.get_path("unit.csv"), unit_table).unwrap();
     cluster.run_ok(&[
         "add",
