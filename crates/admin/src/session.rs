@@ -7,17 +7,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use pastnet_client::{Client, list_sensor_cells};
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_deployment::{
-    Change, ChangeBuilder, Deployment, DeploymentEditor, StationDirectory,
-    list_cells_needing_upgrade,
-};
+use pastnet_deployment::{Change, ChangeBuilder, Deployment, DeploymentEditor, StationDirectory};
 use pastnet_evidence::{Hash, Record, RecordKey, Registry, Scope, Station};
 use pastnet_protocol::{CellId, SensorId, StationId};
 use pastnet_supervisor::{Service, stop_services};
 use tokio::runtime::Runtime;
 
 use crate::outbox::list_stations;
-use crate::upgrade::require_upgraded_cells;
+use crate::upgrade::require_readable_records;
 
 /// The assumed error of a clock that no station could check. It covers a wrong time zone.
 const UNCHECKED_CLOCK_ERROR_MS: u64 = 86_400_000;
@@ -172,9 +169,8 @@ impl Session {
         prepare_station: impl Fn(&StationDirectory) -> Result<()>,
     ) -> Result<()> {
         if !self.is_offline {
-            let cells = list_cells_needing_upgrade(&self.get_registry(), &change.records);
             self.runtime
-                .block_on(require_upgraded_cells(self, &cells))?;
+                .block_on(require_readable_records(self, &change.records))?;
         }
         self.editor.commit_prepared(&change, prepare_station)?;
         (self.committed_records.borrow_mut()).extend(change.records.iter().map(Record::id));

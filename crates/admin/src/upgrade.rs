@@ -4,8 +4,9 @@ use anyhow::{Result, ensure};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use pastnet_deployment::is_upgrade_unfinished;
+use pastnet_deployment::{is_upgrade_unfinished, list_cells_needing_upgrade};
 use pastnet_evidence::read::{Refusal, Request, Response, TestimonyQuery};
+use pastnet_evidence::{Record, RecordBody};
 use pastnet_protocol::{CellId, StationId};
 
 use crate::replacement::OperatorEnvironment;
@@ -16,14 +17,35 @@ fn list_members(environment: &impl OperatorEnvironment, cell: CellId) -> Vec<Sta
     members.map(|member| member.station).collect()
 }
 
-/// Returns whether more than `k` members of `cell` refuse a request that release 0.5.0 does not know.
-/// Captured members alone therefore cannot block a change.
-async fn runs_previous_release(environment: &impl OperatorEnvironment, cell: CellId) -> bool {
-    let k = usize::from(environment.get_registry().parameters().quorum.k);
-    let ranges_ms = Vec::new();
-    let request = Request::DigestSegments { cell, ranges_ms };
-    is_request_unknown(environment, &list_members(environment, cell), request, k).await
+/// An earlier release that a cell may still run.
+struct Release {
+    name: &'static str,
+    max_record_version: u8,
+    /// Returns a cheap request that only later releases know.
+    create_probe: fn(CellId) -> Request,
 }
+
+const RELEASE_0_5: Release = Release {
+    name: "0.5.0",
+    max_record_version: 6,
+    create_probe: |cell| Request::DigestSegments {
+        cell,
+        ranges_ms: Vec::new(),
+    },
+};
+
+const RELEASE_0_6: Release = Release {
+    name: "0.6.0",
+    max_record_version: 7,
+    create_probe: |cell| {
+        Request::ListTestimony(TestimonyQuery {
+            cell,
+            signer: StationId(0),
+            root_prefixes: Vec::new(),
+            after: Some(([u8::MAX; 8], Some(u32::MAX))),
+        })
+    },
+};
 
 /// Returns whether more than `tolerated_count` of `members` refuse `request` as invalid.
 async fn is_request_unknown(
@@ -58,12 +80,7 @@ pub(crate) async fn require_testimony_listing(
         Some(survivors) => (survivors.to_vec(), 0),
         None => (list_members(environment, cell), k),
     };
-    let request = Request::ListTestimony(TestimonyQuery {
-        cell,
-        signer: StationId(0),
-        root_prefixes: Vec::new(),
-        after: Some(([u8::MAX; 8], Some(u32::MAX))),
-    });
+    let request = (RELEASE_0_6.create_probe)(cell);
     ensure!(
         !is_request_unknown(environment, &members, request, tolerated_count).await,
         "cell {cell} runs release 0.6.0 or earlier, which cannot hand a slot over safely; upgrade its running members first"
@@ -76,17 +93,48 @@ pub(crate) async fn require_upgraded_cells(
     environment: &impl OperatorEnvironment,
     cells: &[CellId],
 ) -> Result<()> {
-    if cells.is_empty() || !is_upgrade_unfinished(&environment.get_registry()) {
-        return Ok(());
+    match !cells.is_empty() && is_upgrade_unfinished(&environment.get_registry()) {
+        true => require_later_release(environment, cells, &RELEASE_0_5).await,
+        false => Ok(()),
     }
+}
+
+/// Fails if a cell that must store one of `records` runs a release that cannot read it.
+pub(crate) async fn require_readable_records(
+    environment: &impl OperatorEnvironment,
+    records: &[Record],
+) -> Result<()> {
+    let registry = environment.get_registry();
+    let cells = list_cells_needing_upgrade(&registry, records, RELEASE_0_5.max_record_version);
+    require_upgraded_cells(environment, &cells).await?;
+    // A replacement has called `require_testimony_listing`, which in a recovery asks only the survivors.
+    let mut records = records.to_vec();
+    records.retain(|it| !matches!(it.get_body(), RecordBody::ClosedIndices(_)));
+    let cells = list_cells_needing_upgrade(&registry, &records, RELEASE_0_6.max_record_version);
+    require_later_release(environment, &cells, &RELEASE_0_6).await
+}
+
+/// Fails if more than `k` members of one of `cells` refuse the probe of `release`. Captured members alone
+/// therefore cannot block a change.
+async fn require_later_release(
+    environment: &impl OperatorEnvironment,
+    cells: &[CellId],
+    release: &Release,
+) -> Result<()> {
+    let k = usize::from(environment.get_registry().parameters().quorum.k);
     let check_cell = async |cell: &CellId| {
-        (runs_previous_release(environment, *cell).await).then(|| format!("cell {cell}"))
+        let (members, probe) = (
+            list_members(environment, *cell),
+            (release.create_probe)(*cell),
+        );
+        (is_request_unknown(environment, &members, probe, k).await).then(|| format!("cell {cell}"))
     };
     let names = join_all(cells.iter().map(check_cell)).await;
     let names = Vec::from_iter(names.into_iter().flatten());
     ensure!(
         names.is_empty(),
-        "release 0.5.0 cannot store this change, and still runs in {}; upgrade those stations first",
+        "release {} cannot store this change, and still runs in {}; upgrade those stations first",
+        release.name,
         names.join(", ")
     );
     Ok(())

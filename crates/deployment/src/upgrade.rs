@@ -1,12 +1,9 @@
-//! What a deployment may sign while its cells are upgraded from release 0.5.0 one by one.
+//! What a deployment may sign while its cells are upgraded from an earlier release one by one.
 
 use std::collections::BTreeSet;
 
 use pastnet_evidence::{Record, Registry};
 use pastnet_protocol::CellId;
-
-/// The newest version of a record that release 0.5.0 can read.
-const PREVIOUS_RECORD_VERSION: u8 = 6;
 
 /// Returns whether some cells may still run release 0.5.0. That ends with `migrate`, or once each cell
 /// has a value secret, which that release cannot store.
@@ -16,9 +13,13 @@ pub fn is_upgrade_unfinished(registry: &Registry) -> bool {
         && registry.list_cells().iter().any(lacks_secret)
 }
 
-/// Returns the cells that must store one of `records` which release 0.5.0 cannot read.
-pub fn list_cells_needing_upgrade(registry: &Registry, records: &[Record]) -> Vec<CellId> {
-    let new_records = (records.iter()).filter(|it| it.get_version() > PREVIOUS_RECORD_VERSION);
+/// Returns the cells that must store one of `records` whose version exceeds `max_version`.
+pub fn list_cells_needing_upgrade(
+    registry: &Registry,
+    records: &[Record],
+    max_version: u8,
+) -> Vec<CellId> {
+    let new_records = (records.iter()).filter(|it| it.get_version() > max_version);
     let cells = new_records.flat_map(|record| registry.list_affected_cells(record));
     Vec::from_iter(BTreeSet::from_iter(cells))
 }

@@ -216,5 +216,5 @@ fn recovery_during_an_upgrade_passes_on_the_secrets_and_needs_only_its_own_cell(
     let records = builder.finish().records;
     let changes = (records.iter()).flat_map(|record| record.get_body().get_slot_changes());
     assert_eq!(changes.filter(|it| it.inheritance.is_some()).count(), 3);
-    assert_eq!(list_cells_needing_upgrade(&registry, &records), [CELL]);
+    assert_eq!(list_cells_needing_upgrade(&registry, &records, 6), [CELL]);
 }

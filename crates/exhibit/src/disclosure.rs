@@ -8,7 +8,7 @@ use pastnet_verify::format::EvidencePage;
 
 use crate::Voided;
 
-/// A seal holds the readings of up to an hour, on both sides of a move.
+/// Without a backlog, a seal holds the readings of up to an hour, on both sides of a move.
 const MAX_SEAL_EXCESS_MS: u64 = 3_600_000;
 
 /// An output would disclose something that is not its recipient's. The message has no text of that.
@@ -25,8 +25,9 @@ pub enum ForeignContent {
     )]
     SeriesRecord(String),
     #[error(
-        "this would disclose readings that device {0} took at another site on the day of its move, because the \
-         archive proves whole days; make the exhibit from the stations, leave out that day (UTC), or pass --disclose"
+        "this would disclose readings that device {0} took at another site around its move, because the archive \
+         proves whole days, and a seal all readings that arrived together; make the exhibit from the stations, leave \
+         out that day (UTC) or that backlog, or pass --disclose"
     )]
     Readings(u32),
     #[error("this would disclose the spare attributes of record {0:.12}")]
@@ -86,23 +87,17 @@ impl Contents {
         }
     }
 
-    /// Adds the readings that `page` holds only because a summary covers more than its range.
+    /// Adds the readings that `page` holds outside its range, because a summary or a leaf covers more.
     pub fn add_page(&mut self, page: &EvidencePage) {
-        if page.summaries.iter().all(|it| it.range == page.range) {
-            return;
-        }
         let (from_ms, to_ms) = (page.range.from_ms, page.range.to_ms);
         let near_ms =
             from_ms.saturating_sub(MAX_SEAL_EXCESS_MS)..to_ms.saturating_add(MAX_SEAL_EXCESS_MS);
         let leaves = (page.excerpts.iter().map(|it| &it.excerpt.leaf))
             .chain(page.summaries.iter().map(|it| &it.listing.unsealed));
         for leaf in leaves {
-            let list_times_ms = || list_leaf_entries(leaf).map(|(it, _)| it.timestamp_ms);
-            // The proof of a reading in the range needs its whole leaf.
-            if !list_times_ms().any(|it| (from_ms..to_ms).contains(&it)) {
-                let distant_ms = list_times_ms().filter(|it| !near_ms.contains(it));
-                (self.readings).extend(distant_ms.map(|it| (page.range.sensor, it)));
-            }
+            let times_ms = list_leaf_entries(leaf).map(|(it, _)| it.timestamp_ms);
+            let distant_ms = times_ms.filter(|it| !near_ms.contains(it));
+            (self.readings).extend(distant_ms.map(|it| (page.range.sensor, it)));
         }
     }
 

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Declaration, Registry, Subject, Tenure, get_key_period};
+use pastnet_evidence::{
+    Declaration, Record, RecordBody, Registry, Subject, Tenure, get_key_period,
+};
 use pastnet_protocol::SensorId;
 use pastnet_verify::totals::ranges::collect_ranges;
 use pastnet_verify::{Findings, Header, list_series_changes};
@@ -90,9 +92,22 @@ impl ExhibitEntry {
     }
 
     /// Returns the request for the exhibit's records. An entry of an earlier release does not tell a stay from
-    /// an absence, and so has only the sites that its sensors have at the ends of their ranges.
+    /// an absence, and so has only the sites that its sensors had at the ends of their ranges when it was made.
     pub fn create_records_request(&self, registry: &Registry) -> RecordsRequest {
         let list_end_site_ids = || {
+            let is_later_amendment = |record: &Record| {
+                matches!(record.get_body(), RecordBody::Amendment(_))
+                    && record.get_issued_at_ms() > self.created_at_ms
+            };
+            let mut amendments =
+                (self.sensors.iter()).flat_map(|it| registry.list_amendments(it.id));
+            let earlier = amendments.any(is_later_amendment).then(|| {
+                let records = registry.list_records().filter(|it| !is_later_amendment(it));
+                let mut earlier = Registry::new(registry.fingerprint());
+                earlier.insert_valid(records.cloned().collect());
+                earlier
+            });
+            let registry = earlier.as_ref().unwrap_or(registry);
             let ends = self.sensors.iter().flat_map(|it| {
                 [
                     it.from_ms,

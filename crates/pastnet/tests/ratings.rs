@@ -8,7 +8,7 @@ use std::fs;
 use common::{Cluster, parse_json_lines};
 use pastnet_deployment::time::get_wall_time_ms;
 use pastnet_deployment::{ChangeBuilder, DeploymentEditor};
-use pastnet_evidence::{SeriesEffect, SeriesEntry};
+use pastnet_evidence::{RecordBody, SeriesEffect, SeriesEntry};
 
 const RANGE: &str = "--from 2020-01-01T00:00:00Z --to 2099-01-01T00:00:00Z";
 
@@ -467,6 +467,121 @@ fn queued_offset_reaches_a_device_that_was_added_meanwhile() {
     cluster.run_ok(&["publish"]);
     let values = query_values(&cluster, "stage");
     assert_eq!([&values[0], &values[3]], ["1.0,offset,2.0"; 2]);
+}
+
+#[test]
+fn continuation_never_applies_a_shift_to_a_rating_that_has_ended_it() {
+    let cluster = start_cluster();
+    let stage = "--site weir --variable stage";
+    let rating = format!("rating add {stage} --file rating.csv --unit cfs");
+    let spill = format!("{rating} --derived-variable spill");
+    let range = "--from 2023-01-01T00:00:00Z --to 2023-02-01T00:00:00Z";
+    for command in [
+        format!("{rating} --from 2020-01-01T00:00:00Z"),
+        format!("rating shift {stage} --shift 1 --from 2021-01-01T00:00:00Z"),
+        format!("{spill} --from 2022-01-01T00:00:00Z"),
+    ] {
+        sign_record(&cluster, &command);
+    }
+    let query_both = || ["discharge", "spill"].map(|it| query_values(&cluster, it)[0].clone());
+    let expected = ["20,shifted,20", "10,,10"];
+    assert_eq!(query_both(), expected);
+    for command in [
+        format!("rating shift {stage} --shift 2 {range}"),
+        format!(
+            "rating shift {stage} --shift 2 --from 2021-06-01T00:00:00Z --to 2022-01-01T00:00:00Z"
+        ),
+        format!("{rating} {range}"),
+    ] {
+        let error = cluster.run_failing(&split_words(&format!("{command} --reason ice --yes")));
+        assert!(
+            error.contains("would then also apply to the later rating"),
+            "{error}"
+        );
+    }
+    sign_record(&cluster, &format!("{spill} {range}"));
+    assert_eq!(query_both(), expected);
+}
+
+/// Signs an exclusion at `site` as release 0.6.0 did, which no output can withhold. Its reason names `site`.
+fn sign_exclusion_without_digest(cluster: &Cluster, site: &str) {
+    let deployment = cluster.open_deployment();
+    let mut registry = deployment.load_registry().unwrap();
+    let (key, now_ms) = (deployment.load_operator_key().unwrap(), get_wall_time_ms());
+    let coverage = deployment.load_optional_coverage(&registry).unwrap();
+    let mut builder = ChangeBuilder::new(registry.clone(), coverage, key.clone(), now_ms);
+    let entry = SeriesEntry {
+        site: site.to_owned(),
+        variable: "stage".to_owned(),
+        from_ms: 0,
+        to_ms: Some(now_ms + 3_600_000),
+        effect: SeriesEffect::Exclude,
+        reason: format!("survey of {site}"),
+    };
+    builder.add_series_entries(&[entry]).unwrap();
+    let mut change = builder.finish();
+    for record in &mut change.records {
+        if let RecordBody::SiteSeries(mut body) = record.get_body().clone() {
+            body.site_digest = None;
+            let body = RecordBody::SiteSeries(body);
+            *record = (key.sign_record(&registry.fingerprint(), now_ms, body)).unwrap();
+        }
+    }
+    registry.insert_all(change.records.clone()).unwrap();
+    change.registry = registry;
+    (DeploymentEditor::open(&deployment).unwrap().commit(&change)).unwrap();
+    cluster.run_ok(&["publish"]);
+}
+
+#[test]
+fn records_after_a_backdated_move_have_nothing_of_the_other_site() {
+    let cluster = start_cluster();
+    let add_sensor = |table: &str, options: &[&str]| {
+        fs::write(cluster.get_path("change.csv"), table).unwrap();
+        cluster.run_ok(&[&["add", "--sensors-file=change.csv", "--yes"], options].concat());
+    };
+    add_sensor(
+        "id,site,variables,units,parallel meter\nranch-well,ranch,stage,ft,yes",
+        &[],
+    );
+    sign_record(
+        &cluster,
+        &format!("annotate --site ranch --variable stage {RANGE} --flag ranch-flag"),
+    );
+    sign_exclusion_without_digest(&cluster, "weir");
+    cluster.run_ok(&split_words("exhibit --site weir --output exhibit"));
+
+    // Release 0.6.0 listed an exhibit without its sites.
+    let list = pastnet_exhibit::ExhibitList::new(
+        &cluster.get_path("deployment"),
+        &cluster.get_path("none"),
+    );
+    let id = list.list_entries().unwrap().remove(0).id;
+    let path = cluster.get_path(&format!("deployment/exhibits/{id}.json"));
+    let mut entry: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    entry.as_object_mut().unwrap().remove("site_ids").unwrap();
+    fs::write(path, entry.to_string()).unwrap();
+
+    let rows = cluster.query_rows(&["--site", "weir"]).0;
+    let from = format!("--from={}", rows[2]["timestamp"].as_str().unwrap());
+    let options = [
+        "--update",
+        "--correct-past",
+        &from,
+        "--keep-records",
+        "--reason=moved",
+    ];
+    add_sensor("id,site,parallel meter\na,ranch,yes", &options);
+    for (selection, own, foreign) in [
+        (id.as_str(), "survey of weir", "ranch-flag"),
+        ("--sensor=ranch-well", "ranch-flag", "survey of weir"),
+    ] {
+        let records = cluster.run_ok(&["records", selection]);
+        assert!(
+            records.contains(own) && !records.contains(foreign),
+            "{records}"
+        );
+    }
 }
 
 #[test]

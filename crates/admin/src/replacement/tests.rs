@@ -32,6 +32,8 @@ struct Network {
     refilling_stations: RefCell<Vec<StationId>>,
     /// The stations that answer as release 0.5.0 does.
     previous_release_stations: Vec<StationId>,
+    /// The stations that answer as release 0.6.0 does.
+    release_0_6_stations: Vec<StationId>,
     skips_wait: bool,
     start: Instant,
 }
@@ -59,6 +61,7 @@ impl Network {
             spooling_station: None,
             refilling_stations: RefCell::default(),
             previous_release_stations: Vec::new(),
+            release_0_6_stations: Vec::new(),
             skips_wait: false,
             start: Instant::now(),
         }
@@ -192,6 +195,9 @@ impl OperatorEnvironment for Machine<'_> {
                 has_more: false,
                 is_final: true,
             },
+            Request::ListTestimony(_) if self.network.release_0_6_stations.contains(&station) => {
+                Response::Refused(Refusal::Invalid("malformed request".to_owned()))
+            }
             Request::ListTestimony(_) => Response::Testimony {
                 entries: Vec::new(),
                 has_more: false,
@@ -245,6 +251,40 @@ impl OperatorEnvironment for Machine<'_> {
         self.sleep(LATENCY_MS).await;
         copy_records(&self.registry, &self.network.published);
         self.network.require_quorums(cells)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_of_version_8_is_refused_if_more_than_k_members_run_release_0_6() {
+    let mut network = Network::new(7, None);
+    let registry = network.provisioned.registry.clone();
+    let (k, (_, sensor)) = (
+        registry.parameters().quorum.k,
+        registry.list_sensors().next().unwrap(),
+    );
+    let entries = [pastnet_evidence::SeriesEntry {
+        site: sensor.site.clone(),
+        variable: sensor.variables[0].name.clone(),
+        from_ms: START_MS,
+        to_ms: Some(START_MS + 1000),
+        effect: pastnet_evidence::SeriesEffect::Exclude,
+        reason: "test".to_owned(),
+    }];
+    for member_count in [usize::from(k), usize::from(k) + 1] {
+        let members = &registry.get_members(CellId(0)).unwrap()[..member_count];
+        network.release_0_6_stations = members.iter().map(|it| it.station).collect();
+        let machine = Machine {
+            network: &network,
+            number: 0,
+            registry: RefCell::new(registry.clone()),
+        };
+        let mut builder = machine.start_change().unwrap();
+        builder.add_series_entries(&entries).unwrap();
+        let result =
+            crate::upgrade::require_readable_records(&machine, &builder.finish().records).await;
+        let is_refused =
+            result.is_err_and(|it| it.to_string().contains("release 0.6.0 cannot store"));
+        assert_eq!(is_refused, member_count > usize::from(k));
     }
 }
 

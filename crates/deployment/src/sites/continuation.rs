@@ -44,15 +44,15 @@ fn find_continuation<'a>(
     .find(|(_, entry)| entry.reason.starts_with(&reason_start) && is_selected(entry))
 }
 
-/// Returns the ratings and shifts that apply to `sensor` both at `time_ms` and just before it.
+/// Returns the ratings and shifts that apply to `sensor` at `time_ms`.
 fn list_running_records(
     registry: &Registry,
     sensor: pastnet_protocol::SensorId,
     time_ms: u64,
 ) -> Vec<(&Record, SeriesTarget<'_>)> {
     let succession = Succession::new(registry, sensor);
-    let running = (succession.list_applied_ranges())
-        .filter(|(_, range_ms)| range_ms.start < time_ms && time_ms < range_ms.end);
+    let running =
+        (succession.list_applied_ranges()).filter(|(_, range_ms)| range_ms.contains(&time_ms));
     Vec::from_iter(running.filter_map(|(id, _)| {
         let record = registry.get_record(&id)?;
         Some((record, registry.get_series_target(record)?))
@@ -61,7 +61,8 @@ fn list_running_records(
 
 impl SiteDirectory<'_> {
     /// Returns the entries that keep the rows from the end of `entry` on as they are, in the order in which they
-    /// are signed before it. Fails if the continuation of a record that `entry` supersedes would end `entry`.
+    /// are signed before it. Fails if the continuation of a record that `entry` supersedes would end `entry`,
+    /// or if that of a shift would apply to a rating which has ended the shift.
     pub fn plan_continuations(&self, entry: &SeriesEntry) -> Result<Vec<SeriesEntry>> {
         let site_id = (self.find_site_id(&entry.site))
             .with_context(|| format!("site {:?} is not in the registry", entry.site))?;
@@ -90,7 +91,9 @@ impl SiteDirectory<'_> {
         };
         let mut continuations = BTreeMap::new();
         for placement in self.list_placements(site_id) {
-            let running = list_running_records(self.registry, placement.sensor, to_ms);
+            let applied = list_running_records(self.registry, placement.sensor, to_ms);
+            let mut running = applied.clone();
+            running.retain(|(_, it)| it.entry.from_ms < to_ms);
             let is_rating =
                 |it: &SeriesTarget<'_>| matches!(it.entry.effect, SeriesEffect::Rating(_));
             let rating = running
@@ -104,9 +107,22 @@ impl SiteDirectory<'_> {
                 .map(|(entry, it)| SeriesTarget { entry, ..**it });
             for (record, other) in &running {
                 let is_ended = (continued.iter()).any(|it| can_supersede(it, other))
+                    && rating.is_some_and(|(_, it)| it.entry.from_ms <= other.entry.from_ms)
                     || can_supersede(&target, other) && !is_rating(&target);
                 if is_ended && let Some((site, variable)) = other.find_names(placement.description)
                 {
+                    let unshifted = (applied.iter()).find(|(_, it)| {
+                        !is_rating(other) && is_rating(it) && can_supersede(it, other)
+                    });
+                    if let Some((later_record, later)) = unshifted {
+                        bail!(
+                            "the {} would have to be continued from --to, and would then also apply to the later {}; \
+                             nothing was signed. Leave out --to, and then sign the ratings and shifts that apply from {}",
+                            describe_record(record, other.entry),
+                            describe_record(later_record, later.entry),
+                            format_timestamp(to_ms)
+                        );
+                    }
                     let continuation = SeriesEntry {
                         site: site.to_owned(),
                         variable: variable.to_owned(),

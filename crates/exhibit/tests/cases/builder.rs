@@ -141,6 +141,17 @@ pub fn try_write_exhibit(
     // A `series` of another site cannot be withheld.
     let may_disclose =
         (cell.registry.list_records()).any(|it| matches!(it.get_body(), RecordBody::Series(_)));
+    try_write_exhibit_with(directory, cell, header, pages, may_disclose)
+}
+
+/// Like [`try_write_exhibit`], with `--disclose` if `may_disclose`.
+pub fn try_write_exhibit_with(
+    directory: &Path,
+    cell: &TestCell,
+    header: Header,
+    pages: Vec<EvidencePage>,
+    may_disclose: bool,
+) -> anyhow::Result<Findings> {
     let mut writer = ExhibitWriter::create(directory, may_disclose)?;
     for page in pages {
         writer.skip_absence(page.range.sensor, page.range.from_ms);

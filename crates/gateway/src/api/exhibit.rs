@@ -172,11 +172,15 @@ pub async fn get_records(view: View, mut parameters: Parameters) -> ApiResult {
             Some(entry) => export_listed_records(client, entry, &request).await,
             None => export_records(client, &request).await,
         };
-        let records = result.map_err(|error| convert_export_error(&view, error))?;
-        match view.check_records(&records.records) {
+        let result = match result {
+            Ok(records) => view.check_records(&records.records).map(|()| records),
+            Err(error) if error.is::<ForeignContent>() => Err(convert_export_error(&view, error)),
+            Err(error) => return Err(convert_error(error)),
+        };
+        match result {
             // The exhibit of a single sensor needs no record of its site's other devices.
             Err(_) if !request.omits_site_devices => request.omits_site_devices = true,
-            result => break result.map(|()| records)?,
+            result => break result?,
         }
     };
     Ok((

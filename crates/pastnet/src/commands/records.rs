@@ -10,7 +10,8 @@ use clap::ArgGroup;
 use pastnet_evidence::Registry;
 use pastnet_evidence::read::SensorRange;
 use pastnet_exhibit::{
-    ExhibitEntry, RecordsRequest, export_exhibit_records, export_listed_records, export_records,
+    ExhibitEntry, ForeignContent, RecordsRequest, export_exhibit_records, export_listed_records,
+    export_records,
 };
 use pastnet_verify::{read_header, read_registry};
 
@@ -90,14 +91,25 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     request.add_selection(&registry, &ranges, &sites);
     request.may_disclose = arguments.disclose_locations;
     let client = &connection.client;
-    let export = async {
-        match (&entry, &arguments.exhibit) {
-            (Some(entry), _) => export_listed_records(client, entry, &request).await,
-            (None, Some(path)) => export_exhibit_records(client, path.as_ref(), &request).await,
-            (None, None) => export_records(client, &request).await,
-        }
+    let export_file = async |request: &RecordsRequest| match (&entry, &arguments.exhibit) {
+        (Some(entry), _) => export_listed_records(client, entry, request).await,
+        (None, Some(path)) => export_exhibit_records(client, path.as_ref(), request).await,
+        (None, None) => export_records(client, request).await,
     };
-    let bytes = connection.runtime.block_on(export)?.encode();
+    let file = match connection.runtime.block_on(export_file(&request)) {
+        // The exhibit of a single sensor needs no record of its site's other devices.
+        Err(error) if error.is::<ForeignContent>() && sites.is_empty() => {
+            request.omits_site_devices = true;
+            let file = connection.runtime.block_on(export_file(&request))?;
+            tracing::warn!(
+                "the file leaves out the other devices of the site, so it serves no exhibit of a whole site; \
+                 with them, {error}"
+            );
+            file
+        }
+        result => result?,
+    };
+    let bytes = file.encode();
     match &arguments.output {
         Some(path) => {
             fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))?

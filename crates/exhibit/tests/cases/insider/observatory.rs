@@ -331,7 +331,8 @@ impl Observatory {
                 .collect(),
             ..Header::default()
         };
-        try_write_exhibit(directory, &self.cell, header, pages).unwrap();
+        // A seal holds several hours, and so can have a moved meter's readings of another site.
+        try_write_exhibit_with(directory, &self.cell, header, pages, true).unwrap();
     }
 
     /// Writes the archive with the log into `directory`, and returns the exporter's proof for `exhibit`.

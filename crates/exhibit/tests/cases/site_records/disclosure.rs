@@ -26,7 +26,7 @@ fn withhold_entries(directory: &Path, record: &Record, is_withheld: impl Fn(usiz
     );
 }
 
-/// Checks the two outputs that the writer must refuse. They leave no exhibit for a verifier.
+/// Checks the outputs that the writer must refuse. They leave no exhibit for a verifier.
 fn check_refusals(directory: &Path, history: &History) {
     let mut site = SiteGauge::with_rating(history.clone());
     let mut body = create_digest_body(create_ditch_entry(SeriesEffect::Exclude));
@@ -52,6 +52,19 @@ fn check_refusals(directory: &Path, history: &History) {
     let mut page = site.gauge.create_page();
     page.range.to_ms = moved_ms;
     let result = try_write_exhibit(directory, &site.gauge.cell, Header::default(), vec![page]);
+    let error = result.unwrap_err();
+    assert!(
+        matches!(error.downcast_ref(), Some(ForeignContent::Readings(_))),
+        "{error}"
+    );
+
+    // One leaf of a station's page has a backlog from both sides of the move.
+    let (mut site, moved_ms) = (SiteGauge::new(history.clone()), START_MS + DAY_MS);
+    let field = FieldValue::Site("ditch".to_owned());
+    amend_sensor(&mut site.gauge.cell, SENSOR, Some(moved_ms), field);
+    site.gauge.to_ms = moved_ms;
+    let pages = vec![site.gauge.create_page()];
+    let result = try_write_exhibit(directory, &site.gauge.cell, Header::default(), pages);
     let error = result.unwrap_err();
     assert!(
         matches!(error.downcast_ref(), Some(ForeignContent::Readings(_))),
