@@ -73,3 +73,16 @@ The newer build also had the release's other changes.
 
 Earlier exhibits were first compared with the new bounds as before. An empty `total_max` from a gap then allowed any greater total, and a version 4 total of 899,002 for 5 was accepted. The existing cases caught it.
 A greater total now needs an exception other than a cut.
+
+## A spike at the end of a period
+
+A tester found that `w` took any spike of up to twice the register for flow and backflow, unless a maximum flow was signed. A spike of 400,000 at midnight gave a day of 2,400 the total -397,600.
+The seeded histories only checked that the truth is within the bounds, which any wide bound passes. They now also check the width, and cap the false jumps of new registers.
+
+| Option | Result |
+|---|---|
+| Leave out a glitch whose rise or fall is a jump | On paper: an idle register has no scale, so it keeps the total -400,000. A true jump with a small backflow after it loses that backflow |
+| Leave out a glitch that exceeds both ends of its step by over 20 times the step's change and each other rise | Chosen. That no such flow and backflow cancel is a stated assumption |
+| Make `total_min` a floor of every later `total` | Not possible without a maximum flow: a smaller spike, or a lasting fall, can be backflow |
+
+`total_min` bounds the volume, so the report and the manual now say that. A later `total` can be below it.

@@ -356,6 +356,23 @@ def compute_hold_volume(volume: int, duration_ms: int, hold_ms: int) -> int:
     return volume if duration_ms <= hold_ms else volume // duration_ms * hold_ms
 
 
+def compute_max_hold_volume(values: list[Sample]) -> int:
+    """Returns the greatest volume per hold of a rise between consecutive values, or 0."""
+    volumes = (
+        compute_hold_volume(find_link(x, y).change or 0, y.time_ms - x.time_ms, y.facts.hold_ms)
+        for x, y in pairwise(values)
+    )
+    return max([0, *volumes])
+
+
+def is_outlier(a: Sample, glitch: Sample, b: Sample, max_hold_volume: int) -> bool:
+    """Returns whether glitch is too far beyond both a and b to be flow and backflow."""
+    changes = [find_link(x, y).change or 0 for x, y in pairwise([a, glitch, b])]
+    return min(max(changes), -min(changes)) > max(
+        MAX_JITTER_UNIT_COUNT * b.resolution, JUMP_FACTOR * max(max_hold_volume, abs(sum(changes)))
+    )
+
+
 def measure_backflow(a: Sample, glitches: list[Sample], b: Sample, limit: int | None) -> int:
     """Returns the sum of the falls through the glitches that flow and backflow can explain."""
 
@@ -398,6 +415,7 @@ class Register:
         self.daily_fall_times: set[int] = set()
         self.glitches_by_day: dict[int, list[Sample]] = {}
         self.values_by_day: dict[int, list[Sample]] = {}  # Neither blank nor glitches.
+        self.max_hold_volumes_by_day: dict[int, int] = {}  # A cache.
         self.contested: dict[int, bool] = {}  # By time: whether a kept reading is isolated.
         self.contexts_by_day: dict[int, tuple[int, int]] = {}
         times = [item.time_ms for item in self.samples]
@@ -544,6 +562,11 @@ class Register:
         elif has_resolution("accept"):
             kind, minimum, maximum = None, accepted, accepted
         glitches = [item for item in self.samples[start + 1 : end] if not item.is_blank()]
+        if glitches and limit is None and b.time_ms in self.kept:
+            if (day := b.time_ms // DAY_MS) not in self.max_hold_volumes_by_day:
+                self.max_hold_volumes_by_day[day] = compute_max_hold_volume(self.values_by_day[day])
+            max_hold_volume = self.max_hold_volumes_by_day[day]
+            glitches = [item for item in glitches if not is_outlier(a, item, b, max_hold_volume)]
         backflow = max(measure_backflow(a, glitches, b, limit), -minimum)
         is_open = not is_version_6 and self.has_open_context(end)
         return Step(a, b, minimum, maximum, kind, limit, backflow, is_open)

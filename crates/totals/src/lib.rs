@@ -192,7 +192,7 @@ pub struct Total {
     /// The least volume that the readings allow, as a decimal in the requested unit. `None` if no
     /// meter has a value.
     pub total: Option<String>,
-    /// The least that later readings can leave of it. It equals `total` unless `is_provisional`.
+    /// The least volume if the last readings are a glitch. It equals `total` unless `is_provisional`.
     pub total_min: Option<String>,
     /// The most that the readings allow. Also `None` if they set no bound, as in a gap.
     pub total_max: Option<String>,
@@ -282,7 +282,7 @@ impl fmt::Display for SiteTotals {
         if let Some(minimum) = whole.total_min.as_ref().filter(|_| whole.is_provisional) {
             write!(
                 formatter,
-                ", which later readings can change, down to {minimum} {unit}"
+                ", which later readings can change (the volume is at least {minimum} {unit})"
             )?;
         }
         if let Some(estimated) = &whole.estimated {

@@ -135,7 +135,7 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
         }
     }
     let expected = " 5690.000000 m3 (coverage 0.958333), a lower bound with 2 exceptions and the upper bound \
-                    21260.000000 m3, which later readings can change, down to 5150.000000 m3, \
+                    21260.000000 m3, which later readings can change (the volume is at least 5150.000000 m3), \
                     and an estimated 12.000000 m3 apart, or 20720.000000 m3 without annotations";
     add_gauge(
         cases,

@@ -152,7 +152,9 @@ fn new_logger_continues_the_register_only_if_that_is_stated() {
         let totals = compute_replacement_totals(text, has_dropout);
         assert_eq!(
             totals.to_string(),
-            format!("{expected}, which later readings can change, down to 0.000000 m3")
+            format!(
+                "{expected}, which later readings can change (the volume is at least 0.000000 m3)"
+            )
         );
     }
 }
@@ -263,6 +265,6 @@ fn runs_count_near_a_rollover_and_after_a_rest_of_five_days() {
     let totals = compute_gauge_totals(&gauge, &list_readings(&gauge), 0..189);
     assert_eq!(
         totals.to_string(),
-        "400.000000 m3 (coverage 1.000000), which later readings can change, down to 200.000000 m3"
+        "400.000000 m3 (coverage 1.000000), which later readings can change (the volume is at least 200.000000 m3)"
     );
 }

@@ -26,7 +26,7 @@ function formatTotal(row: Total): string {
     row.total !== null && row.gap_ms > 0 && "at least ",
     formatVolume(row.total),
     row.total !== row.total_max && `, ${maximum}`,
-    row.total !== row.total_min && `; later readings can lower it to ${formatVolume(row.total_min)}`,
+    row.total !== row.total_min && `; provisional, and at least ${formatVolume(row.total_min)}`,
     row.total !== rawTotal && ` (${formatVolume(rawTotal)} without annotations)`,
     row.estimated !== null && `; a further ${formatVolume(row.estimated)} estimated`,
   ]

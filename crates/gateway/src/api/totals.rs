@@ -95,7 +95,7 @@ pub(super) async fn take_request(
 /// Needs `variable`. Without `site`, it has every selected site with that variable in the range. The format is `csv` or `jsonl`.
 ///
 /// `total` is the least volume that the readings allow, and `total_max` the most, which is empty if they
-/// set no bound, as in a gap. Later readings can lower a counter's `total` to `total_min`. `prorated` shares a
+/// set no bound, as in a gap. Later readings can change a counter's `total`; the volume is at least `total_min`. `prorated` shares a
 /// silence between periods by time. `assumptions` states what no reading shows. `estimated` is the volume of signed
 /// estimates, which is not in `total`. `peak_flow` is the highest exact flow of one meter, in `unit` per hour.
 #[utoipa::path(

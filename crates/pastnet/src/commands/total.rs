@@ -34,7 +34,7 @@ a gap, which adds nothing and lowers `coverage`. A replacement counts instead of
 replaced. Other devices of one site add up if each has the attribute `parallel meter` with the value `yes`.
 A counter's volume is the difference between readings, also across gaps; the attribute `counter rollover` is its modulus.
 Where readings and annotations do not determine it, `total` is the least volume and `total_max` the most.
-A gap leaves `total_max` empty. Later readings can lower a counter's newest totals to `total_min`.
+A gap leaves `total_max` empty. Later readings can change a counter's newest totals; the volume is at least `total_min`.
 `prorated` shares a silence between periods by time, so it adds up, but is no measurement.
 `assumptions` states what no reading can show. `peak_flow` is in the unit per hour.";
 
@@ -336,7 +336,7 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
         }
         if let Some(minimum) = whole.total_min.as_ref().filter(|_| whole.is_provisional) {
             eprintln!(
-                "At site {site:?}, the total is provisional: the last readings may be a glitch, and later ones can lower it to {minimum}."
+                "At site {site:?}, the total is provisional: the last readings may be a glitch, so later ones can change it. The volume is at least {minimum}."
             );
         }
         for estimate in &counter.estimates {

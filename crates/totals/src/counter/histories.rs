@@ -384,7 +384,8 @@ fn check_recurring_garbage(seed: u64) -> Result<(), String> {
 
 /// Checks each day of a register that is stated to start at 0, and idles for up to six days. It can show
 /// a spike or an impossible value meanwhile, or be disconnected within a day of its first flow.
-fn check_new_register(seed: u64) -> Result<(), String> {
+/// Returns whether it has a false jump, or `None` if it has a fault that can need an exception.
+fn check_new_register(seed: u64) -> Result<Option<bool>, String> {
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     let mut facts = create_facts(HOUR_MS);
     if random.random() {
@@ -436,6 +437,7 @@ fn check_new_register(seed: u64) -> Result<(), String> {
         true => Err(format!("{kinds:?}")),
         false => check_days(&readings, &steps, &[]),
     }
+    .map(|()| is_exact.then_some(!kinds.is_empty()))
     .map_err(|error| {
         format!(
             "seed {seed}, idle in {change_index}..{flow_index}, {fault_value} in {indices:?}: {error}"
@@ -443,16 +445,74 @@ fn check_new_register(seed: u64) -> Result<(), String> {
     })
 }
 
-#[test]
-fn truth_lies_between_the_bounds_of_each_day_of_a_new_register() {
-    let results = (0..20_000).into_par_iter().map(check_new_register);
-    let errors: Vec<_> = results.filter_map(Result::err).collect();
+fn assert_no_errors<T>(results: &[Result<T, String>]) {
+    let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
     assert!(
         errors.is_empty(),
         "{} histories fail: {:#?}",
         errors.len(),
         &errors[..errors.len().min(15)]
     );
+}
+
+#[test]
+fn truth_lies_between_the_bounds_of_each_day_of_a_new_register() {
+    let results: Vec<_> = (0..20_000)
+        .into_par_iter()
+        .map(check_new_register)
+        .collect();
+    assert_no_errors(&results);
+    let ordinary = Vec::from_iter(results.into_iter().flatten().flatten());
+    let false_jump_count = ordinary.iter().filter(|has_jump| **has_jump).count();
+    println!(
+        "{false_jump_count} of {} ordinary histories have a jump",
+        ordinary.len()
+    );
+    assert!(false_jump_count < ordinary.len() / 100);
+}
+
+/// Checks that a large spike or dip across a midnight widens the bounds of the days around it by at most the
+/// flow of its step. The register has no maximum flow, and can be idle.
+fn check_tightness(seed: u64) -> Result<(), String> {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut flows = generate_flows(random, 8 * 24, HOUR_MS);
+    if random.random_ratio(1, 5) {
+        flows.fill(0);
+    }
+    let mut truth = vec![random.random_range(MODULUS..9 * MODULUS)];
+    for flow in flows {
+        truth.push(truth[truth.len() - 1] + flow);
+    }
+    let midnight: usize = 4 * 24;
+    let before = midnight - random.random_range(1..4);
+    let after = midnight + random.random_range(1..4);
+    let size = random.random_range(200 * MAX_FLOW..truth[0] / 3);
+    let offset = if random.random() { size } else { -size };
+    let mut values = truth.clone();
+    for value in &mut values[before + 1..after] {
+        *value += offset;
+    }
+    let readings = (START_MS..).step_by(HOUR_MS as usize).zip(values);
+    let steps = list_steps(&create_facts(HOUR_MS), readings);
+    let get_time_ms = |hour: usize| START_MS + hour as u64 * HOUR_MS;
+    let step_flow = truth[after] - truth[before];
+    for (from, to) in [(before, midnight), (midnight, after)] {
+        let (minimum, maximum) =
+            compute_bounds(&steps, (get_time_ms(from), get_time_ms(to)), false);
+        // The step itself can be a jump, which has no upper bound.
+        if minimum != 0 || maximum.is_some_and(|maximum| maximum != step_flow) {
+            return Err(format!(
+                "seed {seed}, offset {offset}, hours {from}..{to}: step's flow {step_flow}, bounds {minimum} to {maximum:?}"
+            ));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn outlier_at_midnight_widens_bounds_by_at_most_the_flow_of_its_step() {
+    let results = (0..5000).into_par_iter().map(check_tightness);
+    assert_no_errors(&results.collect::<Vec<_>>());
 }
 
 /// A register shows random values for a few hours. One that is near the truth has the readings of flow.
@@ -483,25 +543,13 @@ fn burst_of_random_values_adds_no_volume() {
 #[test]
 fn truth_lies_between_the_bounds_of_each_step_under_recurring_garbage() {
     let results = (0..20_000).into_par_iter().map(check_recurring_garbage);
-    let errors: Vec<_> = results.filter_map(Result::err).collect();
-    assert!(
-        errors.is_empty(),
-        "{} histories fail: {:#?}",
-        errors.len(),
-        &errors[..errors.len().min(15)]
-    );
+    assert_no_errors(&results.collect::<Vec<_>>());
 }
 
 #[test]
 fn truth_lies_between_the_bounds() {
     let results: Vec<_> = (0..100_000).into_par_iter().map(check_history).collect();
-    let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
-    assert!(
-        errors.is_empty(),
-        "{} histories fail: {:#?}",
-        errors.len(),
-        &errors[..errors.len().min(40)]
-    );
+    assert_no_errors(&results);
     let count_histories = |is_selected: fn(bool, bool) -> bool| {
         (results.iter().flatten())
             .filter(|(is_exact, kinds)| is_selected(*is_exact, kinds.is_empty()))

@@ -17,6 +17,25 @@ fn compute_hold_volume(volume: i128, duration_ms: u64, hold_ms: u64) -> i128 {
     }
 }
 
+/// Returns the greatest volume per hold of a rise between consecutive `entries` that are neither blank nor
+/// in `glitches`, or 0. `facts` has those of each device.
+pub(super) fn compute_max_hold_volume(
+    facts: &[CounterFacts],
+    entries: &[Entry],
+    glitches: &[usize],
+) -> i128 {
+    let samples = (entries.iter().enumerate())
+        .filter(|(index, entry)| !entry.is_blank && glitches.binary_search(index).is_err())
+        .map(|(_, entry)| &entry.sample);
+    (samples.clone().zip(samples.skip(1)))
+        .map(|(first, second)| {
+            let rise = CounterFacts::find_change(facts, first, second).unwrap_or(0);
+            let rise_ms = second.timestamp_ms - first.timestamp_ms;
+            compute_hold_volume(rise, rise_ms, facts[second.device_index].hold_ms)
+        })
+        .fold(0, i128::max)
+}
+
 /// The readings that judge the steps of one day.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Context<'a> {
@@ -25,9 +44,22 @@ pub(super) struct Context<'a> {
     pub glitches: &'a [usize],
     /// Whether later readings would be part of it.
     pub is_open: bool,
+    /// The result of [`compute_max_hold_volume`]. `None` if no step has a glitch, or without `entries`.
+    pub max_hold_volume: Option<i128>,
 }
 
 impl Context<'_> {
+    /// Returns whether a glitch is too far beyond both ends of its step to be flow and backflow. `changes` are
+    /// those from the step's start to the glitch, and from the glitch to the step's end `to`.
+    pub fn is_outlier(&self, changes: [i128; 2], to: &Sample) -> bool {
+        let [first, second] = changes;
+        let excursion = first.max(second).min(first.min(second).saturating_neg());
+        let net_change = first.saturating_add(second).saturating_abs();
+        excursion > MAX_JITTER_UNIT_COUNT * get_resolution(to.value)
+            && (self.max_hold_volume)
+                .is_some_and(|other| excursion > other.max(net_change).saturating_mul(JUMP_FACTOR))
+    }
+
     /// Returns whether the step from `from` to `to`, which has `volume`, is a jump. `facts` has those of each device.
     pub fn is_jump(
         &self,

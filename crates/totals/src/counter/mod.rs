@@ -19,7 +19,7 @@ use serde::Serialize;
 use self::facts::Link;
 pub(crate) use self::facts::{CounterFacts, MaxFlow, MeterChange};
 use self::glitches::{Entry, is_daily_fall, list_glitches, list_sequences, returns_to_zero};
-use self::jumps::Context;
+use self::jumps::{Context, compute_max_hold_volume};
 use self::rivals::{Levels, Rivalry};
 use self::step::Course;
 pub use self::step::ExceptionKind;
@@ -210,6 +210,8 @@ impl Register {
             entries: &entries,
             glitches: &glitches,
             is_open: context_end_ms == u64::MAX,
+            max_hold_volume: (!glitches.is_empty() || !self.glitches.is_empty())
+                .then(|| compute_max_hold_volume(facts, &entries, &glitches)),
         };
         for index in self.next_index - expired_count..day_end {
             let Entry {

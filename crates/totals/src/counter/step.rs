@@ -127,12 +127,16 @@ fn measure_backflow(
     (from, to): (&Sample, &Sample),
     glitches: &[Sample],
     is_excess: impl Fn(i128) -> bool,
+    is_outlier: impl Fn([i128; 2]) -> bool,
 ) -> i128 {
-    let can_follow = |first, second: &Sample| {
+    let find_possible_change = |first, second: &Sample| {
         CounterFacts::find_change(facts, first, second)
-            .is_some_and(|change| change >= -second.get_value() && !is_excess(change.abs()))
+            .filter(|change| *change >= -second.get_value() && !is_excess(change.abs()))
     };
-    let possible = (glitches.iter()).filter(|it| can_follow(from, it) && can_follow(it, to));
+    let possible = glitches.iter().filter(|it| {
+        (find_possible_change(from, it).zip(find_possible_change(it, to)))
+            .is_some_and(|changes| !is_outlier(changes.into()))
+    });
     let (mut previous, mut backflow) = (from, 0_i128);
     for sample in possible.clone().chain(possible.take(1).map(|_| to)) {
         let change = CounterFacts::find_change(facts, previous, sample).unwrap_or(0);
@@ -294,6 +298,8 @@ impl Step {
                 },
             ),
         };
+        let is_outlier = |changes| limit.is_none() && context.is_outlier(changes, &to);
+        let backflow = measure_backflow(all_facts, (&from, &to), glitches, is_excess, is_outlier);
         Some(Self {
             from,
             to,
@@ -302,7 +308,7 @@ impl Step {
             has_reset: matches!(link, Link::Reset { .. }),
             omitted_count: course.omitted_count,
             limit,
-            backflow: measure_backflow(all_facts, (&from, &to), glitches, is_excess).max(-volume),
+            backflow: backflow.max(-volume),
             is_provisional: context.is_open && !is_version_6,
         })
     }

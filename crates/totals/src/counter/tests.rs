@@ -609,3 +609,19 @@ fn register_stays_at_zero_after_its_reset_schedule() {
         create_exact(37)
     );
 }
+
+#[test]
+fn only_a_glitch_within_20_times_the_flow_can_be_backflow() {
+    let compute_day_bounds = |facts: &CounterFacts, spike: i64| {
+        let values = (0..110).map(|hour| 500_000 + 100 * hour + spike * i64::from(hour == 24));
+        let steps = list_steps(facts, (START_MS..).step_by(HOUR_MS as usize).zip(values));
+        compute_bounds(&steps, (START_MS, START_MS + DAY_MS), false)
+    };
+    let facts = create_facts(HOUR_MS);
+    assert_eq!(compute_day_bounds(&facts, 400_000), (2300, Some(2500)));
+    assert_eq!(compute_day_bounds(&facts, 4101), (2300, Some(2500)));
+    assert_eq!(compute_day_bounds(&facts, 4100), (-1700, Some(6500)));
+    // A signed maximum flow replaces the factor.
+    let facts = facts.with_max_flow(10_000);
+    assert_eq!(compute_day_bounds(&facts, 4101), (-1701, Some(6501)));
+}

@@ -181,7 +181,7 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
         cases,
         "provisional",
         &gauge,
-        " 800.000000 m3 (coverage 1.000000), which later readings can change, down to 0.000000 m3\n\
+        " 800.000000 m3 (coverage 1.000000), which later readings can change (the volume is at least 0.000000 m3)\n\
          \x20                      assuming: later readings confirm the last ones; no maximum flow is signed; ",
         (0, "later readings can change the total of site \"weir\""),
     );
