@@ -15,7 +15,7 @@ from exhibit_voided import VoidedDevices, parse_only_row
 
 TEMPLATE_VERSIONS = {  # The exhibit version of each template, by its hash.
     "ebf2b93bccc469660871f175e760d0d515094b6f3a7c7de6a94c9560b5a1b468": 6,
-    "8a5d8e7a7f15cc14984d209d8f05e76061eda38279390696a35aa505646a004b": 7,
+    "d17eee112f782f4260d53f3398f6e741843d7233466beda15aa6747f8b388d1e": 7,
 }
 LABELS = "case_reference", "preparer", "fingerprint_source", "verifier_source"
 ENTITIES = str.maketrans({"&": "&amp;", "<": "&lt;", ">": "&gt;", '"': "&quot;"})
