@@ -9,9 +9,9 @@ use pastnet_evidence::read::{Refusal, Request, Response, TestimonyQuery};
 use pastnet_evidence::{Record, RecordBody};
 use pastnet_protocol::{CellId, StationId};
 
-use crate::replacement::OperatorEnvironment;
+use crate::replacement::{OperatorEnvironment, send_short_request};
 
-fn list_members(environment: &impl OperatorEnvironment, cell: CellId) -> Vec<StationId> {
+pub(crate) fn list_members(environment: &impl OperatorEnvironment, cell: CellId) -> Vec<StationId> {
     let registry = environment.get_registry();
     let members = registry.get_members(cell).unwrap_or_default().iter();
     members.map(|member| member.station).collect()
@@ -68,22 +68,39 @@ async fn is_request_unknown(
     refusal_count > tolerated_count
 }
 
-/// Fails if more than `k` members of `cell` cannot deliver a retiring member's testimony, or one of
-/// the `survivors` of a recovery cannot.
+/// Fails if one of `members` refuses to list testimony as release 0.6.0 does, and fewer than `required_count`
+/// list it. The collection after the revocation needs that count too, so a false refusal blocks nothing more.
 pub(crate) async fn require_testimony_listing(
     environment: &impl OperatorEnvironment,
     cell: CellId,
-    survivors: Option<&[StationId]>,
+    members: &[StationId],
+    required_count: usize,
 ) -> Result<()> {
-    let k = usize::from(environment.get_registry().parameters().quorum.k);
-    let (members, tolerated_count) = match survivors {
-        Some(survivors) => (survivors.to_vec(), 0),
-        None => (list_members(environment, cell), k),
-    };
     let request = (RELEASE_0_6.create_probe)(cell);
+    let fetch_response = async |member: &StationId| {
+        (
+            *member,
+            send_short_request(environment, *member, &request).await,
+        )
+    };
+    let mut responses = FuturesUnordered::from_iter(members.iter().map(fetch_response));
+    let (mut listing_count, mut refusing_members) = (0, Vec::new());
+    while listing_count < required_count
+        && let Some((member, response)) = responses.next().await
+    {
+        match response {
+            Some(Ok(Response::Testimony { .. })) => listing_count += 1,
+            Some(Ok(Response::Refused(Refusal::Invalid(_)))) => refusing_members.push(member),
+            _ => {}
+        }
+    }
+    refusing_members.sort_unstable();
+    let registry = environment.get_registry();
+    let stations = (refusing_members.iter()).filter_map(|member| registry.get_station(*member));
     ensure!(
-        !is_request_unknown(environment, &members, request, tolerated_count).await,
-        "cell {cell} runs release 0.6.0 or earlier, which cannot hand a slot over safely; upgrade its running members first"
+        listing_count >= required_count || refusing_members.is_empty(),
+        "cell {cell} runs release 0.6.0 or earlier on {}, which cannot hand a slot over safely; upgrade its running members first",
+        Vec::from_iter(stations.map(|station| &*station.name)).join(", ")
     );
     Ok(())
 }

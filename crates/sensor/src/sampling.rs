@@ -241,6 +241,9 @@ impl Sensor {
         };
         self.advance_time_chains(timestamp_ms);
         self.update_time_proof(now);
+        if clock_error != ClockError::UNKNOWN {
+            self.separate_untagged_blocks();
+        }
 
         let allocation = self.allocate_block(&reading, storage)?;
 

@@ -3,7 +3,7 @@
 use pastnet_protocol::lora::DutyCycle;
 use pastnet_protocol::{
     BlockRef, KEY_PERIOD_MS, MAX_PAYLOAD_BYTES, Quorum, ReadingRef, RekeyChain, RekeySecret,
-    SensorId, SlotKeys, SlotSecret, get_time_period,
+    SensorId, SlotKeys, SlotSecret, get_clock_error_ms, get_time_period,
 };
 
 use crate::buffer::{Buffer, BufferEntry, Context, U48};
@@ -244,7 +244,19 @@ impl Sensor {
         if self.clock.is_known {
             let is_proved =
                 (self.clock).is_lower_bound(now, self.get_restart_time_ms(), &self.config);
+            if is_proved {
+                self.separate_untagged_blocks();
+            }
             self.is_dirty |= core::mem::replace(&mut self.is_time_proved, is_proved) != is_proved;
+        }
+    }
+
+    /// If the newest block has no tags, its run and its windows have no valid witness. The next readings
+    /// then start a run that needs its own ack.
+    pub(crate) fn separate_untagged_blocks(&mut self) {
+        if !self.is_time_proved && get_clock_error_ms(&[self.buffer.back.first_byte]).is_none() {
+            self.close_run();
+            self.distrust_windows(self.next_index());
         }
     }
 

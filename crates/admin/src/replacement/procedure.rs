@@ -24,7 +24,7 @@ use super::readiness::{
 };
 use crate::addition::require_distinct_addresses;
 use crate::session::find_station;
-use crate::upgrade::{require_testimony_listing, require_upgraded_cells};
+use crate::upgrade::{self, require_testimony_listing, require_upgraded_cells};
 
 /// Bounds the time by which a slow cell postpones the start of the successor's tenure.
 const MAX_PUBLICATION_ESTIMATE_MS: u64 = 60_000;
@@ -124,7 +124,10 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
                 require_old_seals(environment, *cell, retired.id).await?;
             }
             for &cell in &cells {
-                require_testimony_listing(environment, cell, None).await?;
+                let mut members = upgrade::list_members(environment, cell);
+                members.retain(|member| *member != retired.id);
+                let quorum_size = registry.parameters().quorum.size();
+                require_testimony_listing(environment, cell, &members, quorum_size).await?;
             }
             let fence = async {
                 self.fence_station(&cells, &mut succession, options.timeout)
@@ -265,7 +268,7 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         // A trial run reports bad input before the irreversible revocations.
         self.sign_recovery(cell, &successions)?;
         require_upgraded_cells(environment, &[cell]).await?;
-        require_testimony_listing(environment, cell, Some(&survivors)).await?;
+        require_testimony_listing(environment, cell, &survivors, survivors.len()).await?;
         let records = self.commit_revocations(&lost_ids)?;
         let request = &Request::PutRecords { records };
         let fetch_lists = async |survivor| {

@@ -448,6 +448,26 @@ async fn replacement_in_a_cell_of_release_0_5_is_refused_before_the_revocation()
 }
 
 #[tokio::test(start_paused = true)]
+async fn station_is_revoked_only_if_a_quorum_of_other_members_runs_a_release_after_0_6() {
+    for (old_ids, dead_id, is_replaceable) in [
+        (&[5, 6][..], None, false),
+        (&[5], Some(6), false),
+        (&[0, 6], None, true),
+        (&[6], Some(0), true),
+    ] {
+        let mut network = Network::new(7, dead_id.map(StationId));
+        network.release_0_6_stations = old_ids.iter().copied().map(StationId).collect();
+        let result = network.replace_station(0, "station-0", 0).await;
+        let is_revoked = network.published.borrow().is_station_revoked(StationId(0));
+        assert_eq!(is_revoked, is_replaceable, "{old_ids:?}: {result:?}");
+        match result {
+            Ok(successor) => network.assert_successors(&[successor], 1),
+            Err(error) => assert!(error.to_string().contains("on station-5"), "{error:#}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn captured_members_cannot_prevent_a_replacement_by_posing_as_release_0_5() {
     let network = Network::new_during_upgrade(2);
     let name = network.get_member_name(0, 0);

@@ -237,7 +237,32 @@ fn reading_that_is_further_ahead_than_its_payload_can_state_gets_no_valid_witnes
         .partition(|(_, block)| get_clock_error_ms(&block.payload).is_none());
     assert!(unknown.len() > 50 && known.len() > 20);
     assert!((unknown.iter()).all(|(index, _)| !vouch_times.contains_key(index)));
-    assert!((known[5..20].iter()).all(|(index, _)| vouch_times.contains_key(index)));
+    assert!((known[..20].iter()).all(|(index, _)| vouch_times.contains_key(index)));
+}
+
+#[test]
+fn first_readings_with_a_known_clock_get_valid_witnesses_after_a_first_start_without_acks() {
+    for has_restart in [false, true] {
+        let mut harness = Harness::new();
+        harness.loss = 1.0;
+        harness.restart(0);
+        harness.run_for(9 * 60_000);
+        let undated_count = harness.taken.len();
+        if has_restart {
+            harness.restart(0);
+        }
+        harness.loss = 0.0;
+        harness.run_for(5 * 60_000);
+        harness.shut_down();
+        assert!(undated_count > 0 && harness.taken.len() > undated_count + 10);
+        for slot in 0..7 {
+            let vouch_times = harness.cell.list_vouch_times(slot, 0);
+            for index in harness.taken.keys() {
+                let is_dated = get_clock_error_ms(&harness.cell.blocks[index].payload).is_some();
+                assert_eq!(vouch_times.contains_key(index), is_dated, "index {index}");
+            }
+        }
+    }
 }
 
 #[test]
