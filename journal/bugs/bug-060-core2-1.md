@@ -5,5 +5,5 @@
 - **Cause.** Stretches ignore inherited secrets, so only four members vouched, and their open vouches made them report `is_busy`. The relay waited for five idle slots without a timeout, and meanwhile sent no whole frame,
   which alone could complete those vouches.
 - **Fix.** After two minutes without `q` idle slots the relay returns its batches to the spool, and sends whole frames until a probe finds `q` idle slots. The tester's case then verified all 575,200 in 303 s; its control takes 150 s.
-- **Not done.** Stretches still ignore inherited secrets, so such a drain is slow. The variants with a replacement and with stolen sensors were not rerun.
+- **Not done.** Stretches still ignore inherited secrets, so such a drain is slow. With one replacement all readings verify, but 821 to 992 frames were still spooled after 500 s. The variant with stolen sensors passed once.
 - **Test.** `spool_drains_through_the_origins_if_the_slots_stay_too_busy_for_stretches`.

@@ -38,3 +38,6 @@ runner tries further seeds until one shows each key. The bounds apply to all of 
 - The upgrade test's two loosenings, `operator-clock-orders-records`, `spare_sensor_*`, the deleted cases of `hourly_totals.py` and the old `seed-99` are as they were. So is the script of
   `first-reading-under-radio-loss`, whose 70 s are restored only as a simulation.
 - The Python checker sees no random seed, and the ten largest scenarios run on one seed.
+
+**`outage-partial` against 0.6.0.** On seeds 0, 1 and 2 the backlog was seen after 151, 158 and 178 s with 0.6.0, and after 181, 139 and 161 s with the fixes. The file's own seed therefore regressed by a new draw of the
+timing, as far as three seeds show. A second reader (a model instance) found that no checker excuses more, and that no scenario was loosened.
