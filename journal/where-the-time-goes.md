@@ -77,3 +77,8 @@ The mean station sent 53% of the time and computed 3.6%. The last four cells hav
   repeat that backlog. Stretches for shorter spools would not replace those saves: an origin would have to save a repeated block by its digest, or with one slot's witness.
 - **A cell past its links' limit still fails reads,** although it now keeps certifying.
 - **Normal service is within twice its limit.** The rest is three timers, which buy bytes.
+
+## Question for the third and fourth runs
+
+The fixes after 0.6.0 changed the scheduler, the shedding and what a relay may ask, so the table above no longer describes the code. Where does the drain's time go now, and after the work on it?
+One machine cannot say while it also compiles: its stations would wait for the processor. The machines are those of the first two runs, so that the tables compare.
