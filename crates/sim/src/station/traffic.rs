@@ -19,6 +19,8 @@ pub struct Traffic {
 
 impl Traffic {
     pub(super) fn add_bytes(&mut self, kind: &'static str, byte_count: usize) {
+        // `benchmarks/drain/count_bytes.py` reads these lines.
+        tracing::trace!(target: "traffic", "{byte_count} {kind}");
         *self.byte_counts.entry(kind).or_default() += byte_count as u64;
     }
 
@@ -70,13 +72,9 @@ fn get_kind(message: &[u8]) -> &'static str {
         },
         Some(PeerMessage::Heard { .. }) => "heard",
         Some(PeerMessage::Forward { .. } | PeerMessage::Saved { .. }) => "requests",
-        Some(
-            PeerMessage::Backlog { .. }
-            | PeerMessage::Spooled { .. }
-            | PeerMessage::Orphaned { .. }
-            | PeerMessage::Recheck { .. }
-            | PeerMessage::Rechecked { .. },
-        ) => "backlog frames",
+        Some(PeerMessage::Backlog { .. }) => "backlog requests",
+        Some(PeerMessage::Spooled { .. } | PeerMessage::Orphaned { .. }) => "spooled frames",
+        Some(PeerMessage::Recheck { .. } | PeerMessage::Rechecked { .. }) => "rechecks",
         Some(PeerMessage::Stretches { .. } | PeerMessage::StretchesTaken { .. }) => "stretches",
         Some(PeerMessage::CoverageQueries { .. } | PeerMessage::Coverage { .. }) => "coverage",
         _ => "other",
