@@ -21,7 +21,7 @@ fn require_error(text: &str, expected: &str) {
 
 /// Each has the names of the time columns and three rising times.
 #[rustfmt::skip]
-const RISING_TIMES: [(&str, [&str; 3]); 22] = [
+const RISING_TIMES: [(&str, [&str; 3]); 29] = [
     ("Timestamp", ["06-Jan-2027 23:45:00", "07-Jan-2027", "07-Jan-2027 00:15:00"]),
     ("time", ["2026-11-01T01:30:00-04:00", "2026-11-01T01:00:00-05:00", "2026-11-01T06:30:00.5Z"]),
     ("time", ["2026-11-01 01:30 EDT", "2026-11-01 01:00 EST", "2026-11-01 01:30 EST"]),
@@ -44,6 +44,13 @@ const RISING_TIMES: [(&str, [&str; 3]); 22] = [
     ("time;last_modified", ["2027-01-07;2027-03-03", "2027-01-08;2027-03-01", "2027-01-09;2027-03-02"]),
     ("RECORD;TIMESTAMP", ["9;2027-01-07", "0;2027-01-08", "1;2027-01-09"]),
     ("#", ["9", "10", "11"]),
+    ("datetime;tz_cd", ["2027-01-05 17:00;UTC", "2027-01-05 11:00;MST", "2027-01-05 14:00;EST"]),
+    ("datetime;tz", ["2027-01-05 17:00;UTC+2", "2027-01-05 11:00;-05:00", "2027-01-05 10:00;-0700"]),
+    ("time", ["2027-01-05 17:00 UTC", "2027-01-05 11:00 MST", "2027-01-05T20:00+01:00"]),
+    ("time", ["2026-04-05 02:30 NZDT", "2026-04-05 02:00 NZST", "2026-04-05 02:30 NZST"]),
+    ("Fecha", ["17/01/2027 11:30:00 a. m.", "17/01/2027 12:00:00 p. m.", "17/01/2027 01:00:00 p.\u{a0}m."]),
+    ("Date", ["202611", "202612", "202701"]),
+    ("Year", ["2010", "2011", "2012"]),
 ];
 
 #[test]
@@ -69,6 +76,10 @@ fn times_that_restart_are_not_taken_for_newest_first() {
         "time,value\n23:45,1\n00:00,2\n",
         "Month,value\nDec,1\nJan,2\n",
         "Day,value\n31,1\n1,2\n",
+        "time,value\n2345,1\n0000,2\n",
+        "time,value\n234500,1\n001500,2\n",
+        "Date,value\n365,1\n1,2\n",
+        "Date,value\n30.12,1\n29.01,2\n",
         "Time remaining,value\n20,1\n10,2\n",
     ] {
         require_error(text, "--file-order");
@@ -85,6 +96,59 @@ fn dates_that_rise_or_fall_by_convention_are_refused() {
 }
 
 #[test]
+fn numbers_that_have_another_order_as_dates_are_refused() {
+    for dates in [
+        &["31102026", "30112026", "29122026"][..],
+        &["1122026", "15102026", "20112026"],
+        &["12312026", "01012027"],
+        &["311026", "301126"],
+        &["311220262300", "010120270000"],
+        &["12.2026", "01.2027"],
+        &["122026", "12027"],
+        &["2026.9", "2026.10"],
+    ] {
+        let rows = String::from_iter(dates.iter().map(|date| format!("{date},1\n")));
+        require_error(
+            &format!("Date,value\n{rows}"),
+            "order of day, month and year",
+        );
+    }
+}
+
+#[test]
+fn times_in_zones_with_an_unknown_difference_are_refused() {
+    for text in [
+        "time,value\n2027-01-05 17:00 UTC,1\n2027-01-05 11:00 CST,2\n",
+        "time,tz,value\n2027-01-05 17:00,UTC,1\n2027-01-05 11:00,America/Denver,2\n",
+        "date,time,tz,value\n2027-01-06,01:00,UTC,1\n2027-01-05,19:00,MST,2\n",
+    ] {
+        require_error(text, "lines 2 and 3 have the time zones");
+    }
+}
+
+#[test]
+fn counter_does_not_override_periods_with_an_unknown_name() {
+    for [newer, older] in [
+        ["Apr 2026", "Mar 2026"],
+        ["April", "March"],
+        ["2026 Q2", "2026 Q1"],
+        ["202604", "202603"],
+        ["2026", "2025"],
+    ] {
+        let text = format!("Record,Billing period,value\n1,{newer},2\n2,{older},1\n");
+        require_error(&text, "could each hold the time");
+    }
+}
+
+#[test]
+fn irregularly_interleaved_series_with_a_numeric_code_are_refused() {
+    let rows = (1..).zip([1, 1, 2, 1, 2, 2, 2, 1]);
+    let rows = rows.map(|(day, code)| format!("2027-01-0{day},{code},{}\n", code * 100 + day));
+    let text = format!("date,Kanal,value\n{}", String::from_iter(rows));
+    require_error(&text, "--where 'Kanal=1'");
+}
+
+#[test]
 fn series_that_never_share_a_time_are_refused() {
     for (name, [first, second]) in [
         ("entity_id", ["sensor.a", "sensor.b"]),
@@ -94,6 +158,9 @@ fn series_that_never_share_a_time_are_refused() {
         ("depth", ["10", "50"]),
         ("Tiefe", ["10cm", "50cm"]),
         ("Kanal", ["1", "2"]),
+        ("Zone", ["North", "South"]),
+        ("Zone", ["WEST", "EAST"]),
+        ("Zone", ["1", "2"]),
         ("direction", ["in", "out"]),
     ] {
         let text = format!(
@@ -114,6 +181,8 @@ fn series_that_never_share_a_time_are_refused() {
 fn consecutive_series_that_never_share_a_time_are_refused() {
     for (name, cells) in [
         ("Depth (cm)", ["10", "10", "50", "50"]),
+        ("Tiefe", ["10", "10", "20", "20"]),
+        ("Tiefe", ["0.1", "", "0.2", ""]),
         ("Brunnen", ["Nord", "", "Süd", ""]),
         ("Einheit", ["°C", "°C", "°F", "°F"]),
     ] {

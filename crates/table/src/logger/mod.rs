@@ -12,6 +12,7 @@ mod series;
 mod time;
 mod time_columns;
 mod value;
+mod zone;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -116,6 +117,15 @@ pub enum LoggerFileError {
          write them like 2027-01-31, or pass --file-order if the oldest row is first"
     )]
     AmbiguousDateOrder { times: [String; 2] },
+    #[error(
+        "lines {} and {} have the time zones {zones:?}, whose times cannot be compared; write each time like \
+         2027-01-31T08:00-07:00, or pass --file-order if the oldest row is first",
+        lines[0], lines[1]
+    )]
+    IncomparableZones {
+        lines: [usize; 2],
+        zones: [String; 2],
+    },
     #[error(
         "line {line}: {cell:?} has no percent sign, unlike line {percent_line}, so it could be a fraction or a \
          percentage; give all cells of the column one format"
@@ -277,6 +287,12 @@ impl LoggerColumn {
     }
 }
 
+/// Returns whether the column `index` has time zones. `Zone` can also name the series.
+fn has_time_zones(rows: &[&Row], index: usize) -> bool {
+    let cells = rows.iter().map(|row| row.get_cell(index));
+    zone::list_zone_offsets(&Vec::from_iter(cells.filter(|cell| !cell.is_empty()))).is_ok()
+}
+
 /// Returns the rows of one series, oldest first, their time columns, and whether the file has them in reverse.
 fn select_rows<'a>(
     table: &'a Table,
@@ -298,7 +314,7 @@ fn select_rows<'a>(
     let mut rows = series::filter_rows(table, rows, &options.row_filters)?;
     other_indices.retain(|&index| {
         !time_columns.indices.contains(&index)
-            && time_columns.zone_index != Some(index)
+            && !(time_columns.zone_index == Some(index) && has_time_zones(&rows, index))
             && rows.iter().any(|row| !row.get_cell(index).is_empty())
     });
     let is_reversed = match time_index {
@@ -316,7 +332,7 @@ fn select_rows<'a>(
     };
     // A column that names the series explains unordered times best. A TOA5 table is one series.
     if !table.is_toa5() && !matches!(is_reversed, Err(LoggerFileError::InvalidTime { .. })) {
-        series::check_single_series(table, &rows, &other_indices)?;
+        series::check_single_series(table, &rows, value_index, &other_indices)?;
     }
     let is_reversed = is_reversed?;
     if is_reversed {

@@ -7,14 +7,14 @@ use crate::{Row, TOTAL_LABELS, Table, abbreviate};
 use super::LoggerFileError;
 use super::time::is_time;
 use super::time_columns::{is_time_name, list_name_words};
-use super::value::is_known_missing_code;
+use super::value::{is_known_missing_code, parse_number};
 
 /// The names of columns that say what a row measures, or where, without [`IDENTIFIER_WORDS`] and [`LABEL_WORDS`].
 #[rustfmt::skip]
-const SUBJECT_NAMES: [&str; 26] = [
+const SUBJECT_NAMES: [&str; 27] = [
     "channel", "characteristic", "dev", "device", "entity", "location", "logger", "meter", "monitoringlocation", "node",
     "parameter", "parm", "plot", "probe", "sensor", "serial", "site", "station", "statistic", "timeseries", "unit",
-    "unitofmeasure", "units", "uom", "variable", "well",
+    "unitofmeasure", "units", "uom", "variable", "well", "zone",
 ];
 const IDENTIFIER_WORDS: [&str; 3] = ["id", "identifier", "eui"];
 const LABEL_WORDS: [&str; 5] = ["name", "no", "number", "code", "cd"];
@@ -53,13 +53,18 @@ pub fn filter_rows<'a>(
 pub fn check_single_series(
     table: &Table,
     rows: &[&Row],
+    value_index: usize,
     other_indices: &[usize],
 ) -> Result<(), LoggerFileError> {
+    let values = Vec::from_iter(
+        rows.iter()
+            .map(|row| parse_number(row.get_cell(value_index))),
+    );
     for &index in other_indices {
         let name = table.header.get_cell(index);
         let cells = Vec::from_iter(rows.iter().map(|row| row.get_cell(index)));
         if let Some(second) = cells.iter().find(|cell| **cell != cells[0])
-            && may_name_series(name, &cells)
+            && may_name_series(name, &cells, &values)
         {
             return Err(LoggerFileError::SeveralSeries {
                 name: abbreviate(name),
@@ -70,8 +75,8 @@ pub fn check_single_series(
     Ok(())
 }
 
-/// Returns whether the column `name`, whose `cells` differ, could tell series apart.
-fn may_name_series(name: &str, cells: &[&str]) -> bool {
+/// Returns whether the column `name`, whose `cells` differ, could tell the series of `values` apart.
+fn may_name_series(name: &str, cells: &[&str], values: &[Option<f64>]) -> bool {
     let mut words = list_name_words(name);
     let has_word = |list: &[&str]| words.iter().any(|word| list.contains(&word.as_str()));
     let is_identifier = has_word(&IDENTIFIER_WORDS);
@@ -99,7 +104,13 @@ fn may_name_series(name: &str, cells: &[&str]) -> bool {
         && !labels().all(is_code);
     // A column without a repeated value identifies rows.
     let has_repeat = distinct_cells.len() < cells.len();
-    let has_few_values = distinct_cells.len() <= MAX_SERIES_COUNT.min(cells.len() / 2);
+    let max_series_count = MAX_SERIES_COUNT.min(cells.len() / 2);
+    let has_few_values = distinct_cells.len() <= max_series_count;
+    let is_date = |cell: &&str| parse_number(cell).is_none() && is_time(cell);
+    let may_be_code = !is_time_part
+        && !is_qualifier
+        && labels().count() <= max_series_count
+        && !labels().all(is_date);
     let is_total = |cell: &&str| {
         TOTAL_LABELS
             .iter()
@@ -109,6 +120,40 @@ fn may_name_series(name: &str, cells: &[&str]) -> bool {
         || distinct_cells.iter().any(is_total)
         || !is_qualifier && (is_identifier || is_text) && has_repeat
         || has_few_values && (is_position || !is_time_part && is_cyclic(cells))
+        || may_be_code && (is_grouped(cells) || separates_values(cells, values))
+}
+
+/// Returns whether `cells` are blocks, such as 10, 10, 20, 20, of which two have several rows and none returns to an
+/// earlier value. A blank cell continues a block, as a spreadsheet's merged cells do.
+fn is_grouped(cells: &[&str]) -> bool {
+    let mut blocks: Vec<(&str, usize)> = Vec::new();
+    for cell in cells {
+        match blocks.last_mut() {
+            Some((first, row_count)) if first == cell || cell.is_empty() => *row_count += 1,
+            _ => blocks.push((cell, 1)),
+        }
+    }
+    blocks.retain(|(cell, _)| !cell.is_empty());
+    HashSet::<&str>::from_iter(blocks.iter().map(|block| block.0)).len() == blocks.len()
+        && blocks.iter().filter(|block| block.1 > 1).count() > 1
+}
+
+/// Returns whether `values` jump where `cells` change: over twice as far, on average, as the step to the previous row
+/// with the same cell. In one series that row is older than the adjacent one, so its value is no closer.
+fn separates_values(cells: &[&str], values: &[Option<f64>]) -> bool {
+    let (mut last_values, mut previous) = (HashMap::new(), None);
+    let (mut adjacent_sum, mut own_sum) = (0.0, 0.0);
+    let rows = (cells.iter().zip(values)).filter(|(cell, _)| !cell.is_empty());
+    for (cell, value) in rows.filter_map(|(cell, it)| Some((*cell, (*it)?))) {
+        let own_value = last_values.insert(cell, value);
+        if let Some((previous_cell, previous_value)) = previous.replace((cell, value))
+            && let Some(own_value) = own_value.filter(|_| previous_cell != cell)
+        {
+            adjacent_sum += (value - previous_value).abs();
+            own_sum += (value - own_value).abs();
+        }
+    }
+    adjacent_sum > 2.0 * own_sum
 }
 
 /// Returns whether `cells` repeat a cycle, such as 10, 50, 10, 50, in at least 4 of 5 steps.

@@ -26,8 +26,6 @@ const WEEKDAY_NAMES: &str = "monday tuesday wednesday thursday friday saturday s
 const FILLER_WORDS: [&str; 12] = [
     "t", "at", "of", "de", "st", "nd", "rd", "th", "h", "min", "s", "uhr",
 ];
-/// The abbreviations of daylight saving time that do not end in `dt`.
-const SUMMER_ZONES: [&str; 5] = ["bst", "cest", "eest", "mesz", "west"];
 const HOUR_SECONDS: f64 = 3600.0;
 /// A leap year, for a date without one.
 const DEFAULT_YEAR: i16 = 2000;
@@ -79,7 +77,7 @@ impl Notation {
         let Self::Calendar(fields) = self else {
             return parse_number(cell);
         };
-        let cell = (cell.to_lowercase().replace("a.m.", "am")).replace("p.m.", "pm");
+        let cell = cell.to_lowercase();
         let tokens = list_tokens(&cell);
         let (date_tokens, clock_tokens) = tokens.split_at_checked(fields.len())?;
         // Otherwise the remains `2/25 08:45` of a row would be a date in 2008.
@@ -106,11 +104,83 @@ pub fn is_date(cell: &str) -> bool {
         && (NOTATION_GROUPS[0].iter()).any(|notation| notation.parse_time(cell).is_some())
 }
 
-/// Returns the seconds by which the zone with `abbreviation` is ahead of its standard time.
-pub fn get_daylight_saving_seconds(abbreviation: &str) -> f64 {
-    let abbreviation = abbreviation.to_lowercase();
-    let is_summer = abbreviation.ends_with("dt") || SUMMER_ZONES.contains(&abbreviation.as_str());
-    if is_summer { HOUR_SECONDS } else { 0.0 }
+/// Returns the zone that `cell` states, which is `utc` if [`Notation::parse_time`] has applied an offset.
+pub fn find_zone(cell: &str) -> Option<String> {
+    let cell = cell.to_lowercase();
+    let tokens = list_tokens(&cell);
+    let clock_index = tokens.iter().position(|token| token.separator == ':');
+    let later_tokens = tokens.get(clock_index.unwrap_or(4)..)?;
+    if later_tokens.iter().any(is_offset) {
+        return Some("utc".to_owned());
+    }
+    let zone = later_tokens.iter().find(|token| is_zone(token.text))?;
+    Some(zone.text.to_owned())
+}
+
+/// Returns each other meaning of `cells`, which are all numbers, as dates or as times of day. Each has the
+/// times, and whether those have a year.
+pub fn list_calendar_meanings(cells: &[&str], may_be_clock: bool) -> Vec<(Vec<f64>, bool)> {
+    let mut meanings = Vec::new();
+    let mut add_meaning = |fields: &[Field], parse_time: &dyn Fn(&str) -> Option<f64>| {
+        let times: Option<_> = cells.iter().map(|cell| parse_time(cell)).collect();
+        meanings.extend(times.map(|times| (times, fields.contains(&Year))));
+    };
+    for notation in NOTATION_GROUPS[0].iter().chain(NOTATION_GROUPS[2]) {
+        let Notation::Calendar(fields) = *notation else {
+            continue;
+        };
+        add_meaning(fields, &|cell| notation.parse_time(cell));
+        for year_width in [2, 4] {
+            add_meaning(fields, &|cell| parse_packed_date(cell, fields, year_width));
+        }
+    }
+    add_meaning(&[], &|cell| {
+        let number: u32 = cell
+            .parse()
+            .ok()
+            .filter(|_| may_be_clock && matches!(cell.len(), 5 | 6))?;
+        (number < 240_000 && number / 100 % 100 < 60 && number % 100 < 60).then_some(number.into())
+    });
+    meanings
+}
+
+/// Parses digits without separators, such as `31102026`. A leading zero can be missing, and a time of day can
+/// follow a full date.
+fn parse_packed_date(cell: &str, fields: &[Field], year_width: usize) -> Option<f64> {
+    let padded = format!("{}{cell}", "0".repeat(cell.len() % 2));
+    let mut remaining =
+        Some(padded.as_str()).filter(|it| it.bytes().all(|it| it.is_ascii_digit()))?;
+    let mut tokens = Vec::new();
+    for field in fields {
+        let text;
+        (text, remaining) =
+            remaining.split_at_checked(if *field == Year { year_width } else { 2 })?;
+        if text.len() == 4 && !matches!(&text[..2], "19" | "20") {
+            return None;
+        }
+        tokens.push(Token {
+            separator: ' ',
+            text,
+        });
+    }
+    let clock_seconds = match remaining.len() {
+        0 => 0.0,
+        4 | 6 if fields.len() == 3 && year_width == 4 => parse_clock(&list_tokens(remaining))?,
+        _ => return None,
+    };
+    Some(parse_date(&tokens, fields)? + clock_seconds)
+}
+
+fn is_zone(word: &str) -> bool {
+    matches!(word, "z" | "utc" | "mez" | "mesz") || word.len() <= 4 && word.ends_with('t')
+}
+
+fn is_number(token: &Token<'_>) -> bool {
+    token.text.as_bytes()[0].is_ascii_digit()
+}
+
+fn is_offset(token: &Token<'_>) -> bool {
+    is_number(token) && matches!(token.separator, '+' | '-')
 }
 
 fn is_name_in(word: &str, names: &str) -> bool {
@@ -170,8 +240,6 @@ fn parse_date(tokens: &[Token<'_>], fields: &[Field]) -> Option<f64> {
 
 /// Returns the seconds since midnight, in UTC if `tokens` end with an offset. No tokens are midnight.
 fn parse_clock(tokens: &[Token<'_>]) -> Option<f64> {
-    let is_number = |token: &Token<'_>| token.text.as_bytes()[0].is_ascii_digit();
-    let is_offset = |token: &Token<'_>| is_number(token) && matches!(token.separator, '+' | '-');
     // The hour itself can follow a hyphen, as in `2027-01-07-08:00`.
     let offset_index = (1..tokens.len()).find(|&index| is_offset(&tokens[index]));
     let (tokens, offset_tokens) = tokens.split_at(offset_index.unwrap_or(tokens.len()));
@@ -180,15 +248,12 @@ fn parse_clock(tokens: &[Token<'_>]) -> Option<f64> {
     let mut seconds = sum_clock_fields(numbers)?;
     for word in words {
         seconds = match word.text {
-            "am" => seconds % (12.0 * HOUR_SECONDS),
-            "pm" => seconds % (12.0 * HOUR_SECONDS) + 12.0 * HOUR_SECONDS,
+            "am" | "a" => seconds % (12.0 * HOUR_SECONDS),
+            "pm" | "p" => seconds % (12.0 * HOUR_SECONDS) + 12.0 * HOUR_SECONDS,
+            // The end of `a.m.` or `p. m.`.
+            "m" if matches!(words[0].text, "a" | "p") => seconds,
             "z" | "utc" | "gmt" | "mez" => seconds,
-            zone if zone.len() <= 4
-                && (zone.ends_with('t') || zone == "mesz")
-                && !numbers.is_empty() =>
-            {
-                seconds - get_daylight_saving_seconds(zone) * f64::from(offset_tokens.is_empty())
-            }
+            zone if is_zone(zone) && !numbers.is_empty() => seconds,
             _ => return None,
         };
     }

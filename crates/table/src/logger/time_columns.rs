@@ -2,7 +2,8 @@
 
 use crate::{Row, Table, abbreviate};
 
-use super::time::is_date;
+use super::time::{is_date, is_time};
+use super::value::parse_number;
 use super::{ColumnOptions, LoggerFileError};
 
 /// What a column contributes to a row's time, most significant first.
@@ -48,6 +49,7 @@ const ROLE_WORDS: [(Role, &[&str]); 3] = [
     (Role::Time, &["time", "tm"]),
 ];
 const ZONE_COLUMN_NAMES: [&str; 4] = ["tz_cd", "tz", "zone", "time zone"];
+const MIN_YEAR: f64 = 1900.0;
 
 /// The columns that order a table's rows.
 #[derive(Debug, Default)]
@@ -69,7 +71,9 @@ impl TimeColumns {
         candidates: &[usize],
         options: &ColumnOptions,
     ) -> Result<Self, LoggerFileError> {
-        let zone_index = (ZONE_COLUMN_NAMES.iter()).find_map(|name| table.find_column(name).ok());
+        let zone_index = (ZONE_COLUMN_NAMES.iter())
+            .find_map(|name| table.find_column(name).ok())
+            .filter(|index| candidates.contains(index));
         if !options.time_columns.is_empty() {
             let indices = (options.time_columns.iter()).map(|name| table.find_column(name));
             return Ok(Self {
@@ -108,7 +112,7 @@ impl TimeColumns {
     }
 
     /// Fails if a row counter, a time of day or the time of a row's entry was recognized, and a column of
-    /// `other_indices` has dates. An export numbers its rows upwards even if the newest is first.
+    /// `other_indices` can have dates. An export numbers its rows upwards even if the newest is first.
     pub fn check_other_dates(
         &self,
         table: &Table,
@@ -120,10 +124,21 @@ impl TimeColumns {
         };
         let lacks_date = role >= Role::Time && !is_date(rows[0].get_cell(index));
         let is_entry_time = list_name_words(table.header.get_cell(index)).concat() == "createdat";
+        let list_numbers = |index: usize| -> Option<Vec<f64>> {
+            (rows.iter().map(|row| parse_number(row.get_cell(index)))).collect()
+        };
+        let is_falling = list_numbers(index).is_some_and(|it| it[0] > it[it.len() - 1]);
         let has_dates = |other_index: &&usize| {
-            let cells = || rows.iter().map(|row| row.get_cell(**other_index));
-            let first = rows[0].get_cell(**other_index);
-            is_date(first) && cells().any(|cell| cell != first && is_date(cell))
+            let cells = Vec::from_iter(rows.iter().map(|row| row.get_cell(**other_index)));
+            let differs = |cell: &&str| *cell != cells[0];
+            match list_numbers(**other_index) {
+                // Years, serial numbers and Unix times matter only if they contradict the order.
+                Some(numbers) if numbers.iter().all(|number| *number >= MIN_YEAR) => {
+                    cells.iter().any(differs)
+                        && numbers.is_sorted_by(|a, b| if is_falling { a <= b } else { a >= b })
+                }
+                _ => is_period(cells[0]) && cells.iter().any(|it| differs(it) && is_period(it)),
+            }
         };
         match other_indices.iter().find(has_dates) {
             Some(&other_index) if lacks_date || is_entry_time => {
@@ -136,9 +151,26 @@ impl TimeColumns {
     }
 }
 
+/// Returns whether `cell` is text with a date or a part of one, such as `Apr 2026` or `2026 Q2`.
+fn is_period(cell: &str) -> bool {
+    let is_year = |word: &str| word.len() == 4 && matches!(word.get(..2), Some("19" | "20"));
+    parse_number(cell).is_none()
+        && (is_time(cell) || cell.split(|it: char| !it.is_ascii_digit()).any(is_year))
+}
+
 /// Returns whether the column `name` is a recognized part of a time.
 pub fn is_time_name(name: &str) -> bool {
     find_role(name).is_some()
+}
+
+/// Returns whether the numbers of the column `name` count rows or years.
+pub fn is_count_name(name: &str) -> bool {
+    matches!(find_role(name), Some(Role::Counter | Role::Year))
+}
+
+/// Returns whether the column `name` can hold a time of day without a date.
+pub fn may_be_clock_name(name: &str) -> bool {
+    !matches!(find_role(name), Some(Role::Date | Role::Month))
 }
 
 /// Returns whether the column `name` holds a month or a day.
