@@ -313,8 +313,9 @@ fn select_rows<'a>(
     let rows = rows::list_data_rows(table, value_index, time_index, options)?;
     let mut rows = series::filter_rows(table, rows, &options.row_filters)?;
     other_indices.retain(|&index| {
+        let is_zone = time_columns.zone_index == Some(index) && has_time_zones(&rows, index);
         !time_columns.indices.contains(&index)
-            && !(time_columns.zone_index == Some(index) && has_time_zones(&rows, index))
+            && !is_zone
             && rows.iter().any(|row| !row.get_cell(index).is_empty())
     });
     let is_reversed = match time_index {
