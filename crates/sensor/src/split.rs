@@ -37,11 +37,18 @@ impl Sensor {
     }
 
     /// Returns the first buffered index before `end_index` whose reading came before its sample time.
+    /// A sample on the grid is never early, however closely it follows a late one.
     fn find_early_index(&self, end_index: u32) -> Option<u32> {
+        let period_ms = self.config.sample_period_ms;
+        let is_on_grid =
+            |time_ms: u64| time_ms % period_ms == self.config.sensor.get_phase_ms() % period_ms;
         (self
             .iter_buffer()
             .take_while(|entry| entry.index < end_index))
-        .find(|entry| entry.interval_ms < self.config.sample_period_ms)
+        .find(|entry| {
+            entry.interval_ms < period_ms
+                && (entry.interval_ms == 0 || !is_on_grid(entry.timestamp_ms))
+        })
         .map(|entry| entry.index)
     }
 }

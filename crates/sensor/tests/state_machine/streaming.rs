@@ -1,7 +1,8 @@
 //! Frames without an ack, cumulative acks, gap reports and fragments.
 
 use pastnet_protocol::{
-    CellId, Frame, Quorum, SensorId, SlotSecret, encode_gap_report, seal_rekey, split_datagram,
+    CellId, Frame, Quorum, SensorId, SlotSecret, ValueKey, encode_gap_report, seal_rekey,
+    split_datagram,
 };
 use pastnet_sensor::{ReplyOutcome, SensorConfig};
 
@@ -112,6 +113,28 @@ fn a_burst_is_streamed_in_frames_that_are_5_s_apart() {
                 .iter()
                 .all(|ms| *ms < 30_000)
         );
+    }
+}
+
+#[test]
+fn the_sample_after_a_late_one_is_streamed_by_a_sensor_that_splits_blocks() {
+    for lateness_ms in [2_000, 8_000] {
+        let mut harness = create_harness();
+        harness.cell.value_keys.push(ValueKey([1; 16]));
+        (harness.sensor.enable_encryption(&ValueKey([1; 16]))).unwrap();
+        harness.run_for(60_000);
+        let (frame_count, sample_time) = (
+            harness.frames.len(),
+            harness.sensor.get_next_sample_time().unwrap(),
+        );
+        harness.is_sampling = false;
+        harness.run_for(sample_time + lateness_ms - harness.get_now());
+        harness.is_sampling = true;
+        harness.run_for(60_000);
+        let frames = harness.frames[frame_count..].iter();
+        let requests = frames.map(|frame| Frame::parse(frame).unwrap().requests_ack());
+        assert_eq!(Vec::from_iter(requests), [false; 7], "{lateness_ms} ms");
+        harness.assert_all_verified();
     }
 }
 
