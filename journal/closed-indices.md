@@ -39,4 +39,4 @@ The model needs no captured member for one counterexample: an honest lister that
 Testimony from before the retired period still needs no listing. It stays hidden only if the predecessor signs over 64 further testimonies for honest members, across the end of an hour, while the network blocks each repair.
 The model shows that case as an expected failure. Closing it needs the fourth option, or a record that lists all testimony of a tenure.
 
-The earlier retirement has a price in a cell without readings: of the summaries that the station signed since its last testimony, only those that members or the operator have kept stay valid. [Members therefore keep more](bugs/bug-060-check-core.md).
+The earlier retirement once applied to summaries too, which [voided exhibits of cells without readings](bugs/idle-cell-voids-old-signatures.md).

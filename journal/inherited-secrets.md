@@ -71,7 +71,7 @@ On real processes, with the `fleet` of release 0.5.0, 12 sensors at 2 s and an o
 
 ## What stays
 
-- **Five disks forge.** The stations that left a cell within two delivery limits are a quorum for the overlap of their ranges, at indices that the sensor has not used. Before, a retired disk was harmless.
+- **Five disks forge,** since [a later rule](bugs/retired-disks-forge-readings.md) only if they are falsely recorded as erased. The stations that left a cell within two delivery limits are a quorum for the overlap of their ranges, at indices that the sensor has not used. Before, a retired disk was harmless.
   Any design that verifies an outage of all seven must accept this, because those secrets are all that tells the sensor from a forger. The same attacker can set the clock of a sensor that missed the replacements.
 - **With five or more successors, three found disks can block sensors.** Each makes its successor vouch for a forged index. Declaring the predecessors and replacing their successors ends that.
 - **The first reading after five rekey messages** precedes every key proof, and [a thief could have made it](bugs/bug-stations2-4-idle-sensor.md). Firmware after 0.5.0 gives the proof first.

@@ -251,9 +251,7 @@ def find_signing_time_ms(
     tenures, periods = registry.list_tenures(sensor >> 20), dict[int, int]()
     for signature in signatures:
         tenure, period = tenures.get(signature["station"]), signature["period"]
-        if tenure and (
-            period < tenure.retirement_period or excerpt.root.hex() in tenure.listed_roots
-        ):
+        if tenure and tenure.counts_for_root(period, excerpt.root):
             periods[tenure.slot] = min(period, periods.get(tenure.slot, NEVER))
     return select_least(periods.values(), count) * HOUR_MS
 

@@ -311,7 +311,12 @@ class Tenure:
     inheritance: Json | None = None
     until_ms: int = NEVER
     retirement_period: int = NEVER
+    summary_retirement_period: int = NEVER
     listed_roots: set[str] = field(default_factory=set)
+
+    def counts_for_root(self, period: int, root: bytes) -> bool:
+        """Returns whether the key of period counts for the seal or summary with root."""
+        return period < self.summary_retirement_period or root.hex() in self.listed_roots
 
     def counts_testimony(self, timestamp_ms: int) -> bool:
         from_ms = min(self.since_ms, self.inheritance["from_ms"] if self.inheritance else NEVER)
@@ -901,6 +906,8 @@ class Registry:
                 ended.until_ms, ended.listed_roots = since_ms, set(change["listed_roots"])
                 ended.listed_roots.update(*more_roots)
                 ended.retirement_period = min(change["last_proven_period"], since_ms // HOUR_MS)
+                summary_period = min(change["last_summary_period"] or 0, since_ms // HOUR_MS)
+                ended.summary_retirement_period = max(summary_period, ended.retirement_period)
                 tenure = Tenure(slot, generation, since_ms, change["inheritance"])
                 present[slot] = tenures[change["station"]] = tenure
         return tenures

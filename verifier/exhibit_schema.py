@@ -112,6 +112,8 @@ SLOT_CHANGE = {
     "root_list_ids": Omissible([Digest]),
     "listed_records": Omissible([Digest]),
     "inheritance": Nullable({"from_ms": U64, "until_ms": U64, "delay_ms": U64}),
+    "last_summary_period": Nullable(U32),
+    "is_disk_erased": Omissible(bool),
 }
 STATION_SUBJECT = {"station": U16, "last_proven_period": Nullable(U32)}
 ADOPTED_RECORD = ExactMembers(id=Digest, unit=Nullable(str), is_delegated=bool)

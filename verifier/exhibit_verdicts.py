@@ -20,7 +20,7 @@ from exhibit_encoding import (
     select_least,
     split_digests,
 )
-from exhibit_registry import Registry, Timeliness
+from exhibit_registry import Registry, Tenure, Timeliness
 
 FORKED = (1 << 32) - 1
 MAX_LISTING_EXCESS_S = 10
@@ -134,10 +134,7 @@ class Quorum:
             summary
             for summary, digest in zip(self.summaries, self.summary_digests, strict=True)
             if (tenure := tenures.get(summary["signature"]["station"]))
-            and (
-                summary["signature"]["period"] < tenure.retirement_period
-                or digest.hex() in tenure.listed_roots
-            )
+            and tenure.counts_for_root(summary["signature"]["period"], digest)
         ]
 
     def is_trusted(self, registry: Registry) -> bool:
@@ -198,11 +195,14 @@ class Listing(NamedTuple):
     unsealed: dict[Reading, int]
 
 
-def is_excerpt_listed(excerpt: Excerpt, listed_roots: set[str]) -> bool:
-    """Returns whether a retired key counts for the leaf of excerpt."""
-    is_root_listed = excerpt.root.hex() in listed_roots
+def counts_for_excerpt(tenure: Tenure, period: int, excerpt: Excerpt) -> bool:
+    """Returns whether the key of period counts for the leaf of excerpt."""
     if excerpt.is_seal:
-        return is_root_listed
+        return tenure.counts_for_root(period, excerpt.root)
+    if period < tenure.retirement_period:
+        return True
+    listed_roots = tenure.listed_roots
+    is_root_listed = excerpt.root.hex() in listed_roots
     seal_id = hash_parts(b"pastnet/listed-seal/v1", excerpt.root)
     leaf_id = hash_parts(b"pastnet/listed-leaf/v1", excerpt.root, excerpt.position[0].to_bytes(4))
     return (is_root_listed and seal_id.hex() not in listed_roots) or leaf_id.hex() in listed_roots
@@ -262,10 +262,7 @@ class Evaluation:
                 (tenure, signature)
                 for signature in excerpt.signatures
                 if (tenure := tenures.get(signature["station"]))
-                and (
-                    signature["period"] < tenure.retirement_period
-                    or is_excerpt_listed(excerpt, tenure.listed_roots)
-                )
+                and counts_for_excerpt(tenure, signature["period"], excerpt)
             ]
             if excerpt.is_seal and len({tenure.slot for tenure, _ in signers}) < registry.q:
                 continue

@@ -33,6 +33,8 @@ pub struct Session {
     pub(crate) is_offline: bool,
     /// See [`Client::check_clock_within`].
     max_minority_offset_ms: u64,
+    /// Whether the operator states that the disks of the stations to retire are erased or destroyed.
+    pub are_disks_destroyed: bool,
 }
 
 impl Session {
@@ -64,6 +66,7 @@ impl Session {
             committed_records: RefCell::default(),
             is_offline: false,
             max_minority_offset_ms: 0,
+            are_disks_destroyed: false,
         };
         session.merge_records(deployment.list_final_records()?)?;
         Ok(session)

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::future::join_all;
 use pastnet_deployment::{SiteMigrationReport, list_station_cells, list_unmigrated_sites};
 use pastnet_evidence::{DeliveryLimit, Device, Record, RecordBody, RecordKey};
 use pastnet_protocol::StationId;
 
 use crate::Session;
-use crate::replacement::wait_until_spool_is_empty;
+use crate::replacement::{deliver_retirement, wait_until_spool_is_empty};
 
 impl Session {
     fn publish_record(&self, key: RecordKey, body: RecordBody) -> Result<()> {
@@ -49,12 +50,21 @@ impl Session {
     /// Ends the service of `devices` from now on, and returns the new records. A device whose
     /// service has ended gets none. Needs the operator key.
     pub fn retire_devices(&self, devices: &[Device], reason: &str) -> Result<Vec<Record>> {
-        for device in devices {
-            if let Device::Station(station) = device {
-                self.block_on(wait_until_spool_is_empty(self, *station, Duration::ZERO))?;
-            }
+        let stations = devices.iter().filter_map(|device| match device {
+            Device::Station(station) => Some(*station),
+            _ => None,
+        });
+        for station in stations.clone() {
+            self.block_on(wait_until_spool_is_empty(self, station, Duration::ZERO))?;
         }
-        self.publish_operator_change(|builder| builder.end_service(devices, reason))
+        let records =
+            self.publish_operator_change(|builder| builder.end_service(devices, reason))?;
+        let registry = self.get_registry();
+        self.block_on(join_all(stations.map(|station| {
+            let ends = registry.list_service_end_records(Device::Station(station));
+            deliver_retirement(self, station, ends.to_vec())
+        })));
+        Ok(records)
     }
 
     /// Sets the maximum delivery delay of the readings that arrive from now on and are not overdue yet.

@@ -1,6 +1,6 @@
 //! Builds the records that replace a station and recover a cell.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use pastnet_evidence::{
@@ -33,6 +33,8 @@ pub struct Succession {
     /// The time from the signing of the record to the end of the tenure. Testimony counts only for
     /// earlier timestamps, so no reading with a later one may verify before a quorum has the record.
     pub delay_ms: u64,
+    /// See [`SlotChange::is_disk_erased`].
+    pub is_disk_erased: bool,
 }
 
 impl Succession {
@@ -51,6 +53,7 @@ impl Succession {
             successor,
             history,
             delay_ms: 0,
+            is_disk_erased: false,
         }
     }
 }
@@ -270,6 +273,36 @@ impl ChangeBuilder {
         Ok(())
     }
 
+    /// Signs again each replacement or recovery that has retired one of `stations`, unless it already states that
+    /// their disks are erased. The later record applies. Needs the root key.
+    pub fn record_erased_disks(&mut self, stations: &[StationId]) -> Result<()> {
+        let registry = self.get_registry().clone();
+        let mut records = BTreeMap::<Hash, RecordBody>::new();
+        for cell in registry.list_cells() {
+            let tenures = stations
+                .iter()
+                .filter_map(|it| registry.get_tenure(cell, *it));
+            for tenure in tenures.filter(|tenure| !tenure.is_disk_erased) {
+                let Some(record) = registry.find_retirement(cell, tenure) else {
+                    continue;
+                };
+                self.now_ms = self.now_ms.max(record.get_issued_at_ms() + 1);
+                let body =
+                    (records.entry(record.id())).or_insert_with(|| record.get_body().clone());
+                let changes = match body {
+                    RecordBody::Replacement(body) => std::slice::from_mut(&mut body.change),
+                    RecordBody::Recovery(body) => body.changes.as_mut_slice(),
+                    _ => &mut [],
+                };
+                (changes
+                    .iter_mut()
+                    .filter(|change| change.slot == tenure.slot))
+                .for_each(|change| change.is_disk_erased = true);
+            }
+        }
+        self.add_records(records.into_values().collect())
+    }
+
     /// Adds `roots` in as few records as possible, and returns their ids.
     fn add_root_lists(
         &mut self,
@@ -326,6 +359,7 @@ impl ChangeBuilder {
         let limit = get_exposure_limit(registry, succession.retired, self.now_ms);
         let (last_proven_period, roots) =
             succession.history.get_exposure(cell, limit, default_period);
+        let exposed_period = (succession.history).get_first_exposed_period(limit, default_period);
         // A key endorses times up to the end of the next period, and earlier keys are erased.
         let may_rest_on_retired_key = |record: &&Record| {
             get_key_period(record.get_issued_at_ms()).saturating_add(1) >= last_proven_period
@@ -350,6 +384,8 @@ impl ChangeBuilder {
             listed_by: succession.history.list_sources(cell),
             root_list_ids,
             inheritance,
+            last_summary_period: Some(exposed_period).filter(|it| *it > last_proven_period),
+            is_disk_erased: succession.is_disk_erased,
         })
     }
 

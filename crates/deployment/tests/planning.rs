@@ -247,6 +247,40 @@ fn replacement_lists_only_authentic_roots_from_the_last_proven_period() {
 }
 
 #[test]
+fn early_retirement_of_testimony_keeps_the_summaries_and_seals_of_erased_keys() {
+    let provisioned = provision_seeded(&DeploymentSpec::generate(7, 1), 1);
+    let (cell, retired, first_period) = (CellId(0), StationId(3), get_key_period(NOW_MS));
+    let create_statement = |root| Statement {
+        kind: StatementKind::Seal,
+        cell,
+        leaf_count: 1,
+        root,
+    };
+    let mut history = SigningHistory::default();
+    history.set_handover(cell, first_period, Vec::new());
+    history.add_verified_statement(&create_statement([1; 32]), first_period + 500);
+    let now_ms = NOW_MS + 600 * KEY_PERIOD_MS;
+    let mut builder = start_change(&provisioned, &provisioned.root_key, now_ms);
+    let station = provisioned.registry.get_station(retired).unwrap();
+    let (succession, mut rng) = (
+        Succession::new(station, "new", history),
+        ChaCha20Rng::seed_from_u64(2),
+    );
+    (builder.replace_station(&provisioned.issuer, &succession, "test", &mut rng)).unwrap();
+    let (registry, root) = (builder.get_registry(), [2; 32]);
+    for (age, counts_for_summary) in [(0, true), (499, true), (500, false)] {
+        let signature = Signature {
+            period: first_period + age,
+            ..provisioned.stations[3].signer.sign(&root)
+        };
+        let tenure = registry.get_signer_tenure(cell, &signature, &root);
+        assert_eq!(tenure.is_some(), counts_for_summary, "{age}");
+        let scope = registry.get_testimony_scope(cell, &signature, (&root, Some(0)));
+        assert_eq!(scope, None, "{age}");
+    }
+}
+
+#[test]
 fn slots_go_to_the_most_reliable_stations() {
     let mut spec = DeploymentSpec::generate(42, 100);
     for (index, station) in spec.stations.iter_mut().enumerate() {

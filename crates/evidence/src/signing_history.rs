@@ -170,12 +170,17 @@ impl SigningHistory {
         self.periods.values().copied().max()
     }
 
-    /// Returns the first key period whose keys may still exist, which is at most `limit`, and the
-    /// roots of `cell` that were signed from that period on. A station that is not known to have
-    /// signed anything gets `default_period`.
-    pub fn get_exposure(&self, cell: CellId, limit: u32, default_period: u32) -> (u32, Vec<Hash>) {
+    /// Returns the first key period whose keys may still exist, which is at most `limit`. A station
+    /// that is not known to have signed anything gets `default_period`.
+    pub fn get_first_exposed_period(&self, limit: u32, default_period: u32) -> u32 {
         let period = self.get_latest_period().max(self.earliest_exposure);
-        let first_period = period.unwrap_or(default_period).min(limit);
+        period.unwrap_or(default_period).min(limit)
+    }
+
+    /// Returns the lesser of [`Self::get_first_exposed_period`] and the period of the handover of `cell`,
+    /// and the roots of `cell` that were signed from that period on.
+    pub fn get_exposure(&self, cell: CellId, limit: u32, default_period: u32) -> (u32, Vec<Hash>) {
+        let first_period = self.get_first_exposed_period(limit, default_period);
         let Some((handover_period, _)) = self.handovers.get(&cell) else {
             return (first_period, self.list_roots(cell, first_period));
         };

@@ -446,6 +446,8 @@ impl TestCell {
             last_proven_period: self.signers[usize::from(member.station.0)].period(),
             root_list_ids: Vec::new(),
             inheritance: None,
+            last_summary_period: None,
+            is_disk_erased: false,
             listed_by: Vec::new(),
             listed_records: Vec::new(),
             listed_roots: listed

@@ -1,5 +1,5 @@
-//! Stops the members that a recovery took for lost, if they were only cut off. No station in service
-//! accepts their connections, so they would never learn of it, and a quorum of them would go on acking.
+//! Stops the revoked stations that were only cut off. No station in service accepts their connections, so
+//! they would never learn of it. Each would go on giving custody receipts, and a quorum of them acks.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,8 +16,8 @@ use crate::state::Gateway;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
-/// For ever, sends the revocations of all lost members to each one that has not stored them. It then
-/// closes its connections to the others.
+/// For ever, sends the revocations of all lost stations to each one that has not stored them. It then
+/// stops serving, and erases its slot secrets.
 pub async fn fence_lost_members(gateway: Arc<Gateway>) {
     let mut fenced = BTreeSet::new();
     loop {
@@ -36,7 +36,7 @@ pub async fn fence_lost_members(gateway: Arc<Gateway>) {
             if matches!(response, Ok(Response::Stored)) {
                 let name = pastnet_client::get_station_name(&registry, id);
                 tracing::warn!(
-                    "station {name} was still running after the recovery that retired it, and now has its \
+                    "station {name} was still running after it was retired, and now has its \
                      revocation; its disk may hold acked readings that the cell lacks"
                 );
                 fenced.insert(id);
@@ -46,9 +46,14 @@ pub async fn fence_lost_members(gateway: Arc<Gateway>) {
     }
 }
 
-/// Returns the stations that a recovery has retired.
+/// Returns the stations that a recovery has retired, and the other revoked ones that still have an address.
 fn list_lost_members(registry: &Registry) -> BTreeSet<StationId> {
-    let mut lost = BTreeSet::new();
+    let revoked = registry.list_stations().filter(|station| {
+        registry.is_station_revoked(station.id)
+            && (station.backhaul_addresses.iter())
+                .any(|address| !registry.is_address_reassigned(station.id, address))
+    });
+    let mut lost = BTreeSet::from_iter(revoked.map(|station| station.id));
     for cell in registry.list_cells() {
         for change in registry.list_recoveries(cell).flat_map(|it| &it.changes) {
             let previous = registry.list_tenures(cell).iter().find(|tenure| {

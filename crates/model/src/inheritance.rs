@@ -51,6 +51,10 @@ pub struct InheritanceModel {
     pub exempts_prompt_times: bool,
     /// Whether that exemption ends once more than `k` slots could have stated a false prompt time.
     pub limits_exemption: bool,
+    /// Whether the retired disks are recorded as erased. That can be false, so they can still be found.
+    pub are_disks_recorded_as_erased: bool,
+    /// Whether the secrets of other disks are unusable once `f` slots have such a disk.
+    pub limits_unerased_disks: bool,
 }
 
 impl InheritanceModel {
@@ -70,6 +74,8 @@ impl InheritanceModel {
             distrusts_seals: true,
             exempts_prompt_times: true,
             limits_exemption: true,
+            are_disks_recorded_as_erased: true,
+            limits_unerased_disks: true,
         }
     }
 }
@@ -121,6 +127,12 @@ impl Slot {
     fn is_compromised(&self) -> bool {
         self.stations[SUCCESSOR].is_captured
             || self.stations[PREDECESSOR].is_captured && self.depends_on_predecessor()
+    }
+
+    /// Returns whether a station is captured that held the slot at the readings' timestamp, or later.
+    fn has_captured_holder(&self) -> bool {
+        let first = usize::from(self.is_replaced_earlier);
+        self.stations[first..].iter().any(|it| it.is_captured)
     }
 
     fn has_testified(&self, reading: usize) -> bool {
@@ -306,6 +318,11 @@ impl InheritanceModel {
             Action::VouchWithInheritedSecret(_, reading) => {
                 may_vouch(reading)?;
                 require(slot.has_inherited && !(slot.is_out_of_range && self.checks_range))?;
+                require(
+                    self.are_disks_recorded_as_erased
+                        || !self.limits_unerased_disks
+                        || count_slots(state, |other| other.holder == SUCCESSOR) < self.f,
+                )?;
                 require(self.is_witness_valid(&slot, PREDECESSOR))?;
                 require(self.allows_first_vouch(state, &slot, PREDECESSOR))?;
                 let possible_count = count_slots(state, |other| {
@@ -467,6 +484,13 @@ impl Model for InheritanceModel {
                     },
                 ),
             ],
+            Author::Forger if !self.are_disks_recorded_as_erased => vec![Property::always(
+                "retired disks and k captured members forge nothing",
+                |model: &Self, state: &State| {
+                    !model.has_proof(state, 0)
+                        || count_slots(state, Slot::has_captured_holder) > model.k
+                },
+            )],
             Author::Forger => vec![
                 Property::always(
                     "a forgery needs q compromised slots",
@@ -485,12 +509,8 @@ impl Model for InheritanceModel {
                 Property::always(
                     "found disks alone deceive nobody while fewer than q slots inherit",
                     |model: &Self, state: &State| {
-                        let has_captured_holder = |slot: &Slot| {
-                            let first = usize::from(slot.is_replaced_earlier);
-                            slot.stations[first..].iter().any(|it| it.is_captured)
-                        };
                         state.slots.iter().all(|slot| !slot.has_testified(0))
-                            || state.slots.iter().any(has_captured_holder)
+                            || state.slots.iter().any(Slot::has_captured_holder)
                             || count_slots(state, Slot::is_inheriting) >= model.get_quorum_size()
                     },
                 ),

@@ -11,7 +11,7 @@ use pastnet_protocol::{CellId, SlotSecret};
 use pastnet_storage::FileSystem;
 use pastnet_storage::config_files::decode_key;
 use pastnet_storage::key_files::{
-    REGISTRY_FILE, SIGNER_FILE, get_slot_file_name, take_confirmed_time,
+    REGISTRY_FILE, SIGNER_FILE, SLOT_FILE_PREFIX, get_slot_file_name, take_confirmed_time,
 };
 use zeroize::Zeroizing;
 
@@ -78,6 +78,13 @@ impl KeyStore {
         secret.ok_or_else(|| create_key_file_error(&name, "expected version 1 and 32 bytes"))
     }
 
+    /// Erases the secret of every slot and generation.
+    pub fn erase_slot_secrets(&self) -> Result<()> {
+        let names = self.file_system.list("")?.into_iter();
+        (names.filter(|name| name.starts_with(SLOT_FILE_PREFIX)))
+            .try_for_each(|name| erase_file(&*self.file_system, &name))
+    }
+
     pub fn open_key_proof_file(&self, cell: CellId) -> KeyProofFile {
         KeyProofFile::new(self.file_system.clone(), cell)
     }
@@ -131,6 +138,18 @@ impl KeyStore {
         }
         Ok(())
     }
+}
+
+/// Durably removes the file `name`, if it exists, and overwrites its blocks.
+pub(crate) fn erase_file(file_system: &dyn FileSystem, name: &str) -> Result<()> {
+    // A file that was overwritten before its removal would stop the station after a crash.
+    if let Some(file) = file_system.open_file(name)? {
+        file_system.remove(name)?;
+        file_system.sync_directory("")?;
+        file.write_at(0, &vec![0; file.get_length()? as usize])?;
+        file.sync()?;
+    }
+    Ok(())
 }
 
 fn read_required(file_system: &dyn FileSystem, name: &str) -> Result<Zeroizing<Vec<u8>>> {

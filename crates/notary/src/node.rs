@@ -57,6 +57,7 @@ pub struct Node {
     applied_record_count: usize,
     maintenance_ms: u64,
     maintenance_count: u64,
+    has_erased_secrets: bool,
 }
 
 impl Node {
@@ -91,6 +92,7 @@ impl Node {
             applied_record_count: 0,
             maintenance_ms: now.monotonic_ms,
             maintenance_count: 0,
+            has_erased_secrets: false,
         };
         node.measure_disks();
         node.update_notaries()?;
@@ -114,10 +116,14 @@ impl Node {
         self.station.registry_store.space_limit = self.station.disk.get_space_limit();
     }
 
-    /// Opens, adapts, reopens and closes notaries to match the registry.
+    /// Opens, adapts, reopens and closes notaries to match the registry. A revocation is final, and no peer
+    /// accepts a revoked station, so that keeps its data and erases its slot secrets.
     fn update_notaries(&mut self) -> Result<()> {
         self.applied_record_count = self.station.registry().len();
-        let own_cells = list_station_cells(self.station.registry(), self.station.config.station);
+        let (registry, station) = (self.station.registry(), self.station.config.station);
+        let is_revoked = registry.is_station_revoked(station);
+        let mut own_cells = list_station_cells(registry, station);
+        own_cells.retain(|_| !is_revoked);
         for cell in BTreeSet::from_iter(own_cells.iter().chain(self.notaries.keys()).copied()) {
             if let Some(notary) = self.notaries.get_mut(&cell)
                 && own_cells.contains(&cell)
@@ -128,7 +134,9 @@ impl Node {
             self.run_notary(cell, |notary, _| notary.close())?;
             let was_caught_up = (self.notaries.remove(&cell)).is_some_and(|old| old.is_caught_up());
             self.next_incarnation = self.next_incarnation.wrapping_add(1);
-            if let Some(mut notary) = Notary::open(&self.station, cell, self.next_incarnation)? {
+            if !is_revoked
+                && let Some(mut notary) = Notary::open(&self.station, cell, self.next_incarnation)?
+            {
                 if was_caught_up {
                     notary.skip_straggler_wait();
                 }
@@ -138,6 +146,13 @@ impl Node {
                 self.notaries.insert(cell, notary);
                 self.run_notary(cell, |_, _| Ok(()))?;
             }
+        }
+        if is_revoked && !self.has_erased_secrets {
+            self.station.keys.erase_slot_secrets()?;
+            self.has_erased_secrets = true;
+            tracing::warn!(
+                "this station is revoked, and has erased its slot secrets; switch it off"
+            );
         }
         Ok(())
     }
@@ -509,6 +524,7 @@ impl StationLogic for Node {
                 && !self.station.keys.is_clock_plausible(now),
             is_disk_full: self.station.disk.get_state() != DiskState::Available,
             disk_available_bytes: self.station.data.get_available_bytes(),
+            has_erased_secrets: self.has_erased_secrets,
             relay: self.relay.get_status(now),
             slots: (self.notaries.values())
                 .map(|notary| notary.get_status(&notary.create_context(&self.station, now)))

@@ -14,10 +14,12 @@ const TIME_FILE_VERSION: u8 = 1;
 pub const SIGNER_FILE: &str = "signer";
 /// The file with the registry records that the station was provisioned with.
 pub const REGISTRY_FILE: &str = "registry";
+/// The start of each [`get_slot_file_name`].
+pub const SLOT_FILE_PREFIX: &str = "slot-";
 
 /// Returns the name of the file with the secret of one slot and generation.
 pub fn get_slot_file_name(cell: CellId, slot: SlotId, generation: u16) -> String {
-    format!("slot-{}-{slot}-{generation}", cell.0)
+    format!("{SLOT_FILE_PREFIX}{}-{slot}-{generation}", cell.0)
 }
 
 /// Confirms `time_ms` to the station with the directory `keys`, whether it is running or about to start.

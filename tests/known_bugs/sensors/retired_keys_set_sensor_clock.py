@@ -3,12 +3,14 @@
 The sensor is jammed while three stations are replaced. The attacker has their slot secrets and those of two members. It
 answers the sensor's frames itself, with a time that is CLOCK_SHIFT_S behind, and then lets the rekey messages through, but no
 ack. All stations run unchanged. With `control`, the sensor is not jammed during the replacements.
+With `found`, the three are dead stations of other hosts, whose disks nobody erases, and only the time is checked.
  Only this test's own deployment is addressed.
 """
 
 import glob
 import os
 import struct
+import sys
 import time
 
 import blake3
@@ -21,6 +23,7 @@ from scripted_sensor import compute_hash
 SENSOR = bytes(4)
 CLOCK_SHIFT_S = 20
 REKEY_MESSAGE = 0x73
+ARE_DISKS_FOUND = "found" in sys.argv[1:]
 
 
 class AttackedDevice(Device):
@@ -92,6 +95,9 @@ def main():
     device.value_key = derive_value_key(cluster, slot, slot_secret, SENSOR)
     device.is_jammed = not IS_CONTROL
     for station in STATIONS[:3]:
+        if ARE_DISKS_FOUND:
+            cluster.stop_stations(station)
+            cluster.run_command("export-station", "--id", station, "--output", f"disk-{station}")
         device.run_during_replacement(station)
     device.run_for(8)
     device.is_jammed, device.forging_keys = True, link_keys
@@ -107,7 +113,8 @@ def main():
         raise RuntimeError(cluster.last_error)
     lost = set(device.acked) - {int(row["index"]) for row in rows}
     check_condition(
-        not lost, f"{len(lost)} of {len(device.acked)} acked readings are on no station"
+        ARE_DISKS_FOUND or not lost,
+        f"{len(lost)} of {len(device.acked)} acked readings are on no station",
     )
     errors = [
         (
@@ -117,6 +124,8 @@ def main():
         for row in rows
         if row["verdict"] == "verified"
     ]
+    if not errors:
+        raise RuntimeError("no reading is verified")
     wrong = [pair for pair in errors if abs(pair[0]) > pair[1]]
     check_condition(
         not wrong,

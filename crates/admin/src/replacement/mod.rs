@@ -7,6 +7,7 @@ mod amendment;
 mod archived_indices;
 mod archived_statements;
 mod collection;
+mod erasure;
 mod handover;
 mod last_running;
 mod lease;
@@ -22,9 +23,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use pastnet_deployment::{Change, ChangeBuilder};
 use pastnet_evidence::read::{Request, Response, SummaryExcerpt, SummarySignatures};
-use pastnet_evidence::{Hash, Record, Registry};
+use pastnet_evidence::{Hash, Record, Registry, Station};
 use pastnet_protocol::{CellId, StationId};
 
+pub(crate) use self::erasure::deliver_retirement;
 pub use self::procedure::{NewStation, Procedure, ReplacementOptions};
 pub(crate) use self::readiness::{send_short_request, wait_until_spool_is_empty};
 pub use self::region::{Loss, RegionStep};
@@ -61,6 +63,11 @@ pub trait OperatorEnvironment {
         _signer: StationId,
     ) -> Vec<SummarySignatures> {
         Vec::new()
+    }
+    /// Returns whether this machine erases the keys of `station` when it is retired, or the operator has
+    /// stated that its disk is erased or destroyed.
+    fn is_disk_erased(&self, _station: &Station) -> bool {
+        false
     }
     /// Returns [`pastnet_evidence::Lease::holder`].
     fn get_lease_holder(&self) -> Hash;

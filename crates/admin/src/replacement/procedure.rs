@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use pastnet_client::{Sufficiency, collect_responses};
 use pastnet_deployment::{
     Change, ChangeBuilder, Location, SensorIssuer, SigningHistory, StationAddresses, Succession,
@@ -17,6 +17,7 @@ use rand::CryptoRng;
 
 use super::OperatorEnvironment;
 use super::collection::{collect_final_lists, fetch_survivor_list};
+use super::erasure::{commit_erased_disks, deliver_retirement, warn_about_unerased_disks};
 use super::lease::ReplacementLease;
 use super::readiness::{
     fetch_slot_statuses, list_unrevoked_members, require_old_seals, wait_until_replaceable,
@@ -87,10 +88,12 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         let is_revoked = registry.is_station_revoked(retired.id);
         if is_revoked && list_station_cells(&registry, retired.id).is_empty() {
             self.publish_missing_rekeys(retired.id).await?;
+            commit_erased_disks(environment, std::slice::from_ref(&retired))?;
             (environment.publish_changes(&list_tenure_cells(&registry, retired.id))).await?;
             return find_successor_name(&registry, &retired);
         }
         let mut succession = create_succession(&registry, &retired, new_station, 0);
+        succession.is_disk_erased = environment.is_disk_erased(&retired);
         // A trial run reports bad input before the irreversible revocation.
         self.sign_replacement(&succession)?;
         require_upgraded_cells(environment, &cells).await?;
@@ -148,10 +151,15 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         let successor = find_station(&change.registry, &succession.successor.name)?;
         environment.commit_change(change)?;
         environment.publish_changes(&cells).await?;
+        if cells.is_empty() {
+            let revocation = find_revocation(&environment.get_registry(), retired.id).cloned();
+            deliver_retirement(environment, retired.id, Vec::from_iter(revocation)).await;
+        }
         if let Err(error) = environment.refresh_registry(&cells).await {
             tracing::warn!("cannot check for a concurrent replacement: {error:#}");
         }
         let registry = environment.get_registry();
+        warn_about_unerased_disks(&registry, &cells);
         ensure!(
             list_station_cells(&registry, successor.id) == cells
                 && (registry.list_signing_roots(successor.id))
@@ -188,17 +196,26 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         timeout: Duration,
     ) -> Result<()> {
         let (environment, retired) = (self.environment, succession.retired);
-        let start_ms = environment.get_time_ms();
-        self.commit_revocations(&[retired])?;
+        let mut start_ms = environment.get_time_ms();
+        let revocations = self.commit_revocations(&[retired])?;
         environment.publish_changes(cells).await?;
         tracing::info!("revoked the station; collecting the statements that it signed");
         let deadline_ms = (environment.get_time_ms()).saturating_add(timeout.as_millis() as u64);
         let collections = (cells.iter())
             .map(|cell| collect_final_lists(environment, (*cell, retired), deadline_ms));
-        for history in environment
-            .run_unlocked(try_join_all(collections))
-            .await??
-        {
+        let collection = async { (try_join_all(collections).await, environment.get_time_ms()) };
+        let delivery = deliver_retirement(environment, retired, revocations);
+        let ((histories, collected_ms), has_erased_secrets) =
+            environment.run_unlocked(join(collection, delivery)).await?;
+        // The wait for a dead station says nothing about the cell's speed.
+        start_ms += environment.get_time_ms().saturating_sub(collected_ms);
+        // A captor's answer proves nothing.
+        succession.is_disk_erased |= has_erased_secrets
+            && environment
+                .get_registry()
+                .get_capture_period(retired)
+                .is_none();
+        for history in histories? {
             succession.history.merge(history);
         }
         for &cell in cells {
@@ -263,7 +280,10 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         let survivors = list_survivors(environment, cell, &lost_ids).await?;
         let registry = environment.get_registry();
         let mut successions: Vec<_> = (lost.iter().zip(new_stations).enumerate())
-            .map(|(index, (lost, new))| create_succession(&registry, lost, new, index))
+            .map(|(index, (lost, new))| Succession {
+                is_disk_erased: environment.is_disk_erased(lost),
+                ..create_succession(&registry, lost, new, index)
+            })
             .collect();
         // A trial run reports bad input before the irreversible revocations.
         self.sign_recovery(cell, &successions)?;

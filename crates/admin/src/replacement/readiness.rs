@@ -31,7 +31,7 @@ pub(crate) async fn send_short_request(
     }
 }
 
-fn parse_status(result: Result<Response>) -> Option<Status> {
+pub(super) fn parse_status(result: Result<Response>) -> Option<Status> {
     match result {
         Ok(Response::Status(json)) => serde_json::from_str(&json).ok(),
         _ => None,

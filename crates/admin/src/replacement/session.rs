@@ -7,13 +7,14 @@ use anyhow::{Context, Result, ensure};
 use pastnet_deployment::time::{TypedTime, get_wall_time_ms};
 use pastnet_deployment::{Change, ChangeBuilder};
 use pastnet_evidence::read::{Request, Response, SummaryExcerpt, SummarySignatures};
-use pastnet_evidence::{Hash, Record, RecordBody, Registry};
+use pastnet_evidence::{Hash, Record, RecordBody, Registry, Station};
 use pastnet_exhibit::ExhibitList;
 use pastnet_protocol::{CellId, StationId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
 use super::archived_statements::SurvivorRoots;
+use super::erasure::warn_about_unerased_disks;
 use super::last_running::{
     apply_last_running_time, require_independent_time, require_time_after_signatures,
 };
@@ -108,6 +109,7 @@ impl Session {
             Some(archive) => self.commit_with_catalogs(change, archive, cell)?,
             None => self.commit_change(change)?,
         }
+        warn_about_unerased_disks(&self.get_registry(), &[cell]);
         let names: Vec<String> = (successions.into_iter())
             .map(|succession| succession.successor.name)
             .collect();
@@ -184,6 +186,13 @@ impl OperatorEnvironment for Session {
         let mut registry = Registry::clone(&self.get_registry());
         registry.insert_valid(records);
         self.client.merge_registry(&Arc::new(registry));
+    }
+
+    fn is_disk_erased(&self, station: &Station) -> bool {
+        let is_local = station.is_local() && self.deployment.open_station(&station.name).is_ok();
+        // A captor can have a copy.
+        (self.are_disks_destroyed || is_local)
+            && self.get_registry().get_capture_period(station.id).is_none()
     }
 
     fn get_lease_holder(&self) -> Hash {

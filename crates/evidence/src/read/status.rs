@@ -22,6 +22,8 @@ pub struct Status {
     pub is_disk_full: bool,
     /// The space that the data directory can take until then, if it is known.
     pub disk_available_bytes: Option<u64>,
+    /// True once the station holds its own revocation, and has erased its slot secrets.
+    pub has_erased_secrets: bool,
     pub relay: RelayStatus,
     pub slots: Vec<SlotStatus>,
 }

@@ -336,6 +336,13 @@ pub struct SlotChange {
     /// Absent if the new holder does not get the previous holder's secret.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inheritance: Option<Inheritance>,
+    /// Replaces `last_proven_period` for seals and summaries, if that is lowered to void hidden testimony.
+    /// Release 0.6.0 ignores it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_summary_period: Option<u32>,
+    /// Whether the previous holder's slot secrets are erased or destroyed. Release 0.6.0 ignores it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_disk_erased: bool,
 }
 
 /// An entry of [`SlotChange::listed_roots`] that is about a part of what has one root.

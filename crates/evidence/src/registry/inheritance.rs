@@ -5,7 +5,7 @@ use std::ops::Range;
 use pastnet_protocol::{CellId, MAX_SLOTS, StationId};
 
 use super::{Registry, Tenure};
-use crate::{DeliveryLimit, Inheritance, KEY_PERIOD_MS, get_key_period};
+use crate::{DeliveryLimit, Inheritance, KEY_PERIOD_MS, SlotSet, get_key_period};
 
 /// The secret of an earlier holder of a slot, as a later holder may use it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,7 +62,24 @@ impl Registry {
         max_delay_ms.min(self.parameters.witness_retention_ms)
     }
 
-    /// Returns the secrets that the holder of `tenure` may use, latest generation first. A declared
+    /// Returns whether `f` slots of `cell` have a retired holder whose disk is not erased. With `k` captured
+    /// members, those disks can forge a reading or the ack that sets a sensor's clock.
+    pub fn can_retired_disks_forge(&self, cell: CellId) -> bool {
+        let tenures = self.list_tenures(cell).iter();
+        let exposed = tenures.filter(|it| it.until_ms.is_some() && !it.is_disk_erased);
+        SlotSet::from_iter(exposed.map(|it| it.slot)).len() >= self.parameters.quorum.f.into()
+    }
+
+    /// Returns those of [`Self::list_inherited_secrets`] with which the holder of `tenure` may vouch. If
+    /// [`Self::can_retired_disks_forge`], the first disk that is not erased ends the list.
+    pub fn list_usable_secrets(&self, cell: CellId, tenure: &Tenure) -> Vec<InheritedSecret<'_>> {
+        let needs_erasure = self.can_retired_disks_forge(cell);
+        (self.list_inherited_secrets(cell, tenure).into_iter())
+            .take_while(|secret| secret.tenure.is_disk_erased || !needs_erasure)
+            .collect()
+    }
+
+    /// Returns the secrets that the holder of `tenure` gets, latest generation first. A declared
     /// station ends the list, because its captor also has the secrets that it had inherited.
     pub fn list_inherited_secrets(
         &self,

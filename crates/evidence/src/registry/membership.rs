@@ -27,8 +27,12 @@ pub struct Tenure {
     pub since_ms: u64,
     /// The successor's `since_ms`, or `None` for the current holder.
     pub until_ms: Option<u64>,
-    /// Signatures from this key period on count only for `listed_roots`.
+    /// Testimony and endorsements from this key period on count only if the replacement lists them.
     pub retirement_period: Option<u32>,
+    /// The same for seals and summaries. It is not before `retirement_period`.
+    summary_retirement_period: Option<u32>,
+    /// Whether the station is retired, and nobody can get its slot secrets from its disk.
+    pub is_disk_erased: bool,
     /// The terms on which the holder has its predecessor's secret.
     pub inheritance: Option<Inheritance>,
     pub(super) listed_roots: BTreeSet<Hash>,
@@ -46,7 +50,13 @@ impl Tenure {
         self.listed_roots.contains(root)
     }
 
-    /// Returns whether they count for the leaf at `leaf_index` of the testimony with `root`, or with
+    /// Returns whether the station's key of `period` counts for the seal or summary with `root`.
+    pub(super) fn counts_for_root(&self, period: u32, root: &Hash) -> bool {
+        (self.summary_retirement_period).is_none_or(|first_period| period < first_period)
+            || self.is_root_listed(root)
+    }
+
+    /// Returns whether its retired keys count for the leaf at `leaf_index` of the testimony with `root`, or with
     /// `None` for all its leaves.
     pub(super) fn is_testimony_listed(&self, root: &Hash, leaf_index: Option<u32>) -> bool {
         let is_listed = |part: ListedPart| self.is_root_listed(&part.compute_id(root));
@@ -85,8 +95,8 @@ pub(super) struct Membership {
     pub(super) definition: Option<Record>,
     pub(super) members: Vec<Member>,
     pub(super) tenures: Vec<Tenure>,
-    /// For each of `tenures`, the issue time of the record that started it.
-    tenure_times_ms: Vec<u64>,
+    /// For each of `tenures`, the record that started it.
+    pub(super) tenure_records: Vec<Record>,
 }
 
 impl Membership {
@@ -138,7 +148,7 @@ impl Membership {
         station: StationId,
     ) -> impl Iterator<Item = (bool, u64)> {
         let index = (self.tenures.iter()).position(|tenure| tenure.station == station);
-        let tenure_time_ms = index.map(|index| self.tenure_times_ms[index]);
+        let tenure_time_ms = index.map(|index| self.tenure_records[index].get_issued_at_ms());
         let gives_slot = move |record: &&Record| {
             let mut changes = record.get_body().get_slot_changes().iter();
             changes.any(|change| change.station == station)
@@ -159,7 +169,7 @@ impl Membership {
         }: Member,
         inheritance: Option<Inheritance>,
     ) {
-        self.tenure_times_ms.push(record.get_issued_at_ms());
+        self.tenure_records.push(record.clone());
         self.tenures.push(Tenure {
             slot,
             generation,
@@ -167,6 +177,8 @@ impl Membership {
             since_ms,
             until_ms: None,
             retirement_period: None,
+            summary_retirement_period: None,
+            is_disk_erased: false,
             inheritance,
             listed_roots: BTreeSet::new(),
             listed_by: Vec::new(),
@@ -192,11 +204,11 @@ impl Membership {
         };
         previous.listed_by.clone_from(&change.listed_by);
         previous.until_ms = Some(change.since_ms);
-        previous.retirement_period = Some(
-            change
-                .last_proven_period
-                .min(get_key_period(change.since_ms)),
-        );
+        let limit_period = |period: u32| period.min(get_key_period(change.since_ms));
+        previous.retirement_period = Some(limit_period(change.last_proven_period));
+        previous.summary_retirement_period =
+            (change.last_summary_period.map(limit_period)).max(previous.retirement_period);
+        previous.is_disk_erased = change.is_disk_erased;
         previous.listed_roots = roots;
         let member = Member {
             station: change.station,

@@ -205,6 +205,13 @@ impl Registry {
             .find(|tenure| tenure.station == station)
     }
 
+    /// Returns the replacement or recovery in effect that has ended `tenure` of `cell`.
+    pub fn find_retirement(&self, cell: CellId, tenure: &Tenure) -> Option<&Record> {
+        let membership = self.get_membership(cell)?;
+        let is_later = |it: &Tenure| it.slot == tenure.slot && it.generation > tenure.generation;
+        (membership.tenure_records).get(membership.tenures.iter().position(is_later)?)
+    }
+
     /// Iterates over the recovery records of `cell`, earliest issued first.
     pub fn list_recoveries(&self, cell: CellId) -> impl Iterator<Item = &Recovery> {
         let records = self
@@ -235,9 +242,8 @@ impl Registry {
         signature: &Signature,
         root: &Hash,
     ) -> Option<&Tenure> {
-        self.get_tenure(cell, signature.station).filter(|tenure| {
-            !tenure.is_key_retired(signature.period) || tenure.listed_roots.contains(root)
-        })
+        (self.get_tenure(cell, signature.station))
+            .filter(|tenure| tenure.counts_for_root(signature.period, root))
     }
 
     /// Like [`Self::get_signer_tenure`], for one leaf of testimony, or with `None` for all its leaves.

@@ -34,6 +34,30 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
             None
         });
     }
+    // Five members are replaced, with their testimony retired from the first day on.
+    for (name, last_summary_period, exit_code) in [
+        ("later-summary-period", Some(u32::MAX), 0),
+        ("no-summary-period", None, 3),
+    ] {
+        let expected = ["60 verified", "completeness"][usize::from(exit_code != 0)];
+        cases.add_case(name, (exit_code, expected), |directory, mut history| {
+            history.write(directory);
+            for slot in 0..5 {
+                let since_ms = END_MS + DAY_MS;
+                let change = SlotChange {
+                    last_proven_period: get_key_period(START_MS),
+                    last_summary_period,
+                    ..(history.cell).create_change(slot, 7 + u16::from(slot), since_ms, &[])
+                };
+                (history.cell).add_root_record(RecordBody::Replacement(Replacement {
+                    cell: CELL,
+                    change,
+                    reason: "renewal".to_owned(),
+                }));
+            }
+            Some(create_records_file(&history.cell, &[SENSOR]).encode())
+        });
+    }
     let (leaf, only_seal) = (Some(ListedPart::Leaf(1)), Some(ListedPart::OnlySeal));
     for (name, parts, expected) in [
         ("listed-leaf", vec![leaf], (0, "49 verified")),

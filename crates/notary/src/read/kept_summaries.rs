@@ -1,13 +1,12 @@
 //! Keeps the signatures of the summaries in exhibits and archives, so that the replacement of a signer lists them on any machine.
 
-use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::io;
 
 use pastnet_evidence::encoding::{decode_versioned, encode_versioned};
 use pastnet_evidence::read::{
-    MAX_KEPT_SUMMARIES, MAX_REQUESTED_SUMMARIES, Refusal, Response, SignatureUse,
-    SummarySignatures, is_period_exposed,
+    MAX_KEPT_SUMMARIES, MAX_REQUESTED_SUMMARIES, Refusal, Response, SummarySignatures,
+    is_period_exposed,
 };
 use pastnet_evidence::{Registry, SignatureVerifier};
 use pastnet_protocol::{CellId, StationId};
@@ -15,9 +14,6 @@ use pastnet_storage::FileSystem;
 
 const DIRECTORY: &str = "summaries";
 const VERSION: u8 = 1;
-/// The most key periods, and the most signatures, that are kept of exhibits whose keys the signer has erased.
-const MAX_ERASED_PERIODS: usize = 128;
-const MAX_ERASED_SUMMARIES: usize = 1024;
 
 fn get_file_name(cell: CellId, signer: StationId) -> String {
     format!("{DIRECTORY}/{}.{}", cell.0, signer.0)
@@ -44,27 +40,7 @@ fn remove_retired_signers(data: &dyn FileSystem, registry: &Registry) -> io::Res
         .try_for_each(|name| data.remove(&format!("{DIRECTORY}/{name}")))
 }
 
-/// Adds to `groups` the latest exhibit signatures of `erased_groups` that fit in the unused quota. A replacement
-/// retires the keys from the signer's last testimony on, which in a cell without readings can be of any age.
-fn retain_erased_groups(
-    groups: &mut Vec<SummarySignatures>,
-    mut erased_groups: Vec<SummarySignatures>,
-) {
-    let is_exhibit = |group: &SummarySignatures| group.signature_use == SignatureUse::Exhibit;
-    let exhibit_groups = groups.iter().filter(|group| is_exhibit(group));
-    let used_count: usize = exhibit_groups.map(|group| group.entries.len()).sum();
-    let mut free_count = (MAX_KEPT_SUMMARIES.saturating_sub(used_count)).min(MAX_ERASED_SUMMARIES);
-    erased_groups.retain(is_exhibit);
-    erased_groups.sort_by_key(|group| Reverse(group.period));
-    for group in erased_groups.into_iter().take(MAX_ERASED_PERIODS) {
-        if group.entries.len() <= free_count {
-            free_count -= group.entries.len();
-            groups.push(group);
-        }
-    }
-}
-
-/// Durably stores `signatures` at the member `station`. Those whose keys the signer has erased give way to them.
+/// Durably stores `signatures` at the member `station`, and drops those whose keys the signer has erased.
 pub fn keep_summaries(
     data: &dyn FileSystem,
     registry: &Registry,
@@ -80,10 +56,9 @@ pub fn keep_summaries(
     if registry.get_slot(cell, signer).is_none() || registry.is_station_revoked(signer) {
         return refuse("the signer is being replaced, or holds no slot");
     }
-    let groups = load_summaries(data, cell, signer);
+    let mut groups = load_summaries(data, cell, signer);
     let latest_period = (groups.iter().map(|it| it.period)).fold(signatures.period, u32::max);
-    let (mut groups, erased_groups): (Vec<_>, Vec<_>) =
-        (groups.into_iter()).partition(|group| is_period_exposed(group.period, latest_period));
+    groups.retain(|group| is_period_exposed(group.period, latest_period));
     let kept = HashSet::<_>::from_iter(groups.iter().flat_map(|group| &group.entries));
     signatures.entries.retain(|entry| !kept.contains(entry));
     let new_count = signatures.entries.len();
@@ -110,7 +85,6 @@ pub fn keep_summaries(
         Some(group) => group.entries.extend(signatures.entries),
         None => groups.push(signatures),
     }
-    retain_erased_groups(&mut groups, erased_groups);
     let bytes = encode_versioned(VERSION, &groups);
     match remove_retired_signers(data, registry)
         .and_then(|()| data.replace_file(&get_file_name(cell, signer), &bytes))
@@ -124,7 +98,7 @@ pub fn keep_summaries(
 mod tests {
     use std::ops::Range;
 
-    use pastnet_evidence::read::SignedItem;
+    use pastnet_evidence::read::{SignatureUse, SignedItem};
     use pastnet_evidence::test_support::{CELL, START_MS, TestCell};
     use pastnet_evidence::{KEY_PERIOD_MS, RecordBody, Revocation, SigningHistory, hash_leaf};
     use pastnet_storage::MemoryFileSystem;
@@ -171,21 +145,6 @@ mod tests {
         cell.evolve_keys(START_MS + 2 * KEY_PERIOD_MS);
         assert!(is_stored(&data, &cell, sign_digests(&cell, 0, 0..3)));
         assert_eq!(count_kept(&data), 3);
-    }
-
-    #[test]
-    fn exhibit_signatures_of_erased_keys_are_kept_within_their_limits() {
-        let (mut cell, data) = (TestCell::new(1), MemoryFileSystem::new(0));
-        for period_index in 0..MAX_ERASED_PERIODS + 4 {
-            cell.evolve_keys(START_MS + period_index as u64 * KEY_PERIOD_MS);
-            let groups = sign_digests(&cell, 0, period_index..period_index + 1);
-            assert!(is_stored(&data, &cell, groups));
-            let expected_count = (period_index + 1).min(MAX_ERASED_PERIODS + 2);
-            assert_eq!(count_kept(&data), expected_count);
-        }
-        let groups = sign_digests(&cell, 0, 1000..1000 + MAX_KEPT_SUMMARIES - 3);
-        assert!(is_stored(&data, &cell, groups));
-        assert_eq!(count_kept(&data), MAX_KEPT_SUMMARIES);
     }
 
     #[test]

@@ -641,6 +641,10 @@ impl Relay {
         if frame.is_empty() || frame.ack_request().range.is_some() {
             return false;
         }
+        // No cell accepts this station's frames, so a receipt would make the sensor evict the only copy.
+        if !io.registry.is_station_in_service(io.station) {
+            return false;
+        }
         if !self.spool.append(frame, retry_s, io.now.monotonic_ms) {
             self.status.dropped_frames += 1;
             return false;

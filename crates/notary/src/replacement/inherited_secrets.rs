@@ -12,6 +12,7 @@ use super::derive_key_proofs;
 use super::sealed_key_proofs::list_search_ranges;
 use crate::Result;
 use crate::context::SlotIo;
+use crate::keys::erase_file;
 use crate::ledger::{EarlierSecret, InheritedState, Ledger};
 use crate::station::Station;
 
@@ -41,7 +42,7 @@ impl InheritedSecrets {
             terms: tenure.inheritance,
             ..InheritedState::default()
         };
-        for inherited in registry.list_inherited_secrets(cell, tenure) {
+        for inherited in registry.list_usable_secrets(cell, tenure) {
             let secret = station.keys.read_slot_secret(cell, inherited.tenure)?;
             state.secrets.extend(secret.map(|secret| EarlierSecret {
                 generation: inherited.tenure.generation,
@@ -52,7 +53,7 @@ impl InheritedSecrets {
         }
         for holder in (registry.list_tenures(cell).iter()).filter(|it| it.until_ms.is_none()) {
             let latest = registry
-                .list_inherited_secrets(cell, holder)
+                .list_usable_secrets(cell, holder)
                 .into_iter()
                 .next();
             (state.slot_ranges).extend(latest.map(|secret| (holder.slot, secret.timestamps)));
@@ -101,21 +102,17 @@ impl InheritedSecrets {
         {
             io.store.ledger_mut().erase_inherited_secrets();
             for generation in 0..tenure.generation {
-                let name = get_slot_file_name(cell, tenure.slot, generation);
-                // A file that was overwritten before its removal would stop the station after a crash.
-                if let Some(file) = self.keys.open_file(&name)? {
-                    self.keys.remove(&name)?;
-                    self.keys.sync_directory("")?;
-                    file.write_at(0, &vec![0; file.get_length()? as usize])?;
-                    file.sync()?;
-                }
+                erase_file(
+                    &*self.keys,
+                    &get_slot_file_name(cell, tenure.slot, generation),
+                )?;
             }
             self.tenure = None;
         } else if self.has_new_seals && context.now.monotonic_ms >= self.search_ms {
             (self.has_new_seals, self.horizon_ms) = (false, io.store.get_horizon_ms());
             self.search_start_ms = u64::MAX;
             self.search_ms = context.now.monotonic_ms + SEARCH_INTERVAL_MS;
-            for inherited in context.registry.list_inherited_secrets(cell, tenure) {
+            for inherited in context.registry.list_usable_secrets(cell, tenure) {
                 let (generation, start_ms) =
                     (inherited.tenure.generation, inherited.timestamps.start);
                 let sensors = io

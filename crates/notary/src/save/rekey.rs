@@ -45,7 +45,7 @@ impl Rekeys {
         for (key_epoch, rekeys) in registry.list_rekeys(cell) {
             let mut tenures = registry.list_tenures(cell).iter();
             let holder = tenures.find(|it| it.slot == rekeys.slot && it.until_ms.is_none());
-            let secrets = holder.map(|holder| registry.list_inherited_secrets(cell, holder));
+            let secrets = holder.map(|holder| registry.list_usable_secrets(cell, holder));
             let until_ms = (secrets.into_iter().flatten())
                 .find(|secret| secret.tenure.generation + 1 == rekeys.generation)
                 .map_or(0, |secret| secret.timestamps.end);

@@ -59,6 +59,8 @@ pub struct TestCell {
     pub tuning: Tuning,
     /// Whether each sensor takes a reading every second.
     pub is_sampling: bool,
+    /// Whether a replacement or recovery states that the retired disks are erased.
+    pub are_disks_erased: bool,
     /// Whether a copy with a corrupt link tag precedes each frame on the radio.
     pub sends_corrupt_copies: bool,
     /// The numbers of the sensors to which `is_sampling` applies.
@@ -139,6 +141,7 @@ impl TestCell {
             reports_busy: false,
             tuning: Tuning::default(),
             is_sampling: true,
+            are_disks_erased: true,
             sends_corrupt_copies: false,
             sampled_sensors: 0..usize::MAX,
             acked_count: 0,

@@ -102,6 +102,18 @@ fn count_stored_orphans(cell: &mut TestCell, frame: &[u8]) -> u64 {
 }
 
 #[test]
+fn revoked_relay_gives_no_receipts() {
+    let mut cell = start_cell();
+    cell.run_for(10_000);
+    let mut builder = crate::start_change(&cell);
+    (builder.revoke_station(StationId(RELAY as u16), "test")).unwrap();
+    put_records(&mut cell, RELAY..RELAY + 1, &builder.finish().records);
+    (RELAY + 1..STATION_COUNT).for_each(|index| cell.stations[index].node = None);
+    cell.run_for(400_000);
+    assert_eq!(count_spooled_frames(&cell), 0);
+}
+
+#[test]
 fn spooled_readings_verify_while_two_origins_stay_dead() {
     let mut cell = start_cell_in_outage();
     cell.restart(4);

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use pastnet_evidence::{KEY_PERIOD_MS, Parameters, SlotId, Subject, Verdict};
+use pastnet_notary::StationLogic;
 use pastnet_protocol::{Decimal, StationId};
 use pastnet_storage::FileSystem;
 use pastnet_storage::key_files::get_slot_file_name;
@@ -10,9 +11,9 @@ use pastnet_storage::key_files::get_slot_file_name;
 use crate::captured::SENSOR;
 use crate::cell::{CELL, SENSOR_COUNT, STATION_COUNT, TestCell};
 use crate::known_issues::{read_sensor, send_forged_reading};
-use crate::rekey::{recover_cell, replace_oldest_member};
+use crate::rekey::{publish_change, recover_cell, replace_oldest_member};
 use crate::verdicts::create_declaration;
-use crate::{INTERVAL_MS, start_cell};
+use crate::{INTERVAL_MS, start_cell, start_change};
 
 /// Also the length of the inherited range on each side of a replacement.
 const RETENTION_MS: u64 = 1_500_000;
@@ -102,28 +103,81 @@ fn successors_stop_using_the_secrets_of_declared_stations() {
     );
 }
 
+/// Recovers `cell` from the loss of `lost_count` members, and forges a reading with the secrets of the
+/// first `stolen_count` stations. Returns the number of sealed readings.
+fn count_sealed_forgeries(cell: &mut TestCell, lost_count: usize, stolen_count: usize) -> usize {
+    cell.sensors.clear();
+    let (issuer, registry) = (&cell.provisioned.issuer, &cell.provisioned.registry);
+    let (secrets, _) = issuer.derive_cell_secrets(registry, CELL).unwrap();
+    let mut keys = Vec::from_iter(secrets.iter().map(|it| it.derive_slot_keys(SENSOR, 0)));
+    // The finder keeps the other slots' link keys, which only let its frame in.
+    for (slot, keys) in keys.iter_mut().enumerate() {
+        keys.index_chain[0] ^= u8::from(cell.find_holder(slot) >= stolen_count);
+    }
+    (0..lost_count).for_each(|index| cell.stations[index].node = None);
+    recover_cell(cell, 0..lost_count);
+    (STATION_COUNT..cell.stations.len()).for_each(|index| cell.restart(index));
+    cell.run_for(INTERVAL_MS);
+    send_forged_reading(cell, SENSOR, &keys, 0);
+    cell.run_for(12 * INTERVAL_MS);
+    cell.read_segments(STATION_COUNT, true).len()
+}
+
 #[test]
-fn forgery_needs_five_found_disks_and_ends_with_their_declaration_also_after_the_seal() {
+fn disks_that_are_not_erased_forge_nothing_also_with_the_secrets_of_two_members() {
+    for (lost_count, stolen_count) in [(3, 5), (5, 5), (5, STATION_COUNT)] {
+        let mut cell = start_cell();
+        cell.are_disks_erased = false;
+        let sealed_count = count_sealed_forgeries(&mut cell, lost_count, stolen_count);
+        assert_eq!(sealed_count, 0, "{lost_count} lost");
+    }
+}
+
+#[test]
+fn outage_is_certified_once_a_later_record_states_that_the_disks_are_erased() {
+    let mut cell = start_cell();
+    cell.are_disks_erased = false;
+    cell.run_for(INTERVAL_MS);
+    let record_erased_disks = |cell: &mut TestCell| {
+        let sealed_count = cell.read_segments(5, true).len();
+        cell.run_for(20 * INTERVAL_MS);
+        let later_count = cell.read_segments(5, true).len() - sealed_count;
+        assert!(later_count < OUTAGE_READINGS * SENSOR_COUNT);
+        let mut builder = start_change(cell);
+        (builder.record_erased_disks(&[0, 1, 2, 3, 4].map(StationId))).unwrap();
+        publish_change(cell, builder.finish(), 5..cell.stations.len());
+    };
+    assert_eq!(
+        count_recovered_readings(&mut cell, 0..5, record_erased_disks),
+        OUTAGE_READINGS * SENSOR_COUNT
+    );
+}
+
+#[test]
+fn revoked_station_erases_its_slot_secrets_and_keeps_its_data() {
+    let mut cell = start_cell();
+    cell.run_for(2 * INTERVAL_MS);
+    let (segment_ids, mut builder) = (cell.list_segments(0), start_change(&cell));
+    builder.revoke_station(StationId(0), "test").unwrap();
+    publish_change(&mut cell, builder.finish(), 0..1);
+    for _ in 0..2 {
+        let names = cell.stations[0].keys.list("").unwrap();
+        assert!(names.iter().all(|name| !name.starts_with("slot-")));
+        let status = (cell.stations[0].node.as_ref().unwrap()).get_status(cell.get_now());
+        assert!(status.has_erased_secrets && status.slots.is_empty());
+        cell.restart(0);
+    }
+    assert!(!segment_ids.is_empty() && cell.list_segments(0) == segment_ids);
+}
+
+#[test]
+fn forgery_needs_five_disks_that_are_falsely_recorded_as_erased_and_ends_with_their_declaration() {
     for (found_count, expected) in [
         (4, [Verdict::AwaitingWitnesses; 2]),
         (5, [Verdict::Verified, Verdict::NotariesCompromised]),
     ] {
         let mut cell = start_cell();
-        cell.sensors.clear();
-        let (issuer, registry) = (&cell.provisioned.issuer, &cell.provisioned.registry);
-        let (secrets, _) = issuer.derive_cell_secrets(registry, CELL).unwrap();
-        let mut keys = Vec::from_iter(secrets.iter().map(|it| it.derive_slot_keys(SENSOR, 0)));
-        // The finder keeps the other slots' link keys, which only let its frame in.
-        for (slot, keys) in keys.iter_mut().enumerate() {
-            keys.index_chain[0] ^= u8::from(cell.find_holder(slot) >= found_count);
-        }
-        (0..found_count).for_each(|index| cell.stations[index].node = None);
-        recover_cell(&mut cell, 0..found_count);
-        (STATION_COUNT..cell.stations.len()).for_each(|index| cell.restart(index));
-        cell.run_for(INTERVAL_MS);
-        send_forged_reading(&mut cell, SENSOR, &keys, 0);
-        cell.run_for(12 * INTERVAL_MS);
-        let sealed_count = cell.read_segments(STATION_COUNT, true).len();
+        let sealed_count = count_sealed_forgeries(&mut cell, found_count, found_count);
         assert_eq!(sealed_count, usize::from(found_count == 5));
         let read_verdict =
             |cell: &mut TestCell| read_sensor(cell, [5, 6, 7, 8, 9]).readings[0].verdict;

@@ -222,6 +222,7 @@ fn create_succession(
         successor,
         history,
         delay_ms: 0,
+        is_disk_erased: cell.are_disks_erased,
     }
 }
 

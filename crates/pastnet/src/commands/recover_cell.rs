@@ -43,6 +43,10 @@ pub struct Arguments {
     /// the lost stations' signatures contradict it
     #[arg(long)]
     trust_local_clock: bool,
+    /// State that the lost stations' disks are erased or destroyed, also in a later run. The readings of the
+    /// outage verify only then, because those disks could forge them
+    #[arg(long)]
+    disks_destroyed: bool,
     /// Skip the confirmation
     #[arg(long)]
     yes: bool,
@@ -53,6 +57,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let allows_amendment = arguments.archive.is_some();
     let archive = find_recovery_archive(&deployment, arguments.archive)?;
     let mut session = Session::open(&deployment)?;
+    session.are_disks_destroyed = arguments.disks_destroyed;
     if arguments.trust_local_clock {
         session.set_max_minority_offset_ms(u64::MAX);
     }

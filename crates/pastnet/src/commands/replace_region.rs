@@ -65,6 +65,10 @@ pub struct Arguments {
     /// Only print the plan
     #[arg(long)]
     dry_run: bool,
+    /// State that the lost stations' disks are erased or destroyed. The readings of a recovered cell's outage
+    /// verify only then, because those disks could forge them
+    #[arg(long)]
+    disks_destroyed: bool,
     /// Skip the confirmation
     #[arg(long)]
     yes: bool,
@@ -113,7 +117,8 @@ fn print_step(step: &RegionStep) {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let deployment = Deployment::open(&arguments.deployment.directory)?;
-    let session = Session::open(&deployment)?;
+    let mut session = Session::open(&deployment)?;
+    session.are_disks_destroyed = arguments.disks_destroyed;
     let spares = (arguments.spares_file.as_deref())
         .map(|path| read_spares(path, &session.get_registry()))
         .transpose()?;

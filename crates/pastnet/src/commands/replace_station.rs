@@ -48,13 +48,18 @@ pub struct Arguments {
     /// Do not wait, and fail if the station has a spool. Readings that miss more than f - 1 slots' witnesses never verify
     #[arg(long, conflicts_with = "timeout")]
     no_wait: bool,
+    /// State that the retired station's disk is erased or destroyed, also in a later run. Readings that need
+    /// the keys of three or more retired stations verify only then
+    #[arg(long)]
+    disks_destroyed: bool,
     /// Skip the confirmation
     #[arg(long)]
     yes: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
+    let mut session = Session::open(&Deployment::open(&arguments.deployment.directory)?)?;
+    session.are_disks_destroyed = arguments.disks_destroyed;
     if arguments.at.is_some() || session.find_station(&arguments.id).is_err() {
         session.refresh_all_cells(&[])?;
         session.find_station(&arguments.id)?;

@@ -68,6 +68,7 @@ fn perform_succession(
 ) -> Result<()> {
     let topology = &context.topology;
     let mut session = Session::open(deployment)?;
+    session.are_disks_destroyed = true;
     let successors = describe_successors(context, fault);
     if fault.kind == (FaultKind::Recover {}) {
         // The survivors deliver rekeys before the command returns, and the checker needs this event first.

@@ -152,6 +152,11 @@ impl OperatorEnvironment for Environment {
         self.now_ms.get()
     }
 
+    /// No adversary of the simulator finds a retired disk.
+    fn is_disk_erased(&self, _: &pastnet_evidence::Station) -> bool {
+        true
+    }
+
     async fn sleep(&self, duration_ms: u64) {
         let (sender, receiver) = oneshot::channel();
         let due_ms = self.now_ms.get().saturating_add(duration_ms);
