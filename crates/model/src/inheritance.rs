@@ -432,6 +432,14 @@ impl Model for InheritanceModel {
         let signers = 0_u32..1 << state.slots.len();
         let signers = signers.filter(|slots| slots.count_ones() as usize == signer_count);
         actions.extend(signers.map(Action::Seal));
+        // These cannot cause a first proof, which is all that the property of disks without erasure checks.
+        actions.retain(|action| {
+            let is_irrelevant = matches!(
+                action,
+                Action::Declare(..) | Action::Seal(_) | Action::Testify(_, _, Receipt::Prompt)
+            );
+            self.are_disks_recorded_as_erased || !is_irrelevant
+        });
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {

@@ -39,7 +39,7 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
         ("later-summary-period", Some(u32::MAX), 0),
         ("no-summary-period", None, 3),
     ] {
-        let expected = ["60 verified", "completeness"][usize::from(exit_code != 0)];
+        let expected = ["72 verified", "Completeness unproven"][usize::from(exit_code != 0)];
         cases.add_case(name, (exit_code, expected), |directory, mut history| {
             history.write(directory);
             for slot in 0..5 {
