@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
 # Runs the cases of those fixed bugs that show only on real processes, and that no other regular test covers.
 set -euo pipefail
-exec bash "$(dirname "$0")/known-bugs.sh" 'unanswered-request*' recovery-stops-sampling 'queued-change-is-superseded*'
+exec bash "$(dirname "$0")/known-bugs.sh" feed-drops-declaration-in-partition former-owner-loses-totals attribute-name-case \
+    'unanswered-request*' recovery-stops-sampling 'queued-change-is-superseded*'

@@ -36,6 +36,8 @@ pub struct Catalog {
     pub sensors_by_id: Vec<SensorId>,
     /// The sensors with a declaration, in force or not, ascending by id.
     pub declared_sensors: Vec<SensorId>,
+    /// The sensors with a link to a home, ascending by id.
+    pub linked_sensors: Vec<SensorId>,
     /// The names in the definitions that do not apply, because they are void, contradicted or replaced.
     pub former_names: BTreeMap<SensorId, BTreeSet<String>>,
     /// Ascending by name.
@@ -106,8 +108,24 @@ pub struct Site {
     pub coordinates: Option<Coordinates>,
 }
 
+/// Returns whether two attribute names are equal apart from their case.
+pub fn is_same_name(first: &str, second: &str) -> bool {
+    let [first, second] = [first, second].map(|name| name.chars().flat_map(char::to_lowercase));
+    first.eq(second)
+}
+
+/// Returns the name and the value of the attribute `name`, or else of one that differs from it in case.
+pub fn find_attribute<'a>(description: &'a Sensor, name: &str) -> Option<(&'a String, &'a String)> {
+    let attributes = &description.attributes;
+    (attributes.get_key_value(name))
+        .or_else(|| attributes.iter().find(|it| is_same_name(it.0, name)))
+}
+
 /// Returns the parts of `spans` outside `hidden_ms`.
-fn clip_spans<'a>(spans: Vec<ChannelSpan<'a>>, hidden_ms: &RangeSet<u64>) -> Vec<ChannelSpan<'a>> {
+pub fn clip_spans<'a>(
+    spans: Vec<ChannelSpan<'a>>,
+    hidden_ms: &RangeSet<u64>,
+) -> Vec<ChannelSpan<'a>> {
     if hidden_ms.is_empty() {
         return spans;
     }
@@ -175,8 +193,10 @@ impl Catalog {
         );
         variables.extend((derived_spans.values().flatten()).map(|span| &span.variable.name));
         let is_declared = |id: &SensorId| !registry.list_sensor_declarations(*id).is_empty();
+        let is_linked = |id: &SensorId| !registry.list_linked_homes(*id).is_empty();
         sensors.sort_by_key(|(_, sensor)| &sensor.name);
         Self {
+            linked_sensors: sensors_by_id.iter().copied().filter(is_linked).collect(),
             declared_sensors: sensors_by_id.iter().copied().filter(is_declared).collect(),
             sensors_by_id,
             former_names: list_former_names(&registry, &scope),

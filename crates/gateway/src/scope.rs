@@ -17,6 +17,8 @@ use pastnet_replica::create_range;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::find_attribute;
+
 /// Conditions on a device's description, all of which must hold. The default has none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,10 +51,11 @@ impl Scope {
             (scope.sites).insert(latest.get_site_id().to_owned(), name.clone());
         }
         for (name, value) in attributes {
-            anyhow::ensure!(
-                list_all().any(|(_, description)| description.attributes.get(name) == Some(value)),
-                "no sensor has the value {value:?} of the attribute {name:?}"
-            );
+            let found = (list_all().filter_map(|(_, it)| find_attribute(it, name)))
+                .filter(|(_, own_value)| *own_value == value);
+            let Some((name, _)) = found.min_by_key(|(own_name, _)| *own_name != name) else {
+                anyhow::bail!("no sensor has the value {value:?} of the attribute {name:?}");
+            };
             (scope.attributes.entry(name.clone()).or_default()).insert(value.clone());
         }
         anyhow::ensure!(
@@ -115,7 +118,7 @@ impl Scope {
         parts
     }
 
-    /// Returns whether `sensor` was at `site` and outside the scope at a timestamp in `range_ms`.
+    /// Returns whether `sensor` was installed at `site` and outside the scope at a timestamp in `range_ms`.
     pub(crate) fn hides_site_rows(
         &self,
         registry: &Registry,
@@ -124,7 +127,11 @@ impl Scope {
     ) -> bool {
         list_descriptions(registry, sensor).any(|(own_ms, description)| {
             description.site == site
-                && own_ms.start.max(range_ms.start) < own_ms.end.min(range_ms.end)
+                && own_ms
+                    .start
+                    .max(range_ms.start)
+                    .max(description.installed_at_ms)
+                    < own_ms.end.min(range_ms.end)
                 && !self.contains(description)
         })
     }

@@ -174,7 +174,14 @@ async fn follow_unserved_homes(gateway: Arc<Gateway>) {
         let interval = Duration::from_millis(registry.parameters().testimony_interval_ms);
         drop(registry);
         if !cells.is_empty() {
-            gateway.client.try_refresh_cells(cells.clone()).await;
+            // The gateway's own clock can be wrong.
+            let proofs =
+                (replica.list_cells().into_iter().flatten()).filter_map(|it| it.get_proof());
+            let as_of_ms = proofs.map(|proof| proof.as_of_ms).max();
+            let results = gateway.client.try_refresh_cells(cells.clone()).await;
+            let refreshed = results.into_iter().filter(|(_, result)| result.is_ok());
+            (gateway.lock_home_times())
+                .extend(refreshed.filter_map(|(cell, _)| Some((cell, as_of_ms?))));
         }
         tokio::time::sleep(interval).await;
     }

@@ -1,6 +1,7 @@
 //! What all requests share.
 
-use std::sync::{Arc, Mutex};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
@@ -9,6 +10,7 @@ use pastnet_client::Client;
 use pastnet_deployment::Deployment;
 use pastnet_exhibit::ExhibitList;
 use pastnet_health::{Health, collect_cell_health};
+use pastnet_protocol::CellId;
 use pastnet_replica::Replica;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::block_in_place;
@@ -69,6 +71,7 @@ pub struct Gateway {
     /// `http` or `https`.
     pub scheme: &'static str,
     catalog: Mutex<Arc<Catalog>>,
+    home_times_ms: Mutex<BTreeMap<CellId, u64>>,
     reads: Arc<Semaphore>,
     bulk_reads: Arc<Semaphore>,
 }
@@ -93,6 +96,7 @@ impl Gateway {
             metrics: Metrics::default(),
             health: Cached::default(),
             scheme,
+            home_times_ms: Mutex::default(),
             reads: Arc::new(Semaphore::new(limits::MAX_READS)),
             bulk_reads: Arc::new(Semaphore::new(limits::MAX_BULK_READS)),
         }
@@ -112,6 +116,11 @@ impl Gateway {
             Arc::new(health)
         };
         self.health.get_or_compute(max_age, collect).await
+    }
+
+    /// Returns, by each cell that is a home and is not served, the time as of which its records are known.
+    pub fn lock_home_times(&self) -> MutexGuard<'_, BTreeMap<CellId, u64>> {
+        (self.home_times_ms.lock()).expect("no panic occurs under this lock")
     }
 
     /// Returns the catalog of the records known so far.

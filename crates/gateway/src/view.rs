@@ -135,6 +135,14 @@ impl View {
         Arc::new(health.limit_to_sensors(&catalog.registry, &catalog.cells, &present))
     }
 
+    /// Returns a time as of which the gateway has the records of `cell`, served or not.
+    pub fn get_records_as_of_ms(&self, cell: CellId) -> Option<u64> {
+        match self.gateway.replica.get_cell(cell) {
+            Ok(cell) => Some(cell.get_proof()?.as_of_ms),
+            Err(_) => self.gateway.lock_home_times().get(&cell).copied(),
+        }
+    }
+
     pub fn record_rollup_days(&self, day_count: usize) {
         self.gateway.metrics.record_rollup_days(day_count);
     }
@@ -210,10 +218,26 @@ impl View {
             |(sensor, range_ms)| (self.scope).hides_site_rows(registry, (site, sensor), &range_ms);
         match self.is_limited() && ranges.into_iter().any(is_hidden) {
             false => Ok(()),
-            true => Err(ApiError::outside_scope(format!(
-                "the result depends on rows of site {site:?} that the token does not cover; choose a range \
-                 within the site's `spans`, or ask the observatory"
-            ))),
+            true => Err(create_hidden_rows_error(site)),
+        }
+    }
+
+    /// Fails if one of `readings` is outside the scope and dated before the installation of `sensor`, which
+    /// [`Self::check_site_rows`] does not check.
+    pub fn check_site_readings(
+        &self,
+        registry: &Registry,
+        (site, sensor): (&str, SensorId),
+        readings: &[Reading],
+    ) -> ApiResult<()> {
+        let is_hidden = |reading: &Reading| {
+            (registry.get_sensor_at(sensor, reading.timestamp_ms)).is_some_and(|it| {
+                reading.timestamp_ms < it.installed_at_ms && !self.scope.contains(it)
+            })
+        };
+        match self.is_limited() && readings.iter().any(is_hidden) {
+            false => Ok(()),
+            true => Err(create_hidden_rows_error(site)),
         }
     }
 
@@ -310,6 +334,13 @@ impl View {
         let scope = self.scope.clone();
         ScopedWriter { writer, scope }
     }
+}
+
+fn create_hidden_rows_error(site: &str) -> ApiError {
+    ApiError::outside_scope(format!(
+        "the result depends on rows of site {site:?} that the token does not cover; choose a range \
+         within the site's `spans`, or ask the observatory"
+    ))
 }
 
 pub fn create_disclosure_error() -> ApiError {

@@ -7,10 +7,12 @@
 use std::ops::Range;
 use std::sync::LazyLock;
 
+use pastnet_client::rows::intersect_ranges;
 use pastnet_protocol::SensorId;
 use serde::{Deserialize, Serialize};
 
 use crate::change_history::ChangedRange;
+use crate::series::Series;
 use crate::snapshot::Snapshot;
 
 /// Covers the differences of the stations' clocks, the life of a proof, and the time until every slot
@@ -18,14 +20,21 @@ use crate::snapshot::Snapshot;
 const FOREIGN_MARK_MARGIN_MS: u64 = 60_000;
 
 /// The `process_id` of a mark that is exact for no process.
-const NO_PROCESS_ID: [u8; 6] = [0; 6];
+const NO_PROCESS_ID: ProcessId = [0; 6];
 
-static PROCESS_ID: LazyLock<[u8; 6]> = LazyLock::new(rand::random);
+static PROCESS_ID: LazyLock<ProcessId> = LazyLock::new(rand::random);
+
+/// Identifies one run of one gateway.
+pub type ProcessId = [u8; 6];
+
+pub fn get_process_id() -> ProcessId {
+    *PROCESS_ID
+}
 
 /// A state of the replica of one cell.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct CellCursor {
-    process_id: [u8; 6],
+    process_id: ProcessId,
     logged_until_ms: u64,
     /// The time as of which the selected rows were complete, or 0.
     pub as_of_ms: u64,
@@ -59,6 +68,19 @@ pub struct SensorChanges {
     pub ranges: Vec<ChangedRange>,
     /// From this timestamp on, the rows outside `ranges` differ only in that they are `tainted` now.
     pub tainted_from_ms: Option<u64>,
+}
+
+/// Iterates over the parts of `expiry_ms` that can have a pending reading and are not followed. Time alone
+/// changes its verdict, so no change is logged.
+fn list_expired_ranges<'a>(
+    series: &'a Series,
+    expiry_ms: &'a Range<u64>,
+) -> impl Iterator<Item = Range<u64>> + 'a {
+    let gaps_ms = (series.gaps_ms.overlapping(expiry_ms)).map(|it| intersect_ranges(it, expiry_ms));
+    gaps_ms.flat_map(|gap_ms| {
+        (series.irregular_ms.overlapping(gap_ms.clone()))
+            .map(move |it| intersect_ranges(it, &gap_ms))
+    })
 }
 
 impl Snapshot<'_> {
@@ -100,6 +122,15 @@ impl Snapshot<'_> {
         self.cell.lock_state().omitted_rows_as_of_ms
     }
 
+    /// Returns the timestamps whose `witness_retention` ends between `mark` and the snapshot.
+    fn get_expiry_range_ms(&self, mark: &CellCursor) -> Range<u64> {
+        let retention_ms = self.registry.parameters().witness_retention_ms;
+        let as_of_ms = self.proof.map_or(mark.as_of_ms, |proof| proof.as_of_ms);
+        let [first_ms, second_ms] =
+            [mark.as_of_ms, as_of_ms].map(|it| it.saturating_sub(retention_ms));
+        first_ms.min(second_ms)..first_ms.max(second_ms)
+    }
+
     /// Returns those of `sensors` for which [`Self::list_changes`] may return a range. One pass under one
     /// lock lets the processor overlap the cache misses.
     pub fn list_changed_sensors(&self, sensors: &[SensorId], mark: &CellCursor) -> Vec<SensorId> {
@@ -107,12 +138,15 @@ impl Snapshot<'_> {
             return sensors.to_vec();
         }
         let state = self.cell.lock_state();
-        if state.logged_until_ms == mark.logged_until_ms {
+        let expiry_ms = self.get_expiry_range_ms(mark);
+        if state.logged_until_ms == mark.logged_until_ms && expiry_ms.is_empty() {
             return Vec::new();
         }
         let has_changed = |sensor: &SensorId| {
-            (state.series.get(*sensor))
-                .is_some_and(|series| series.get_last_logged_ms() > mark.logged_until_ms)
+            (state.series.get(*sensor)).is_some_and(|series| {
+                series.get_last_logged_ms() > mark.logged_until_ms
+                    || list_expired_ranges(series, &expiry_ms).next().is_some()
+            })
         };
         sensors.iter().copied().filter(has_changed).collect()
     }
@@ -134,6 +168,8 @@ impl Snapshot<'_> {
             false => mark.logged_until_ms,
         };
         let mut changes = Vec::from_iter(series.list_changes(after_ms));
+        let expiry_ms = self.get_expiry_range_ms(mark);
+        changes.extend(list_expired_ranges(series, &expiry_ms).map(ChangedRange::new_removal));
         let mut tainted_from_ms = series.find_tainted_from_ms(after_ms);
         if let Some(logged_ms) = tainted_from_ms {
             // The series can have a later record than the snapshot, or the declaration has been withdrawn.
@@ -172,5 +208,46 @@ impl Snapshot<'_> {
             ranges: changes,
             tainted_from_ms,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::VerdictContext;
+    use pastnet_evidence::test_support::{SENSOR, START_MS};
+
+    use super::*;
+    use crate::read::tests::{create_cell, create_proof};
+    use crate::series::tests::create_facts;
+
+    #[test]
+    fn an_expiry_in_a_released_range_is_a_change() {
+        let directory = tempfile::tempdir().unwrap();
+        let cell = create_cell(directory.path());
+        let registry = cell.apply_records();
+        let (context, range_ms) = (
+            VerdictContext::new(&registry, SENSOR, START_MS),
+            0..u64::MAX,
+        );
+        {
+            let mut state = cell.lock_state();
+            let series = state.edit_series(SENSOR).unwrap();
+            let pending = create_facts(0, START_MS, 1);
+            let open_ms = std::slice::from_ref(&range_ms);
+            series.apply_update((1, &context), (&range_ms, None), &[&pending], open_ms);
+            series.release_range(&context, &range_ms);
+        }
+        let list_changes = |from_ms: u64, to_ms: u64| {
+            let [earlier, later] =
+                [from_ms, to_ms].map(|time_ms| cell.create_snapshot(Some(create_proof(time_ms))));
+            let mark = earlier.create_mark(&[SENSOR], 0);
+            let sensors = later.list_changed_sensors(&[SENSOR], &mark).into_iter();
+            Vec::from_iter(sensors.flat_map(|it| later.list_changes((it, 0), &mark, false).ranges))
+        };
+        let expiry_ms = START_MS + registry.parameters().witness_retention_ms;
+        assert_eq!(list_changes(START_MS, expiry_ms), []);
+        let expected = [ChangedRange::new_removal(START_MS..START_MS + 1)];
+        assert_eq!(list_changes(expiry_ms, expiry_ms + 1), expected);
+        assert_eq!(list_changes(expiry_ms + 1, expiry_ms + 1000), []);
     }
 }

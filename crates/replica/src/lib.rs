@@ -56,7 +56,7 @@ pub use crate::change_history::ChangedRange;
 pub use crate::chunks::ChunkReader;
 pub use crate::detached::DetachedCell;
 pub use crate::error::{ReplicaError, ReplicaResult};
-pub use crate::feed::{CellCursor, SensorChanges};
+pub use crate::feed::{CellCursor, ProcessId, SensorChanges, get_process_id};
 pub use crate::history::{HOUR_MS, ROLLUP_LENGTHS_MS};
 pub use crate::quorum_status::QuorumStatus;
 pub use crate::read::{PageReader, RowDetail};

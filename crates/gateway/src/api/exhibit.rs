@@ -13,7 +13,6 @@ use pastnet_exhibit::{
     UnmigratedRegistry, export_exhibit, export_listed_records, export_records, resolve_time_zone,
     write_zip,
 };
-use pastnet_protocol::SensorId;
 use pastnet_verify::Header;
 use pastnet_verify::format::REGISTRY_FILE;
 use pastnet_verify::totals::{Interval, OverlappingMeters, TotalKind, VolumeUnit};
@@ -206,9 +205,8 @@ pub async fn get_exhibit(view: View, mut parameters: Parameters, request: Parts)
         preparer,
     } = parameters.take_fields()?;
     // A named sensor gets all its rows, and a site's device only those of the site.
-    let is_named = |id: &SensorId| selection.series.sensors.contains(id);
     let exhibit = ExhibitRequest {
-        sensors: selection.sensors.iter().copied().filter(is_named).collect(),
+        sensors: selection.select_whole_sensors()?,
         range_ms: selection.range_ms.clone(),
         time_zone: take_time_zone(&mut parameters, registry)?,
         totals: total

@@ -111,13 +111,14 @@ pub async fn get_latest(view: View, mut parameters: Parameters) -> ApiResult {
     })
 }
 
-/// Groups the variables of `sensor` that `filter` selects by the ranges in which they have rows. The
+/// Groups the variables of `sensor` that `selection` has by the ranges in which they have rows. The
 /// groups differ after a renaming, and where a rating starts or ends.
 fn group_variables(
     catalog: &Catalog,
-    filter: &SeriesFilter,
+    selection: &RowSelection,
     sensor: SensorId,
 ) -> Vec<(Vec<SensorRange>, BTreeSet<String>)> {
+    let filter = &selection.series;
     let spans = catalog.select_spans(filter, sensor);
     let mut groups = Vec::<(Vec<SensorRange>, BTreeSet<String>)>::new();
     for name in BTreeSet::from_iter(spans.iter().map(|span| &span.variable.name)) {
@@ -127,6 +128,7 @@ fn group_variables(
             variables: [name.clone()].into(),
         };
         let ranges = catalog.list_ranges(&own_filter, sensor, &(0..u64::MAX));
+        let ranges = selection.clip_ranges(sensor, ranges);
         match groups.iter_mut().find(|(known, _)| *known == ranges) {
             Some((_, names)) => _ = names.insert(name.clone()),
             None => groups.push((ranges, [name.clone()].into())),
@@ -161,7 +163,7 @@ async fn find_latest_readings(
     // It has at least the records of the snapshot.
     let catalog = view.get_catalog();
     let groups = sensors.iter().flat_map(|&sensor| {
-        let groups = group_variables(&catalog, &selection.series, sensor);
+        let groups = group_variables(&catalog, selection, sensor);
         groups.into_iter().map(move |group| (sensor, group))
     });
     for (sensor, (ranges, variables)) in Vec::from_iter(groups) {

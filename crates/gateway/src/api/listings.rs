@@ -174,6 +174,7 @@ pub async fn list_sensors(view: View, mut parameters: Parameters) -> ApiResult<J
         (parameters.take_fields()?, parameters.take_fields()?);
     parameters.reject_unknown()?;
     let (catalog, selected, _) = filter.resolve(&view).await?;
+    let conditions = filter.create_conditions();
     let matching = catalog.sensors.iter().filter(|id| {
         let sensor = catalog.get_sensor(**id);
         let derived = (catalog.list_derived_spans(**id).iter()).map(|span| &span.variable);
@@ -183,6 +184,7 @@ pub async fn list_sensors(view: View, mut parameters: Parameters) -> ApiResult<J
             .chain(derived)
             .map(|variable| &variable.name);
         selected.binary_search(id).is_ok()
+            && conditions.matches(sensor)
             && request.matches(&sensor.name, texts.chain([&sensor.site]))
     });
     Ok(request.build_page(

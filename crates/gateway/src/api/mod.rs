@@ -1,6 +1,7 @@
 //! The `/api/v1` endpoints. Their attributes and types generate `/openapi.json`.
 
 mod changes;
+mod conditions;
 mod declarations;
 pub mod documentation;
 mod evidence;

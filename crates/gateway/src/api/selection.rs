@@ -2,18 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::str::FromStr;
 use std::sync::Arc;
 
-use pastnet_client::rows::SeriesFilter;
+use pastnet_client::rows::{ChannelSpan, SeriesFilter, intersect_ranges};
 use pastnet_evidence::read::SensorRange;
-use pastnet_evidence::{Coordinates, Sensor};
 use pastnet_protocol::{CellId, SensorId};
-use pastnet_replica::{QuorumStatus, count_expected_readings};
+use pastnet_replica::{QuorumStatus, count_expected_readings, create_range};
+use rangemap::RangeSet;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use crate::catalog::Catalog;
+use super::conditions::{Attribute, BoundingBox, Conditions};
+use crate::catalog::{Catalog, clip_spans};
 use crate::error::{ApiError, ApiResult};
 use crate::limits;
 use crate::parameters::{Parameters, Parsed};
@@ -34,68 +34,15 @@ pub struct SensorFilter {
     pub site: Vec<String>,
     /// Only this variable, and the sensors that measure it or have a rating that derives it.
     pub variable: Option<String>,
-    /// Only sensors with this attribute, as `NAME:VALUE`. One value of each name must match.
+    /// Only the rows whose sensor had this attribute at their timestamp, as `NAME:VALUE`. One value of each name must match.
     #[param(value_type = Vec<String>, required = false)]
     attribute: Vec<Parsed<Attribute>>,
-    /// Only sensors within `WEST,SOUTH,EAST,NORTH`, in degrees, the boundary included.
+    /// Only the rows whose sensor was within `WEST,SOUTH,EAST,NORTH`, in degrees, the boundary included.
     #[param(value_type = Option<String>)]
     bbox: Option<Parsed<BoundingBox>>,
     /// Only the sensors of this cell, so that parts of the basin can be fetched in parallel.
     #[param(value_type = Option<u16>)]
     pub cell: Option<Parsed<u16>>,
-}
-
-struct Attribute {
-    name: String,
-    value: String,
-}
-
-impl FromStr for Attribute {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (name, value) = text.split_once(':').ok_or("expected NAME:VALUE")?;
-        Ok(Self {
-            name: name.into(),
-            value: value.into(),
-        })
-    }
-}
-
-struct BoundingBox([f64; 4]);
-
-impl FromStr for BoundingBox {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let numbers: Option<Vec<f64>> = text
-            .split(',')
-            .map(|number| number.trim().parse().ok())
-            .collect();
-        let is_valid = |[west, south, east, north]: &[f64; 4]| {
-            [west, east]
-                .iter()
-                .all(|longitude| longitude.abs() <= 180.0)
-                && -90.0 <= *south
-                && south <= north
-                && *north <= 90.0
-        };
-        (numbers.and_then(|numbers| numbers.try_into().ok()).filter(is_valid).map(Self))
-            .ok_or("expected WEST,SOUTH,EAST,NORTH with longitudes within 180, latitudes within 90, and SOUTH at most NORTH")
-    }
-}
-
-impl BoundingBox {
-    /// As in GeoJSON, a box whose west is greater than its east crosses the antimeridian.
-    fn contains(&self, point: Coordinates) -> bool {
-        let ([west, south, east, north], longitude) = (self.0, point.longitude);
-        let has_longitude = if west <= east {
-            (west..=east).contains(&longitude)
-        } else {
-            west <= longitude || longitude <= east
-        };
-        has_longitude && (south..=north).contains(&point.latitude)
-    }
 }
 
 impl SensorFilter {
@@ -111,24 +58,11 @@ impl SensorFilter {
             && self.cell.is_none()
     }
 
-    fn matches(&self, catalog: &Catalog, id: SensorId) -> bool {
-        let sensor = catalog.get_sensor(id);
-        let has_value = |Parsed(attribute): &Parsed<Attribute>| {
-            sensor.attributes.get(&attribute.name) == Some(&attribute.value)
-        };
-        let has_attribute = |name: &str| {
-            (self.attribute.iter())
-                .any(|attribute| attribute.0.name == name && has_value(attribute))
-        };
-        self.attribute
-            .iter()
-            .all(|attribute| has_attribute(&attribute.0.name))
-            && (self.bbox.as_ref()).is_none_or(|bbox| {
-                sensor
-                    .coordinates
-                    .is_some_and(|point| bbox.0.contains(point))
-            })
-            && self.cell.is_none_or(|cell| cell.0 == id.cell().0)
+    pub fn create_conditions(&self) -> Conditions {
+        Conditions {
+            attributes: self.attribute.iter().map(|it| it.0.clone()).collect(),
+            bbox: self.bbox.map(|it| it.0),
+        }
     }
 
     /// Returns the filter of the selected sensors' rows.
@@ -181,13 +115,8 @@ impl SensorFilter {
                 )));
             }
         }
-        let has_any = |is_match: &dyn Fn(&Sensor) -> bool| {
-            sensors.iter().any(|id| is_match(catalog.get_sensor(*id)))
-        };
-        let mut names = self.attribute.iter().map(|attribute| &attribute.0.name);
-        if let Some(name) = names.find(|name| {
-            requires_names && !has_any(&|sensor| sensor.attributes.contains_key(*name))
-        }) {
+        let conditions = self.create_conditions();
+        if requires_names && let Some(name) = conditions.find_unknown_name(catalog, &sensors) {
             return Err(ApiError::not_found(format!(
                 "no selected sensor has the attribute {name:?}"
             )));
@@ -200,9 +129,10 @@ impl SensorFilter {
                 "cell {cell} is not in the registry"
             )));
         }
-        if !self.attribute.is_empty() || self.bbox.is_some() || self.cell.is_some() {
-            sensors.retain(|id| self.matches(catalog, *id));
-        }
+        sensors.retain(|id| {
+            self.cell.is_none_or(|cell| cell.0 == id.cell().0)
+                && conditions.matches_in_range(catalog, *id, &(0..u64::MAX))
+        });
         Ok(sensors)
     }
 
@@ -281,6 +211,7 @@ pub struct RowSelection {
     pub sensors: Vec<SensorId>,
     /// Which rows of `sensors` are selected.
     pub series: SeriesFilter,
+    pub conditions: Conditions,
     pub range_ms: Range<u64>,
     /// Whether quorums attest that no further sensor is selected.
     pub quorum_status: QuorumStatus,
@@ -293,8 +224,11 @@ impl RowSelection {
         filter: SensorFilter,
         range_ms: Range<u64>,
     ) -> ApiResult<Self> {
-        let (catalog, sensors, quorum_status) = filter.resolve(view).await?;
+        let (catalog, mut sensors, quorum_status) = filter.resolve(view).await?;
+        let conditions = filter.create_conditions();
+        sensors.retain(|id| conditions.matches_in_range(&catalog, *id, &range_ms));
         Ok(Self {
+            conditions,
             series: filter.create_series_filter(&catalog),
             catalog,
             sensors,
@@ -335,33 +269,106 @@ impl RowSelection {
         Ok(writer.write_readings(registry, sensor, readings)?)
     }
 
-    /// Returns the ranges in which `sensor` has selected rows, ascending.
-    pub fn list_ranges(&self, sensor: SensorId) -> Vec<SensorRange> {
-        (self.catalog).list_ranges(&self.series, sensor, &self.range_ms)
+    /// Returns the timestamps at which the rows of `sensor` are outside the scope or fail the conditions.
+    pub fn list_excluded_ranges(&self, sensor: SensorId) -> RangeSet<u64> {
+        let mut excluded_ms = self.catalog.list_hidden_ranges(sensor);
+        if !self.conditions.is_empty() {
+            let descriptions = (self.catalog.list_descriptions(sensor))
+                .filter(|(range_ms, it)| !range_ms.is_empty() && !self.conditions.matches(it));
+            excluded_ms.extend(descriptions.map(|(range_ms, _)| range_ms));
+        }
+        excluded_ms
     }
 
-    /// Returns those of the named `sites` whose devices meet the other conditions. A site's total or
-    /// exhibit needs all of its devices, so it is an error if only some of them do.
+    /// Returns the parts of `ranges`, which are of `sensor`, that are not excluded.
+    pub fn clip_ranges(&self, sensor: SensorId, ranges: Vec<SensorRange>) -> Vec<SensorRange> {
+        if self.conditions.is_empty() {
+            return ranges;
+        }
+        let (excluded_ms, mut parts) = (self.list_excluded_ranges(sensor), Vec::new());
+        for range_ms in ranges.iter().map(|it| it.from_ms..it.to_ms) {
+            parts.extend((excluded_ms.gaps(&range_ms)).map(|it| create_range(sensor, &it)));
+        }
+        parts
+    }
+
+    /// Returns the ranges in which `sensor` has selected rows, ascending.
+    pub fn list_ranges(&self, sensor: SensorId) -> Vec<SensorRange> {
+        let ranges = (self.catalog).list_ranges(&self.series, sensor, &self.range_ms);
+        self.clip_ranges(sensor, ranges)
+    }
+
+    /// Returns the parts of the spans of `sensor` that have selected rows, at any time.
+    pub fn select_spans(&self, sensor: SensorId) -> Vec<ChannelSpan<'_>> {
+        let spans = self.catalog.select_spans(&self.series, sensor);
+        clip_spans(spans, &self.list_excluded_ranges(sensor))
+    }
+
+    /// Returns whether the conditions select all rows of `spans` in the range, or none. A total or an exhibit
+    /// of `subject` cannot leave some out, so anything else is an error.
+    fn select_all_or_none(&self, subject: &str, spans: &[ChannelSpan<'_>]) -> ApiResult<bool> {
+        // Whether the device was in service in each part, and whether the part is selected.
+        let mut parts = Vec::new();
+        for span in spans {
+            let (id, span_ms) = (
+                span.sensor,
+                intersect_ranges(&span.range_ms, &self.range_ms),
+            );
+            let end_ms = (self.catalog.registry.get_end_of_service_ms(id)).unwrap_or(u64::MAX);
+            for (own_ms, description) in self.catalog.list_descriptions(id) {
+                let part_ms = intersect_ranges(&own_ms, &span_ms);
+                let service_ms = intersect_ranges(&part_ms, &(description.installed_at_ms..end_ms));
+                let is_selected =
+                    self.sensors.binary_search(&id).is_ok() && self.conditions.matches(description);
+                if !part_ms.is_empty() {
+                    parts.push((!service_ms.is_empty(), is_selected, id));
+                }
+            }
+        }
+        if parts.is_empty() {
+            let is_selected =
+                |span: &ChannelSpan<'_>| self.sensors.binary_search(&span.sensor).is_ok();
+            return Ok(
+                spans.is_empty() || self.conditions.is_empty() && spans.iter().any(is_selected)
+            );
+        } else if parts.iter().any(|(is_in_service, ..)| *is_in_service) {
+            parts.retain(|(is_in_service, ..)| *is_in_service);
+        }
+        let (selected, excluded): (Vec<_>, Vec<_>) = parts.into_iter().partition(|part| part.1);
+        match (selected.is_empty(), excluded.first()) {
+            (false, Some(&(.., id))) => Err(ApiError::invalid(format!(
+                "attribute, bbox or cell excludes rows of sensor {:?} and not all rows of {subject} in the range; \
+                 expected all or none, so choose a shorter range or other conditions",
+                self.catalog.get_sensor(id).name
+            ))),
+            (_, excluded) => Ok(excluded.is_none()),
+        }
+    }
+
+    /// Returns those of `sites` whose rows in the range meet the other conditions. Fails if only some do.
     pub fn select_whole_sites(&self, sites: Vec<String>) -> ApiResult<Vec<String>> {
         let mut selected_sites = Vec::new();
         for site in sites {
             let index = self.catalog.find_site(&site);
             let devices = (index.iter()).flat_map(|index| &self.catalog.sites[*index].sensors);
-            let (selected, excluded): (Vec<SensorId>, Vec<_>) = devices
-                .filter(|id| !self.catalog.select_spans(&self.series, **id).is_empty())
-                .partition(|id| self.sensors.binary_search(id).is_ok());
-            match (selected.is_empty(), excluded.first()) {
-                (true, Some(_)) => {}
-                (false, Some(id)) => {
-                    return Err(ApiError::invalid(format!(
-                        "attribute, bbox or cell excludes sensor {:?} and not the other devices of site {site:?}; expected all or none",
-                        self.catalog.get_sensor(*id).name
-                    )));
-                }
-                (_, None) => selected_sites.push(site),
+            let spans = devices.flat_map(|id| self.catalog.select_spans(&self.series, *id));
+            let spans = Vec::from_iter(spans.filter(|span| span.site == site));
+            if self.select_all_or_none(&format!("site {site:?}"), &spans)? {
+                selected_sites.push(site);
             }
         }
         Ok(selected_sites)
+    }
+
+    /// Like [`Self::select_whole_sites`], for the sensors that the request names.
+    pub fn select_whole_sensors(&self) -> ApiResult<Vec<SensorId>> {
+        let mut selected_sensors = Vec::new();
+        for &id in (self.sensors.iter()).filter(|id| self.series.sensors.contains(id)) {
+            if self.select_all_or_none("that sensor", &self.catalog.list_spans(id))? {
+                selected_sensors.push(id);
+            }
+        }
+        Ok(selected_sensors)
     }
 
     fn count_expected_readings(&self) -> u64 {

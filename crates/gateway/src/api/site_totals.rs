@@ -142,6 +142,10 @@ impl SiteReader<'_> {
                     continue 'integration;
                 }
                 page.check_as_of_time().map_err(ApiError::no_quorum)?;
+                for series in &page.series {
+                    let device = (self.site.as_str(), series.sensor);
+                    (self.view).check_site_readings(registry, device, &series.readings)?;
+                }
                 let add_series = |series: &Series| {
                     integrator.add_page(series.get_range(), page.as_of_ms, &series.readings)
                 };

@@ -156,11 +156,16 @@ pub async fn list_sites(view: View, mut parameters: Parameters) -> ApiResult {
     parameters.reject_unknown()?;
     let (catalog, selected, _) = filter.resolve(&view).await?;
     let series = filter.create_series_filter(&catalog);
+    let conditions = filter.create_conditions();
     let is_selected = |site: &&catalog::Site| {
         let mut sensors = (site.sensors.iter()).filter(|id| selected.binary_search(id).is_ok());
         request.matches(&site.name, [])
             && sensors.any(|id| {
-                (catalog.select_spans(&series, *id).iter()).any(|span| span.site == site.name)
+                let descriptions = catalog.list_descriptions(*id).map(|(_, it)| it);
+                (descriptions.filter(|it| it.site == site.name).last())
+                    .is_some_and(|it| conditions.matches(it))
+                    && (catalog.select_spans(&series, *id).iter())
+                        .any(|span| span.site == site.name)
             })
     };
     let sites = catalog

@@ -226,8 +226,9 @@ impl Summarizer {
                     parts.entry((sensor, None)).or_default(),
                     self.get_period_ms(sensor),
                 );
-                // Time outside the scope counts as covered, so neither its rollups nor its readings are read.
-                let (mut covered_ms, mut end_ms) = (catalog.list_hidden_ranges(sensor), None);
+                // Excluded time counts as covered, so neither its rollups nor its readings are read.
+                let (mut covered_ms, mut end_ms) =
+                    (self.selection.list_excluded_ranges(sensor), None);
                 covered_ms.extend(days_ms.remove(&sensor).unwrap_or_default());
                 for &length_ms in &lengths_ms {
                     let gaps_ms = Vec::from_iter(covered_ms.gaps(&range_ms));
@@ -314,11 +315,12 @@ impl Summarizer {
             for rows in rows.chunk_by(|left, right| left.sensor == right.sensor) {
                 let (sensor, mut ends_ms) = (rows[0].sensor, BTreeMap::new());
                 let (spans, period_ms) = (catalog.list_spans(sensor), self.get_period_ms(sensor));
+                let excluded_ms = selection.list_excluded_ranges(sensor);
                 for rows in rows.chunk_by(|left, right| left.range_ms == right.range_ms) {
                     let day_ms = &rows[0].range_ms;
                     let bucket_ms = self.find_bucket(sensor, day_ms.start);
-                    let Some(day_parts) =
-                        assign_rows(&spans, rows).filter(|_| day_ms.end <= bucket_ms.end)
+                    let Some(day_parts) = assign_rows(&spans, rows)
+                        .filter(|_| day_ms.end <= bucket_ms.end && !excluded_ms.overlaps(day_ms))
                     else {
                         continue;
                     };
@@ -639,7 +641,7 @@ fn group_sensors(selection: &RowSelection, grouping: Grouping) -> Vec<Group> {
             });
             continue;
         }
-        let spans = selection.catalog.select_spans(&selection.series, sensor);
+        let spans = selection.select_spans(sensor);
         for site in BTreeSet::from_iter(spans.iter().map(|span| span.site)) {
             let index = *site_indices.entry(site).or_insert_with(|| {
                 groups.push(Group {

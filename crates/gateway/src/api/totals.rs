@@ -61,8 +61,7 @@ pub(super) async fn take_request(
     let selection = RowSelection::from_filter(view, filter, parameters.take_range_ms()?).await?;
     let mut sites = selection.series.sites.clone();
     if sites.is_empty() {
-        let spans = (selection.sensors.iter())
-            .flat_map(|id| selection.catalog.select_spans(&selection.series, *id));
+        let spans = (selection.sensors.iter()).flat_map(|id| selection.select_spans(*id));
         let spans =
             spans.filter(|span| !intersect_ranges(&span.range_ms, &selection.range_ms).is_empty());
         sites = BTreeSet::from_iter(spans.map(|span| span.site.to_owned()));

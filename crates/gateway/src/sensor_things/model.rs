@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use pastnet_client::rows::{SensorSeries, format_timestamp, intersect_ranges};
+use pastnet_client::rows::{ChannelSpan, SensorSeries, format_timestamp, intersect_ranges};
 use pastnet_evidence::{Reading, Sensor, Variable};
 use pastnet_protocol::{Decimal, SensorId};
 use pastnet_replica::{ReadingKey, RowValues, SpanEvaluator};
@@ -214,12 +214,49 @@ pub enum Entity<'a> {
 }
 
 impl Datastream {
-    /// Parses `SENSOR:CHANNEL`, or `SENSOR:CHANNEL@END_MS` for a datastream that has an end.
-    /// `CHANNEL` is `derived-VARIABLE` for a derived variable.
+    /// Parses the result of [`Self::format_id`], or `SENSOR:CHANNEL@END_MS`, which earlier releases gave to a
+    /// datastream that had ended.
     fn find(catalog: &Catalog, id: &str) -> Option<Self> {
         let sensors = [catalog.find_sensor(id.rsplit_once(':')?.0)?];
-        Self::list_all(catalog, &sensors)
-            .find(|datastream| Entity::Datastream(*datastream).format_id(catalog) == id)
+        Self::list_all(catalog, &sensors).find(|it| {
+            it.format_id(catalog) == id
+                || format!("{}@{}", it.format_channel(catalog), it.to_ms) == id
+        })
+    }
+
+    /// Returns `SENSOR:CHANNEL`. `CHANNEL` is `derived-VARIABLE` for a derived variable.
+    fn format_channel(self, catalog: &Catalog) -> String {
+        let name = &catalog.get_sensor(self.sensor).name;
+        match self.get_derived_span(catalog) {
+            // The last colon ends the sensor's name.
+            Some(span) => format!(
+                "{name}:derived-{}",
+                encode_url_text(&span.variable.name).replace(':', "%3A")
+            ),
+            None => format!("{name}:{}", self.channel),
+        }
+    }
+
+    /// Returns `SENSOR:CHANNEL` for the channel's first datastream, and `SENSOR:CHANNEL@from-START_MS` for a
+    /// later one. Neither changes when the datastream ends, and neither passes to the device's next site.
+    fn format_id(self, catalog: &Catalog) -> String {
+        let is_first = match self.derived_digest {
+            None => self.from_ms == 0,
+            Some(digest) => {
+                let is_first_stage = |span: &ChannelSpan<'_>| {
+                    (span.channel, span.range_ms.start) == (self.channel, 0)
+                        && span.range_ms.contains(&self.from_ms)
+                };
+                (catalog.list_measured_spans(self.sensor).iter()).any(is_first_stage)
+                    && (catalog.list_derived_spans(self.sensor).iter()).all(|span| {
+                        span.name_digest != digest || span.range_ms.start >= self.from_ms
+                    })
+            }
+        };
+        match is_first {
+            true => self.format_channel(catalog),
+            false => format!("{}@from-{}", self.format_channel(catalog), self.from_ms),
+        }
     }
 
     /// Returns the part of `range_ms` that belongs to this datastream.
@@ -409,19 +446,7 @@ impl Entity<'_> {
             }
             Self::Sensor(sensor) => catalog.get_sensor(sensor).name.clone(),
             Self::ObservedProperty(variable) => catalog.variables[variable].clone(),
-            Self::Datastream(datastream) => {
-                let name = &catalog.get_sensor(datastream.sensor).name;
-                let mut id = match datastream.get_derived_span(catalog) {
-                    // The last colon ends the sensor's name.
-                    Some(span) => format!(
-                        "{name}:derived-{}",
-                        encode_url_text(&span.variable.name).replace(':', "%3A")
-                    ),
-                    None => format!("{name}:{}", datastream.channel),
-                };
-                id.extend((datastream.to_ms < u64::MAX).then(|| format!("@{}", datastream.to_ms)));
-                id
-            }
+            Self::Datastream(datastream) => datastream.format_id(catalog),
             Self::Observation(datastream, reading, _) => {
                 let ReadingKey {
                     timestamp_ms,

@@ -100,7 +100,7 @@ impl FeedCopy {
 
     /// Asserts that the first complete copy after every earlier proof has expired is `expected`.
     #[track_caller]
-    fn assert_rows(&mut self, cluster: &Cluster, expected: &[Value]) {
+    pub fn assert_rows(&mut self, cluster: &Cluster, expected: &[Value]) {
         let actual = wait_for("a complete copy", || self.update(cluster));
         compare_rows(&format!("changes?{}", self.parameters), &actual, expected).unwrap();
     }
@@ -538,17 +538,18 @@ fn a_cursor_of_an_earlier_release_repairs_its_copy() {
     let (cluster, mut copy) = (start_verified_basin(), FeedCopy::default());
     let expected = query_all_rows(&cluster, &[]).unwrap();
     copy.assert_rows(&cluster, &expected);
-    // That of 0.4.0 claims the rows of cell 0 as of the year 2100. Those of 0.5.0 and 0.6.0 have shorter prefixes.
-    for prefix in [None, Some("~~"), Some("~~~")] {
+    // Those of 0.4.0, 0.5.0 and 0.6.0 claim the rows of cell 0 as of the year 2100.
+    for cursor in [
+        "~AQAAAQABYWJjZGVmgLCP5rJ3gLCP5rJ3BgAA",
+        "~~AQAAAAEAAWFiY2RlZoCwj-ayd4Cwj-aydwYAAAABAA",
+        "~~~AQAAAAEAAWFiY2RlZoCwj-ayd4Cwj-aydwYAAAABAA",
+    ] {
         // One row is missing, one has a wrong verdict, and one does not exist.
         let (mut key, row) = copy.rows.pop_first().unwrap();
         copy.rows.values_mut().nth(1).unwrap()["verdict"] = "tainted".into();
         key.1 = 1000;
         copy.rows.insert(key, row);
-        copy.cursor = match prefix {
-            Some(prefix) => format!("{prefix}{}", copy.cursor.trim_start_matches('~')),
-            None => "~AQAAAQABYWJjZGVmgLCP5rJ3gLCP5rJ3BgAA".into(),
-        };
+        copy.cursor = cursor.into();
         copy.assert_rows(&cluster, &expected);
     }
 }

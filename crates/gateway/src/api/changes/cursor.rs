@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use pastnet_protocol::{CellId, SensorId};
-use pastnet_replica::CellCursor;
+use pastnet_replica::{CellCursor, ProcessId};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Catalog;
+use crate::api::selection::RowSelection;
 use crate::parameters::decode_cursor;
 
 /// Cursors of earlier releases start with one to three `~`, with `.` or with a letter.
@@ -16,8 +16,8 @@ pub const CURSOR_PREFIX: &str = "~~~~";
 #[derive(Default, Serialize, Deserialize)]
 pub struct Cursor {
     pub from_ms: u64,
-    /// Of the declarations that the client has.
-    pub declarations_digest: Option<[u8; 8]>,
+    /// `None` before the first response.
+    pub declarations: Option<DeclarationState>,
     /// Of the former names whose rows the client has removed, if there are any.
     pub former_names_digest: Option<[u8; 8]>,
     pub cells: BTreeMap<CellId, CopyState>,
@@ -25,6 +25,15 @@ pub struct Cursor {
     pub lost_ranges_ms: BTreeMap<SensorId, Range<u64>>,
     /// The cells whose copy was complete after the previous response.
     pub complete_cells: BTreeSet<CellId>,
+}
+
+/// The declarations that the client has.
+#[derive(Serialize, Deserialize)]
+pub struct DeclarationState {
+    /// A process that knows all their records.
+    pub process_id: ProcessId,
+    /// By each cell that has any, their digest.
+    pub digests: BTreeMap<CellId, [u8; 6]>,
 }
 
 /// The client has the rows of `copied`, and of `batch` those before its sensor and time.
@@ -59,9 +68,16 @@ impl Cursor {
             Vec<(u64, u64, Option<[u8; 8]>)>,
         );
         type Release3 = (u64, Option<[u8; 8]>, BTreeMap<CellId, CopyState>);
+        type Release5 = (
+            u64,
+            [Option<[u8; 8]>; 2],
+            BTreeMap<CellId, CopyState>,
+            BTreeMap<SensorId, Range<u64>>,
+            BTreeSet<CellId>,
+        );
         let (from_ms, cells) =
             if let Some(text) = (text.strip_prefix("~~~")).or(text.strip_prefix("~~")) {
-                let Self { from_ms, cells, .. } = decode_cursor(text)?;
+                let (from_ms, _, cells, ..): Release5 = decode_cursor(text)?;
                 (from_ms, Vec::from_iter(cells.into_keys()))
             } else if let Some(text) = text.strip_prefix('~') {
                 let (from_ms, _, cells): Release3 = decode_cursor(text)?;
@@ -83,6 +99,10 @@ impl Cursor {
         };
         Ok(Self {
             from_ms,
+            declarations: Some(DeclarationState {
+                process_id: ProcessId::default(),
+                digests: cells.iter().map(|cell| (*cell, [0; 6])).collect(),
+            }),
             cells: cells.into_iter().map(|cell| (cell, unknown)).collect(),
             ..Self::default()
         })
@@ -90,9 +110,9 @@ impl Cursor {
 }
 
 /// Returns the digest of those of `sensors` whose number is below `next_number`, and of the times at which
-/// they are outside the catalog's scope.
+/// `selection` excludes them.
 pub fn digest_selection(
-    catalog: &Catalog,
+    selection: &RowSelection,
     sensors: &[SensorId],
     next_number: u32,
 ) -> Option<[u8; 6]> {
@@ -100,7 +120,7 @@ pub fn digest_selection(
     let mut bytes = Vec::new();
     for sensor in sensors {
         bytes.extend(sensor.0.to_be_bytes());
-        for hidden_ms in catalog.list_hidden_ranges(*sensor) {
+        for hidden_ms in selection.list_excluded_ranges(*sensor) {
             bytes.extend(
                 [hidden_ms.start, hidden_ms.end]
                     .map(u64::to_be_bytes)

@@ -16,6 +16,7 @@ use axum::response::IntoResponse;
 use futures::future::{join_all, select_ok};
 use pastnet_client::rows::{Format, format_timestamp};
 use pastnet_evidence::Verdict;
+use pastnet_protocol::SensorId;
 use pastnet_replica::{Cell, QuorumStatus, VerdictSet};
 use serde::Deserialize;
 use tokio::task::block_in_place;
@@ -91,12 +92,25 @@ async fn select_sensors(
         .collect::<Result<_, _>>()?;
     let selection = RowSelection {
         series,
+        conditions: filter.create_conditions(),
         catalog,
         sensors,
         range_ms: cursor.from_ms..u64::MAX,
         quorum_status: QuorumStatus::default(),
     };
     Ok((selection, cells))
+}
+
+/// Returns the time as of which the gateway has the ratings and annotations that other cells store for `sensors`,
+/// which ascend. It is at least 1, because 0 marks missing rows, and a cell does not wait for its homes.
+fn get_homes_as_of_ms(view: &View, catalog: &Catalog, sensors: &[SensorId]) -> u64 {
+    let linked = (catalog.linked_sensors.iter()).filter(|id| sensors.binary_search(id).is_ok());
+    let homes = catalog
+        .registry
+        .list_home_cells(linked.copied())
+        .into_iter();
+    let times_ms = homes.map(|cell| view.get_records_as_of_ms(cell).unwrap_or(1));
+    times_ms.min().unwrap_or(u64::MAX)
 }
 
 /// New and changed rows and declarations since a cursor
@@ -186,6 +200,7 @@ pub async fn get_changes(view: View, mut parameters: Parameters) -> ApiResult {
                 quorum_status.add_time(cell.id, None);
                 continue;
             };
+            let homes_as_of_ms = get_homes_as_of_ms(&view, &selection.catalog, sensors);
             let (snapshot, cell_cursor) = (
                 cell.create_snapshot(Some(proof)),
                 cursor.cells.entry(cell.id).or_default(),
@@ -196,8 +211,12 @@ pub async fn get_changes(view: View, mut parameters: Parameters) -> ApiResult {
                 max_count,
                 has_mixed_batch && complete_cells.contains(&cell.id),
             );
-            let as_of_ms =
-                feed.add_cell_rows((&snapshot, cell.id), sensors, cell_cursor, limits)?;
+            let as_of_ms = feed.add_cell_rows(
+                (&snapshot, cell.id, homes_as_of_ms),
+                sensors,
+                cell_cursor,
+                limits,
+            )?;
             cursor.complete_cells.extend(as_of_ms.map(|_| cell.id));
             feed.add_lost_rows(&snapshot, sensors, max_count)?;
             has_batch |= get_resume(cell_cursor) != previous_resume;

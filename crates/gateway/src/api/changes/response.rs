@@ -1,7 +1,9 @@
 //! Collects the changes of one response.
 
 use super::body::{Changes, RemovedRange, UpdatedRange};
-use super::cursor::{CURSOR_PREFIX, CopyState, Cursor, Version, digest_selection};
+use super::cursor::{
+    CURSOR_PREFIX, CopyState, Cursor, DeclarationState, Version, digest_selection,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::ops::Range;
@@ -11,7 +13,8 @@ use pastnet_client::rows::format_timestamp;
 use pastnet_evidence::{Reading, Record, SeriesEffect, Verdict};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_replica::{
-    Cell, ChangedRange, SensorChanges, Snapshot, VerdictSet, create_range, get_proof_rank,
+    Cell, ChangedRange, SensorChanges, Snapshot, VerdictSet, create_range, get_process_id,
+    get_proof_rank,
 };
 
 use crate::api::declarations::describe_declarations;
@@ -152,19 +155,21 @@ impl Feed<'_> {
 
     /// Adds about `max_count` of the rows that `cursor` lacks of `sensors`, which are the selected ones
     /// of a cell. Returns the time as of which the copy is then complete, or `None` if more follow.
-    /// With `may_pause`, it adds nothing to a copy that another process has completed.
+    /// With `may_pause`, it adds nothing to a copy that another process has completed. `snapshot` has the
+    /// records that other cells store for `sensors` as of `homes_as_of_ms`.
     pub fn add_cell_rows(
         &mut self,
-        (snapshot, cell): (&Snapshot<'_>, CellId),
+        (snapshot, cell, homes_as_of_ms): (&Snapshot<'_>, CellId, u64),
         sensors: &[SensorId],
         cursor: &mut CopyState,
         (max_count, may_pause): (usize, bool),
     ) -> ApiResult<Option<u64>> {
-        let (catalog, from_ms) = (&*self.selection.catalog, self.selection.range_ms.start);
+        let selection = self.selection;
+        let (catalog, from_ms) = (&*selection.catalog, selection.range_ms.start);
         let next_sensor_number = catalog.get_next_sensor_number(cell);
         let has_same_sensors = |version: &Version| {
             version.selection_digest
-                == digest_selection(catalog, sensors, version.next_sensor_number)
+                == digest_selection(selection, sensors, version.next_sensor_number)
         };
         if let Some(copied) = cursor.copied.filter(|_| may_pause)
             && copied.mark.is_foreign()
@@ -190,10 +195,13 @@ impl Feed<'_> {
         if self.has_all_rows {
             mark.as_of_ms = mark.as_of_ms.min(snapshot.get_omitted_rows_as_of_ms());
         }
+        // Another gateway must repeat the effects of the records that this one may lack.
+        let own_as_of_ms = mark.as_of_ms;
+        mark.as_of_ms = mark.as_of_ms.min(homes_as_of_ms);
         let current = Version {
             mark,
             next_sensor_number,
-            selection_digest: digest_selection(catalog, sensors, next_sensor_number),
+            selection_digest: digest_selection(selection, sensors, next_sensor_number),
         };
         let is_resumed = cursor.batch.is_some();
         let (mut version, resume) = cursor.batch.take().unwrap_or((current, (SensorId(0), 0)));
@@ -248,7 +256,7 @@ impl Feed<'_> {
                 },
             };
             if sensors.binary_search(&sensor).is_ok() {
-                let hidden_ms = catalog.list_hidden_ranges(sensor);
+                let hidden_ms = selection.list_excluded_ranges(sensor);
                 for range_ms in hidden_ms.iter().filter(|it| is_moved && from_ms < it.end) {
                     self.add_removal(sensor, &(range_ms.start.max(from_ms)..range_ms.end));
                 }
@@ -265,7 +273,7 @@ impl Feed<'_> {
                 );
                 changes.ranges = parts.collect();
                 (changes.tainted_from_ms)
-                    .take_if(|from_ms| !catalog.has_rows_from(sensor, *from_ms));
+                    .take_if(|from_ms| hidden_ms.gaps(&(*from_ms..u64::MAX)).next().is_none());
             }
             (self.changes.updated).extend(changes.tainted_from_ms.map(|from_ms| UpdatedRange {
                 sensor: self.selection.catalog.get_sensor(sensor).name.clone(),
@@ -337,10 +345,11 @@ impl Feed<'_> {
         let is_final = !is_resumed || version.mark.is_foreign() && has_same_sensors(&version);
         let as_of_ms = Some(version.mark.as_of_ms).filter(|as_of_ms| *as_of_ms > 0 && is_final);
         if version.mark.as_of_ms == 0 {
-            version.mark.as_of_ms = cursor.copied.map_or(0, |copied| copied.mark.as_of_ms);
+            let copied_ms = cursor.copied.map_or(0, |copied| copied.mark.as_of_ms);
+            version.mark.as_of_ms = copied_ms.min(homes_as_of_ms);
         }
         cursor.copied = Some(version);
-        Ok(as_of_ms)
+        Ok(as_of_ms.map(|as_of_ms| if is_resumed { as_of_ms } else { own_as_of_ms }))
     }
 
     /// Adds about `max_count` of the rows in the lost ranges of `sensors`, which are the selected ones of a cell.
@@ -357,7 +366,7 @@ impl Feed<'_> {
         };
         let mut count = 0;
         for (&sensor, range_ms) in self.lost_ranges_ms.iter_mut().filter(is_due) {
-            let hidden_ms = self.selection.catalog.list_hidden_ranges(sensor);
+            let hidden_ms = self.selection.list_excluded_ranges(sensor);
             let Some(part_ms) = hidden_ms.gaps(range_ms).next() else {
                 range_ms.start = range_ms.end;
                 continue;
@@ -398,6 +407,7 @@ impl Feed<'_> {
     }
 
     /// Adds the declarations of the selected sensors and of the members of `cells`, unless `cursor` has them.
+    /// A client replaces its list, so none is sent that may lack what another process has sent of a cell without a quorum.
     pub fn add_declarations(
         &mut self,
         view: &View,
@@ -406,21 +416,40 @@ impl Feed<'_> {
     ) -> ApiResult<()> {
         let catalog = view.get_catalog();
         let (registry, selected) = (&catalog.registry, &self.selection.sensors);
-        let stations = cells.iter().flat_map(|cell| registry.list_tenures(cell.id));
-        let records = (catalog
-            .declared_sensors
-            .iter()
-            .filter(|sensor| selected.binary_search(sensor).is_ok())
-            .flat_map(|sensor| registry.list_sensor_declarations(*sensor)))
-        .chain(stations.flat_map(|tenure| registry.list_station_declarations(tenure.station)));
-        let records = BTreeMap::from_iter(records.map(|record| (record.id(), record)));
-        let declarations = describe_declarations(&catalog, records.into_values());
-        let json = serde_json::to_vec(&declarations).map_err(ApiError::internal)?;
-        let digest = blake3::hash(&json).as_bytes().first_chunk().copied();
-        if std::mem::replace(&mut cursor.declarations_digest, digest) != digest {
-            self.changes.declarations = declarations;
+        let (mut all_records, mut digests) = (BTreeMap::new(), BTreeMap::new());
+        for cell in cells.iter().map(|cell| cell.id) {
+            let sensors = (catalog.declared_sensors.iter())
+                .filter(|sensor| sensor.cell() == cell && selected.binary_search(sensor).is_ok());
+            let stations = registry.list_tenures(cell).iter().map(|it| it.station);
+            let records = (sensors.flat_map(|sensor| registry.list_sensor_declarations(*sensor)))
+                .chain(stations.flat_map(|station| registry.list_station_declarations(station)));
+            let mut records = BTreeMap::from_iter(records.map(|record| (record.id(), record)));
+            let declarations = describe_declarations(&catalog, records.values().copied());
+            let json = serde_json::to_vec(&declarations).map_err(ApiError::internal)?;
+            let digest = blake3::hash(&json).as_bytes().first_chunk().copied();
+            digests.extend((digest.filter(|_| !declarations.is_empty())).map(|it| (cell, it)));
+            all_records.append(&mut records);
+        }
+        if let Some(known) = &cursor.declarations
+            && known.process_id != get_process_id()
+        {
+            let changed = cells.iter().map(|cell| cell.id);
+            let (attested, unattested): (Vec<_>, Vec<_>) = changed
+                .filter(|cell| known.digests.get(cell) != digests.get(cell))
+                .partition(|cell| self.changes.cells.contains_key(&cell.0.to_string()));
+            if !unattested.is_empty() {
+                self.changes.has_more |= !attested.is_empty();
+                return Ok(());
+            }
+        }
+        if (cursor.declarations.as_ref()).is_none_or(|known| known.digests != digests) {
+            self.changes.declarations = describe_declarations(&catalog, all_records.into_values());
             self.changes.has_new_declarations = true;
         }
+        cursor.declarations = Some(DeclarationState {
+            process_id: get_process_id(),
+            digests,
+        });
         Ok(())
     }
 
