@@ -57,7 +57,8 @@ pub(crate) enum AttemptKind {
     /// Stations save old blocks with the rate that fresh ones leave, so the time of this frame's ack
     /// is only an upper bound of the link's round trip.
     Backlog,
-    /// The run that starts at `first_index`, which counts as a backlog and as no block.
+    /// The run that starts at `first_index`, which counts as a backlog. Its ack also releases the `block_count`
+    /// blocks that follow its first `range_count` readings.
     Run,
 }
 
@@ -94,10 +95,20 @@ impl Attempt {
         state: AttemptState::Unused,
     };
 
-    /// The indices that the ack covers.
+    /// The indices of the blocks that the ack covers.
     pub fn indices(&self) -> Range<u32> {
-        self.first_index - u32::from(self.range_count)
-            ..self.first_index + u32::from(self.block_count)
+        let (range_count, block_count) = (u32::from(self.range_count), u32::from(self.block_count));
+        match self.kind {
+            AttemptKind::Run => {
+                self.first_index + range_count..self.first_index + range_count + block_count
+            }
+            _ => self.first_index - range_count..self.first_index + block_count,
+        }
+    }
+
+    /// Whether the ack covers streamed blocks.
+    pub fn has_range(&self) -> bool {
+        self.range_count > 0 && self.kind != AttemptKind::Run
     }
 
     pub fn is_active(&self) -> bool {
@@ -183,7 +194,7 @@ impl Link {
     /// Stops waiting for the acks that cover streamed blocks. Returns whether any was awaited.
     pub fn cancel_range_attempts(&mut self) -> bool {
         let attempts = self.attempts.iter_mut();
-        (attempts.filter(|attempt| attempt.is_active() && attempt.range_count > 0))
+        (attempts.filter(|attempt| attempt.is_active() && attempt.has_range()))
             .map(|attempt| attempt.state = AttemptState::TimedOut)
             .count()
             > 0

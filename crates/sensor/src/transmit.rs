@@ -1,5 +1,7 @@
 //! FrameBlocks and encoding of the next frame.
 
+mod backlog_runs;
+
 use core::ops::Range;
 
 use pastnet_protocol::lora::{RECEIVE_DELAYS_MS, get_airtime_us};
@@ -319,7 +321,7 @@ impl Sensor {
                 // A range whose blocks a later ack has released would be empty, which is malformed.
                 let mut attempts = self.link.attempts.iter().filter(|attempt| {
                     attempt.is_active()
-                        && (attempt.range_count == 0
+                        && (!attempt.has_range()
                             || attempt.first_index > self.buffer.front.next_index)
                 });
                 // The link tag differs for an earlier request, or if a reply has changed the header.
@@ -418,7 +420,7 @@ impl Sensor {
         .take_while(|entry| entry.index < withheld_index && self.is_pending(entry))
         .count() as u8;
         let has_range = first_index == self.stream.end_index && !selection.is_run();
-        let planned_attempt = Attempt {
+        let mut planned_attempt = Attempt {
             sent_at: now,
             first_index,
             block_count,
@@ -436,6 +438,9 @@ impl Sensor {
             },
             ..Attempt::UNUSED
         };
+        if selection.is_run() {
+            self.prepare_run_attempt(&mut planned_attempt);
+        }
         let is_retry =
             self.link.is_retrying() || (selection.is_backlog && self.link.is_backlog_failing());
         let (frame, attempt) =
@@ -479,7 +484,7 @@ impl Sensor {
         output: &mut [u8; MAX_FRAME_BYTES],
     ) -> (EncodedFrame, Attempt) {
         let (first_index, indices) = (attempt.first_index, attempt.indices());
-        let range_digest = (attempt.range_count > 0).then(|| {
+        let range_digest = attempt.has_range().then(|| {
             RangeDigest::from_iter(
                 self.iter_block_digests(indices.start..first_index, self.get_split_end_index()),
             )
@@ -614,8 +619,9 @@ impl Sensor {
         let mut pending_entries = (self.iter_buffer())
             .filter(|entry| entry.index < withheld_index && self.is_pending(entry));
         // During an outage, blocks without a custody receipt go first, so that they get one.
-        let due_entries = (pending_entries.clone())
-            .filter(|entry| !self.link.is_down() || !entry.has_flag(FLAG_IN_CUSTODY));
+        let is_due =
+            |entry: &BufferEntry<'_>| !self.link.is_down() || !entry.has_flag(FLAG_IN_CUSTODY);
+        let due_entries = pending_entries.clone().filter(is_due);
         // One block is enough to probe for a station.
         let max_block_count = match self.link.is_silent() {
             true => 1,
@@ -638,14 +644,23 @@ impl Sensor {
             || pending_entries.clone().next().is_none() && !self.link.has_active_attempt())
             && !(self.clock.needs_synchronization() || self.link.has_run_in_flight())
             && self.link.has_backlog_capacity();
-        if may_send_run && let Some(first_index) = self.find_due_run() {
+        let find_backlog_run = || {
+            let runs = old_entry.map(|_| self.iter_backlog_runs(fresh_ms));
+            Some(runs?.next()?.0)
+        };
+        if may_send_run && let Some(first_index) = self.find_due_run().or_else(find_backlog_run) {
             return Some(select(first_index, 0, true));
         }
-        if let Some(entry) = old_entry {
+        if old_entry.is_some() {
+            let old_indices = (pending_entries.clone())
+                .filter(|entry| is_due(entry) && is_old(entry))
+                .map(|entry| entry.index);
+            let indices = self.find_unreplaced_indices(old_indices, fresh_ms)?;
+            let block_count = indices.len().min(max_block_count.into()) as u8;
             // While requests fail, any frame that goes unanswered extends their backoff.
             let is_backlog = !self.link.is_failing() && !self.clock.needs_synchronization();
             return (self.link.has_backlog_capacity())
-                .then(|| select(entry.index, max_block_count, is_backlog));
+                .then(|| select(indices.start, block_count, is_backlog));
         }
         match pending_entries.next() {
             // One block is enough to probe for the end of the outage.

@@ -42,7 +42,14 @@ pub enum Event {
         index: u32,
         at_ms: u64,
     },
-    /// The same for an honest station that never stops or loses data, and an intact frame. Simulator only,
+    /// A run that starts at `index` reached a station. It may hold any later reading that has been taken, because
+    /// it can be encrypted. Simulator only.
+    RunHeard {
+        sensor: String,
+        index: u32,
+        at_ms: u64,
+    },
+    /// Like [`Self::Heard`] for an honest station that never stops or loses data, and an intact frame. Simulator only,
     /// and only with [`SensorFacts::may_lose_custody`].
     HeardByCustodian {
         sensor: String,
@@ -332,6 +339,7 @@ impl Event {
             | Self::Acked { at_ms, .. }
             | Self::Attested { at_ms, .. }
             | Self::Heard { at_ms, .. }
+            | Self::RunHeard { at_ms, .. }
             | Self::HeardByCustodian { at_ms, .. }
             | Self::Certified { at_ms, .. }
             | Self::QuerySkipped { at_ms }

@@ -116,3 +116,40 @@ fn state_loads_in_released_firmware_only_without_the_value_key() {
     harness.run_for(0);
     assert!(pastnet_sensor_0_5::Sensor::load_state(&harness.flash).is_ok());
 }
+
+/// Returns a harness that has recovered from a jam of five minutes, which began after `service_ms`.
+fn recover_from_jam(service_ms: u64, (loss, power_loss): (f64, f64)) -> Harness {
+    let mut harness = create_harness(create_config(), true);
+    harness.run_for(service_ms);
+    harness.loss = 1.0;
+    harness.run_for(300_000);
+    harness.frames.clear();
+    (harness.loss, harness.power_loss) = (loss, power_loss);
+    harness.run_for(300_000);
+    (harness.loss, harness.power_loss) = (0.0, 0.0);
+    harness.assert_all_verified();
+    harness
+}
+
+#[test]
+fn backlog_of_a_short_jam_leaves_in_runs_instead_of_blocks() {
+    for service_ms in (600_000..870_000).step_by(30_000) {
+        let harness = recover_from_jam(service_ms, (0.0, 0.0));
+        // The 30 blocks alone have 560 bytes of witnesses.
+        let max_bytes = harness.frames.iter().map(Vec::len).max().unwrap();
+        let unsent_count = harness.cell.readings.len() - harness.cell.blocks.len();
+        assert!(
+            max_bytes < 256 && unsent_count >= 18,
+            "{service_ms} ms: {max_bytes} bytes, {unsent_count} unsent blocks"
+        );
+    }
+}
+
+#[test]
+fn backlog_in_runs_is_proved_despite_radio_loss_and_power_loss() {
+    for service_ms in (600_000..870_000).step_by(10_000) {
+        let harness = recover_from_jam(service_ms, (0.3, 0.0));
+        assert!(!harness.cell.runs.is_empty());
+        recover_from_jam(service_ms, (0.1, 0.02));
+    }
+}

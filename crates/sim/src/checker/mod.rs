@@ -103,9 +103,17 @@ impl Checker {
             } => {
                 let log = self.get_log(sensor)?;
                 if let Some(offset) = log.find_taken(*index) {
-                    log.taken[offset].heard_ms = *at_ms;
+                    let taken = &mut log.taken[offset];
+                    taken.heard_ms = taken.run_heard_ms.min(*at_ms);
                 }
             }
+            Event::RunHeard {
+                sensor,
+                index,
+                at_ms,
+            } => (self.get_log(sensor)?.taken.iter_mut().rev())
+                .take_while(|taken| taken.key.index >= *index)
+                .for_each(|taken| taken.run_heard_ms = taken.run_heard_ms.min(*at_ms)),
             Event::HeardByCustodian { sensor, index, .. } => {
                 self.get_log(sensor)?.record_custodian(*index)
             }

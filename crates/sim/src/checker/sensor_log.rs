@@ -55,6 +55,8 @@ pub(super) struct TakenReading {
     pub taken_ms: u64,
     /// No station can have received it earlier.
     pub heard_ms: u64,
+    /// When a station first got a run that may hold it, or `u64::MAX`.
+    pub run_heard_ms: u64,
     /// When the sensor first asked for the ack.
     pub requested_ms: u64,
     pub acked_ms: Option<u64>,
@@ -207,6 +209,7 @@ impl SensorLog {
             key,
             taken_ms: reading.at_ms,
             heard_ms: reading.at_ms,
+            run_heard_ms: u64::MAX,
             requested_ms: reading.at_ms,
             acked_ms: None,
             certified_ms: u64::MAX,

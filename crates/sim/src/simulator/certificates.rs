@@ -6,7 +6,7 @@ use pastnet_evidence::Hash;
 use pastnet_notary::message::{CellMessage, CompactTestimony, PeerMessage};
 use pastnet_notary::packed::{MAX_EXPANDED_BYTES, decompress};
 use pastnet_protocol::bytes::ByteReader;
-use pastnet_protocol::{Fragment, SensorId, StationId};
+use pastnet_protocol::{Fragment, Frame, SensorId, StationId};
 
 use crate::forgery::decode_frame;
 use crate::history::Event;
@@ -29,7 +29,7 @@ pub struct CertificateProbe {
 }
 
 impl CertificateProbe {
-    /// Records an [`Event::Heard`] for each new block of `datagram`. Returns `None` if it is no frame.
+    /// Records an [`Event::Heard`] for each new block of `datagram`, or [`Event::RunHeard`]. Returns `None` if it has no blocks.
     pub fn observe_frame(
         &mut self,
         context: &RunContext,
@@ -39,6 +39,17 @@ impl CertificateProbe {
     ) -> Option<()> {
         if let Ok(fragment) = Fragment::parse(datagram) {
             self.fragmenting_sensors.insert(fragment.sensor);
+        }
+        if let Ok(frame) = Frame::parse(datagram)
+            && frame.run_bytes().is_some()
+            && !self.fragmenting_sensors.contains(&frame.sensor())
+        {
+            let plan = &context.topology.sensors[context.topology.find_sensor(frame.sensor())?];
+            context.recorder.record_event(Event::RunHeard {
+                sensor: plan.name.clone(),
+                index: frame.first_index()?,
+                at_ms,
+            });
         }
         let (frame, _, blocks) = decode_frame(&context.topology.registry, datagram)
             .filter(|(frame, ..)| !self.fragmenting_sensors.contains(&frame.sensor()))?;
