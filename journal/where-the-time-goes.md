@@ -82,3 +82,21 @@ The mean station sent 53% of the time and computed 3.6%. The last four cells hav
 
 The fixes after 0.6.0 changed the scheduler, the shedding and what a relay may ask, so the table above no longer describes the code. Where does the drain's time go now, and after the work on it?
 One machine cannot say while it also compiles: its stations would wait for the processor. The machines are those of the first two runs, so that the tables compare.
+
+## The main job at `1b512ff6`, before the work on the drain
+
+One run, with the same planner, so the cells and faults are those of `c2791433`.
+
+| | One reading, in normal service | The backlog of the 300 s outage |
+|---|---|---|
+| Time | Median 16.0 s, p99 28.8 s; 99.999% within 60 s | **275 s**, from 156 |
+| Limit | 10.4 s; 22.4 s | 8.8 s for the slowest cell, 3.4 s for the median one |
+| Half; 90%; the last of the cells | Their p99: 28.5; 29.6; 33.0 s | All saved: 87; 128; 268 s. All seen: 92; 136; 275 s |
+| The same of the stations | | Spool 99% empty: 135 s; 175 s; never |
+| The mean station, up to the 90% | Computing 1.4%, fsync 0.8%, sending to peers 16.9% and to readers 2.8%, waiting 78.2% | Computing 3.2%, fsync 7.0%, sending to peers 51.2% and to readers 7.1%, waiting 32.4% |
+| Why the last were last | Each of the last four has a dead or slow member | **A fault:** the last has an injecting member and four narrow links. The next two (152, 144 s) have four or five narrow links. The busiest uplink of each is 91 to 98% full |
+
+No reading was lost, and 52 samples were skipped.
+
+**How the limit is counted.** It divides 60 bytes a reading by the sum of a cell's uplink rates. That assumes that any member can send any byte, so one cellular link would carry nearly all of them.
+But a spool can leave only by its own relay's uplink, a reading is seen only after five members have sent their testimony, and the follower's bytes are not counted. So it is a lower bound that no protocol reaches on a cell of mostly narrow links.
