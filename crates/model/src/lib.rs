@@ -3,6 +3,7 @@
 //! They share no code with the notary; the simulator tests the code itself.
 
 mod cell;
+mod clock;
 mod handover;
 mod inheritance;
 mod refill;
@@ -16,6 +17,7 @@ use std::hash::Hash;
 use stateright::{Checker, HasDiscoveries, Model};
 
 pub use self::cell::{CellModel, Subject};
+pub use self::clock::ClockModel;
 pub use self::handover::HandoverModel;
 pub use self::inheritance::{Author, InheritanceModel};
 pub use self::refill::RefillModel;
@@ -33,6 +35,7 @@ pub trait CheckedModel:
 }
 
 impl CheckedModel for CellModel {}
+impl CheckedModel for ClockModel {}
 impl CheckedModel for HandoverModel {}
 impl CheckedModel for InheritanceModel {}
 impl CheckedModel for RefillModel {}

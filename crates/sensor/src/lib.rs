@@ -24,6 +24,7 @@ mod error;
 mod key_proof;
 mod link;
 mod memory;
+mod provisional;
 mod receive;
 mod round_trip;
 mod route;
