@@ -85,7 +85,7 @@ without a proof, because its values may still be of use.
 
 ## What stays
 
-- With large blocks or a saturated radio, the runs can still evict the newest unheard blocks, which strands the `L - 1` readings before them. At the time of a sample, the sensor cannot tell a few lost
+- With large blocks, unless [the radio is small](bugs/unheard-large-blocks.md), the runs can still evict the newest unheard blocks, which strands the `L - 1` readings before them. At the time of a sample, the sensor cannot tell a few lost
   frames from the start of a day's silence. Taking the sample risks this, and refusing it skips samples beside honest relays, as measured above. With `L = 1` nothing is stranded.
 - An index can be reported as acked twice, if its block lay between two gaps.
 - A reading that is not retained can be acked as a block after its predecessor was evicted for a forged receipt. It then has no proof. A jam would not have taken it.

@@ -21,3 +21,17 @@ After a downtime of three days, a week's flow would count on other days, or for 
 A fix therefore needs a mark by which new firmware states that its bound is proved, and totals that treat a reading as an interval.
 
 **Test.** `restart-during-long-jam.toml`, an expected failure.
+
+## Provisional runs do not fix it
+
+[Provisional runs](../provisional-runs.md) could verify these readings: each would state an error of 35 minutes, and the next ack would release its tags if the downtime was shorter. That was rejected, because no station can
+check the release. Take two runs:
+
+| | Honest sensor | Thief |
+|---|---|---|
+| Downtime | 2 s | A day |
+| The first hour of readings | The sensor's | The sensor's, with the same bytes, and truly a day later |
+| The next day's | The sensor's, in a jam of 25 hours | The thief's, who opens the sensor after that hour and has its keys from there on |
+
+The stations get the same frames at the same times. A rule that verifies the first hour with an error below a day in one run does so in the other, where it is false and precedes the theft.
+So only the wide interval is sound, whatever the firmware.

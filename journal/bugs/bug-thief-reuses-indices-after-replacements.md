@@ -30,3 +30,16 @@ and whatever the sensor then does to the seed, the thief can omit. So it gives t
 |---|---|
 | A spare index chain for each future holder, advanced with every reading | 64 bytes of state and one hash per reading for each spare, and a limit on the replacements |
 | A message that replaces only the link key and the time chain. The sensor keeps its index chain, so a thief lacks the used keys, and the retired station lacks the new time keys | Index chains need a secret of their own that passes to every successor, and the registry must say which sensors use it. That changes the key schedule, the bundles, the rekey message and the sensor state. A thief with `q` slots' disks of any age could still reuse indices |
+
+## Why neither design ends it
+
+Both were examined again, on paper, and again not built.
+
+- **Keeping the index chain trades this bug for another within the fault budget.** Every past holder of a slot then has its index keys, and the sensor has the present time keys. Three members that were captured and
+  replaced years apart, and two captured ones, let the thief of any sensor reuse indices. Today those three give it nothing once the sensor is rekeyed.
+- **Tags under both chains** need the missed messages and those disks, so they are stronger than either. They take 448 of the buffer's 2,600 bytes, and a sensor with three channels retains only 22 minutes now.
+- **`S` spare chains** move the attack from `f` missed replacements to `f + S`. A jam can outlast any number.
+- **Each needs a new kind of state.** A thief opens the released messages unless the state lacks their key. Released firmware cannot use such a state, so the export, the rekey records and every notary need a second schedule.
+
+A rule at the stations alone, that a successor first needs `k + 1` testimonies for a reading after its key proof, would end the attack below `n - k` missed replacements. But after four lost members one unavailable survivor would stop
+every sensor, and a successor cannot tell how many messages a sensor has missed.

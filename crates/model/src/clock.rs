@@ -158,8 +158,7 @@ impl Model for ClockModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("no false time is certified", |model: &Self, state| {
-                (model.get_certified_reading(state))
-                    .is_none_or(|it| !it.is_time_false)
+                (model.get_certified_reading(state)).is_none_or(|it| !it.is_time_false)
             }),
             Property::sometimes("an unproved time is certified", |model: &Self, state| {
                 (model.get_certified_reading(state)).is_some_and(|it| !it.has_proved_time)

@@ -7,7 +7,7 @@
 
 use pastnet_protocol::ReadingRef;
 
-use crate::buffer::{Eviction, GAP_BYTES};
+use crate::buffer::{Eviction, GAP_BYTES, MAX_ENTRY_HEADER_BYTES};
 use crate::runs::Retention;
 use crate::stream::HAS_RECENT_ACK;
 use crate::{Error, Result, Sensor};
@@ -19,7 +19,7 @@ pub(crate) enum Storage {
     Retained,
     /// Like [`Self::Retained`]. While stations answer, it is refused rather than cost an unretained reading its proof.
     FullRate,
-    /// In the queue, and only while stations answer. It displaces only blocks in custody.
+    /// In the queue, and only while stations answer. It displaces only blocks in custody, and those that runs replace.
     BestEffort,
     /// In the free space of the queue.
     Queued,
@@ -55,8 +55,11 @@ impl Sensor {
         if !is_best_effort {
             self.make_space(needed_bytes, Eviction::Never)?;
         } else if is_answered && reading.has_values() {
-            let spare_bytes = self.get_spare_bytes(entry_bytes);
-            self.make_space(needed_bytes + spare_bytes, Eviction::IN_CUSTODY)?;
+            let eviction = self.get_eviction();
+            if !self.has_reserve(reading, eviction) {
+                return Err(Error::BufferFull);
+            }
+            self.make_space(needed_bytes, eviction)?;
             self.runs.best_effort_end_index =
                 (reading.index).saturating_add(self.config.window_length.into());
         } else {
@@ -68,18 +71,31 @@ impl Sensor {
         })
     }
 
-    /// The bytes that an unretained reading leaves for the retained ones of the next hours: for the block
-    /// of the first, which has its witnesses, and for the growth of the runs. Only a small radio keeps its
-    /// queue full for that long. Any other would skip samples for them during short losses.
-    fn get_spare_bytes(&self, entry_bytes: usize) -> usize {
+    /// Whether the blocks that `eviction` keeps, and the `L` from `reading` on, fit beside runs of any size.
+    /// Only a small radio keeps its queue full for so long that the runs grow into it. Any other would
+    /// skip samples for that reserve during short losses.
+    fn has_reserve(&self, reading: &ReadingRef<'_>, eviction: Eviction) -> bool {
         if !self.config.has_small_radio() {
-            return 0;
+            return true;
         }
-        let free_bytes = (self.get_run_capacity()).saturating_sub(self.runs.used_bytes.into());
-        let growth_bytes = free_bytes.min(self.get_run_overhead_bytes() as usize + free_bytes / 6);
-        // The largest blocks leave no such space even in an empty queue.
-        let queue_bytes = (self.get_buffer_capacity()).saturating_sub(self.runs.used_bytes.into());
-        (entry_bytes + GAP_BYTES + growth_bytes).min(queue_bytes.saturating_sub(entry_bytes) / 2)
+        let layout = self.config.layout();
+        let kept_bytes = (self.buffer).count_kept_bytes(self.get_queue(), &layout, eviction);
+        let window_bytes = layout.get_all_witness_bytes()
+            + usize::from(layout.window_length) * (MAX_ENTRY_HEADER_BYTES + reading.payload.len());
+        // The largest blocks exceed the reserve even in an empty queue.
+        kept_bytes == 0
+            || kept_bytes + window_bytes + GAP_BYTES + self.get_run_capacity()
+                <= self.get_buffer_capacity()
+    }
+
+    /// Allows the eviction of any block that is in custody, or holds no unretained reading and no witness of one.
+    fn get_eviction(&self) -> Eviction {
+        let end_index = self.runs.best_effort_end_index;
+        let start_index = match end_index > self.buffer.front.next_index {
+            true => self.find_first_unretained_index(),
+            false => end_index,
+        };
+        Eviction::InCustodyOrOutside(start_index, end_index)
     }
 
     /// Retention comes first, so that it depends on no receipt. Only if the sensor `may_refuse` the reading
@@ -91,12 +107,7 @@ impl Sensor {
         entry_bytes: usize,
         may_refuse: bool,
     ) -> Result<Allocation> {
-        let end_index = self.runs.best_effort_end_index;
-        let start_index = match end_index > self.buffer.front.next_index {
-            true => self.find_first_unretained_index(),
-            false => end_index,
-        };
-        let eviction = Eviction::InCustodyOrOutside(start_index, end_index);
+        let (eviction, end_index) = (self.get_eviction(), self.runs.best_effort_end_index);
         let run_bytes = retention.get_used_bytes();
         let is_queued = self.make_space(run_bytes + entry_bytes, eviction).is_ok();
         if !is_queued {

@@ -134,8 +134,6 @@ pub(crate) enum Eviction {
 }
 
 impl Eviction {
-    pub const IN_CUSTODY: Self = Self::InCustodyOrOutside(0, u32::MAX);
-
     fn allows(self, entry: &BufferEntry<'_>) -> bool {
         matches!(self, Self::InCustodyOrOutside(start, end)
             if entry.has_flag(FLAG_IN_CUSTODY) || !(start..end).contains(&entry.index))
@@ -384,6 +382,23 @@ impl Buffer {
                 bytes[header_offset] |= flag;
             }
         }
+    }
+
+    /// The bytes that [`Self::release`] cannot free with `eviction`.
+    pub fn count_kept_bytes(
+        &self,
+        memory: &[u8],
+        layout: &WindowLayout,
+        eviction: Eviction,
+    ) -> usize {
+        let bytes = &memory[..self.used_bytes.into()];
+        let (mut cursor, mut offset) = (self.get_front_cursor(), 0);
+        while (cursor.read_entry(bytes, layout))
+            .is_some_and(|entry| entry.has_flag(FLAG_ACKED) || eviction.allows(&entry))
+        {
+            offset = cursor.offset;
+        }
+        bytes.len() - offset
     }
 
     /// Removes the oldest entries while they are acked, and those that `eviction` allows until

@@ -261,13 +261,18 @@ fn retained_readings_displace_retained_blocks_instead_of_the_witnesses_of_unreta
 
 /// Relays spool for 8 hours of each of three days, and are otherwise off. Asserts that every reading that
 /// they heard is proved, and returns the number of other readings that are not.
-fn count_unproved_after_nights(window_length: u8, max_frame_bytes: u16, loss: f64) -> usize {
+fn count_unproved_after_nights(
+    read_values: ValueSource,
+    window_length: u8,
+    max_frame_bytes: u16,
+    loss: f64,
+) -> usize {
     let config = SensorConfig {
         window_length,
         max_frame_bytes,
         ..create_config()
     };
-    let mut harness = create_harness(config, read_gauge, 0);
+    let mut harness = create_harness(config, read_values, 0);
     for _ in 0..3 {
         (harness.cell.is_spooling, harness.loss) = (true, loss);
         harness.run_for(8 * HOUR_MS);
@@ -286,17 +291,77 @@ fn count_unproved_after_nights(window_length: u8, max_frame_bytes: u16, loss: f6
 }
 
 #[test]
-fn heard_readings_are_proved_after_relays_that_are_off_each_night_and_restarts() {
-    assert_eq!(count_unproved_after_nights(3, 1200, 0.1), 0);
-    count_unproved_after_nights(1, 51, 0.3);
-    count_unproved_after_nights(2, 51, 0.3);
+fn all_readings_are_proved_after_relays_that_are_off_each_night_and_restarts() {
+    assert_eq!(count_unproved_after_nights(read_gauge, 3, 1200, 0.1), 0);
+    for window_length in 1..=3 {
+        assert_eq!(
+            count_unproved_after_nights(read_gauge, window_length, 51, 0.3),
+            0
+        );
+    }
+    assert_eq!(
+        count_unproved_after_nights(read_three_channels, 3, 51, 0.1),
+        0
+    );
 }
 
 #[test]
 #[should_panic(expected = "unheard blocks were evicted")]
-fn unheard_readings_of_a_lossy_small_radio_are_proved_after_three_nights() {
-    let unproved_count = count_unproved_after_nights(2, 51, 0.3);
+fn unheard_large_blocks_are_proved_after_three_nights() {
+    let unproved_count = count_unproved_after_nights(read_three_channels, 3, 1200, 0.0);
     assert_eq!(unproved_count, 0, "unheard blocks were evicted");
+}
+
+/// Forges receipts for 6 hours, which starts the thinning, and returns the harness once acks have drained it.
+/// A relay that loses its spool has the same effect.
+fn run_with_worthless_receipts() -> Harness {
+    let mut harness = create_harness(create_config(), read_gauge, 0);
+    harness.cell.forge_reply = Some(encode_custody_receipt);
+    harness.run_for(6 * HOUR_MS);
+    harness.cell.forge_reply = None;
+    harness.run_for(120_000);
+    harness.shut_down();
+    harness
+}
+
+#[test]
+#[should_panic(expected = "an acked reading has no proof")]
+fn acked_readings_are_proved_after_forged_receipts() {
+    let harness = run_with_worthless_receipts();
+    let proved_ms = BTreeSet::from_iter(list_proved_timestamps(&harness));
+    assert!(
+        (harness.acked.iter()).all(|index| proved_ms.contains(&harness.taken[index].timestamp_ms)),
+        "an acked reading has no proof"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a reading with a receipt is lost")]
+fn readings_with_receipts_survive_the_loss_of_their_only_spool() {
+    let harness = run_with_worthless_receipts();
+    assert!(
+        (harness.taken.keys()).all(|index| harness.cell.readings.contains_key(index)),
+        "a reading with a receipt is lost"
+    );
+}
+
+#[test]
+fn first_receipt_after_a_blackout_lets_a_sample_displace_retained_blocks() {
+    let config = SensorConfig::new(create_config().sensor, Quorum::default(), 1000);
+    let mut harness = create_harness(config, read_three_channels, 0);
+    harness.loss = 1.0;
+    while harness.skipped_count == 0 {
+        harness.run_for(1000);
+    }
+    let mut receipt = [0; MAX_REPLY_BYTES];
+    let bytes = harness.frames.last().unwrap().clone();
+    let length = encode_custody_receipt(&Frame::parse(&bytes).unwrap(), &mut receipt);
+    harness.deliver_datagram(&receipt[..length]);
+    harness.run_for(15_000);
+    harness.loss = 0.0;
+    harness.run_for(60_000);
+    harness.assert_all_verified();
+    assert_eq!(harness.skipped_count, 1);
 }
 
 #[test]

@@ -13,7 +13,7 @@ mod links;
 mod outage;
 mod rolling;
 
-use super::{Fault, FaultKind, StationSelector};
+use super::{Fault, FaultKind, SensorSelector, StationSelector};
 use pastnet_notary::{EXHAUSTED_DISK_BYTES, MIN_FREE_DISK_BYTES};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -153,6 +153,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     generator.add_retirement();
     add_history(&mut generator.scenario);
     add_low_disks(&mut generator.scenario);
+    add_jam_during_rekeying(&mut generator.scenario);
     generator.scenario.faults.sort_by_key(|fault| fault.at.ms);
     generator.scenario
 }
@@ -167,6 +168,32 @@ fn add_history(scenario: &mut Scenario) {
         scenario.deployment.recent_history = Some(Interval { ms: recent_ms });
         scenario.deployment.history_pause = Some(Interval { ms: pause_ms });
     }
+}
+
+/// Jams all sensors from amid the rekey messages of a recovery, so that they sample without a proved time.
+fn add_jam_during_rekeying(scenario: &mut Scenario) {
+    let random = &mut crate::create_random(scenario.seed, "jam during rekeying", 0);
+    let is_recovery = |fault: &&Fault| matches!(fault.kind, FaultKind::Recover {});
+    let Some(recovery) = scenario.faults.iter().find(is_recovery) else {
+        return;
+    };
+    let start_ms = recovery.at.ms + random.random_range(1_000..20_000);
+    // A scenario with a required yield has its one disturbance.
+    if start_ms >= scenario.duration.ms
+        || scenario.expect.min_timely_percent.is_some()
+        || random.random()
+    {
+        return;
+    }
+    let duration_ms = random.random_range(1..=scenario.duration.ms - start_ms);
+    let releases_frames = false;
+    scenario.faults.push(Fault {
+        sensors: Some(SensorSelector::default()),
+        ..faults::create_fault(
+            (start_ms, Some(duration_ms)),
+            FaultKind::Jam { releases_frames },
+        )
+    });
 }
 
 /// Makes some or all disks reach a limit of their free space after a few more writes, or have none at once.
