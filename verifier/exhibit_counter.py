@@ -396,6 +396,7 @@ class Step(NamedTuple):
     limit: int | None
     backflow: int
     has_open_context: bool
+    can_hide_restart: bool
 
 
 class Register:
@@ -554,8 +555,13 @@ class Register:
                 overlaps(item.facts.resolutions[name], a.time_ms, b.time_ms) for item in ends
             )
 
+        can_hide_restart = (
+            not (kind or is_version_6 or has_resolution("accept"))
+            and (end > start + 1 or minimum < 0)
+            and (limit is None or b.value <= limit)
+        )
         if not kind:
-            maximum = minimum
+            maximum = maximum if can_hide_restart else minimum
         elif has_resolution("estimate"):
             kind = "estimated"
             minimum, maximum = (0, 0) if is_version_6 else (min(minimum, 0), maximum)
@@ -569,7 +575,7 @@ class Register:
             glitches = [item for item in glitches if not is_outlier(a, item, b, max_hold_volume)]
         backflow = max(measure_backflow(a, glitches, b, limit), -minimum)
         is_open = not is_version_6 and self.has_open_context(end)
-        return Step(a, b, minimum, maximum, kind, limit, backflow, is_open)
+        return Step(a, b, minimum, maximum, kind, limit, backflow, is_open, can_hide_restart)
 
     def find_doubt(self, start: int, end: int, is_rollover: bool) -> str | None:
         """Returns why the omitted readings of a step could hide a restart, if they could."""

@@ -573,8 +573,7 @@ class Registry:
             case "sites":
                 return not sensors.isdisjoint(value["sites"][index])
             case "amendment":
-                amended = value["sensors"][index - 1 : index] if index else value["sensors"]
-                return not sensors.isdisjoint(amended)
+                return index > 0 and value["sensors"][index - 1] in sensors
             case "series" | "site_series":
                 # With a site digest, check_site_disclosure decides.
                 is_stored = not homes.isdisjoint(list_named_sensors(record))
@@ -584,7 +583,7 @@ class Registry:
             case "declaration" | "end_of_service":
                 subject = value.get("subject") or value["device"]
                 if "station" not in subject:
-                    return not sensors.isdisjoint(subject.get("sensors") or [subject["sensor"]])
+                    return False  # The reason can name other sites, and affects no result.
                 station = subject["station"]
                 station = station["station"] if record.kind == "declaration" else station
                 return any(station in self.compute_tenures(cell) for cell in cells)

@@ -87,7 +87,7 @@ class RowCounts:
 def describe_totals(totals: SiteTotals) -> dict[str, str]:
     row = parse_only_row(totals)
     is_provisional = totals.periods[0].provisional is not None
-    is_least = bool(row["total"]) and row["gap_ms"] != "0"
+    is_least = bool(row["total"]) and (row["gap_ms"] != "0" or totals.periods[0].can_hide_restart)
     return {name: text or "none" for name, text in row.items()} | {
         "site": totals.site,
         "variable": totals.variable,

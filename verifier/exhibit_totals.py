@@ -232,6 +232,7 @@ class Period:
     cut_correction: Fraction = Fraction(0)  # The least volume minus the prorated volume.
     provisional: Fraction | None = None  # The part of the least volume that can be removed.
     lacks_max_flow: bool = False
+    can_hide_restart: bool = False
     cut_count: int = 0  # The part of exception_count that cut steps cause.
 
 
@@ -678,6 +679,7 @@ class SiteTotals:
             if is_provisional:
                 period.provisional = (period.provisional or 0) + max(least, 0) * unit
             period.lacks_max_flow |= limit is None
+            period.can_hide_restart |= step.can_hide_restart
         return bool(parts)
 
     def count_decreases(self, times_ms: Iterable[int]) -> None:
@@ -788,6 +790,7 @@ class SiteTotals:
         assumptions = (
             "later readings confirm the last ones; " * (period.provisional is not None)
             + "no maximum flow is signed; " * period.lacks_max_flow
+            + "only the upper bound allows for a restart at a glitch; " * period.can_hide_restart
             + (COUNTER_ASSUMPTIONS if self.is_counter else RATE_ASSUMPTIONS)
         )
         return f"{self.format_volume(minimum)},{self.format_volume(period.volume)},{assumptions}"
@@ -948,9 +951,11 @@ class Recalculation:
                 is_allowed, is_same = compare_counter_figures(
                     previous or [], current or [], version
                 )
-                periods = self.totals[cause].periods if current and version == 6 else []
-                if any(item.provisional is not None for item in periods):
+                periods = self.totals[cause].periods if current else []
+                if version == 6 and any(item.provisional is not None for item in periods):
                     print(f"Notice: later readings can change the total of site {site!r}")
+                if any(item.can_hide_restart for item in periods):
+                    print(f"Notice: the total of site {site!r} is only a lower bound")
                 if current is None or not is_allowed:
                     yield f"under {cause}, the total of site {site!r} is not confirmed"
                 elif not is_same:

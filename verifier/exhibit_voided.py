@@ -279,6 +279,6 @@ class VoidedDevices:
         if not (totals and is_proven):
             return NOT_STATED
         row = parse_only_row(totals)
-        prefix = "at least " * (row["exception_count"] != "0")
+        prefix = "at least " * (row["exception_count"] != "0" or totals.periods[0].can_hide_restart)
         text = f"{prefix}{row['total']} {row['unit']} (coverage {row['coverage']})"
         return text if row["total"] else "none"

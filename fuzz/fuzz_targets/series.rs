@@ -104,6 +104,7 @@ fn check_totals(registry: &Registry, readings: &[Reading], variable: &str, kind:
         assert!(
             period.covered_ms < period.to_ms - period.from_ms
                 || period.is_provisional
+                || period.can_hide_restart
                 || minimum == maximum,
             "{period:?}"
         );

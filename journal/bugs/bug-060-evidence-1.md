@@ -5,5 +5,4 @@
 - **Cause.** A fact with `--sensor` names one device, and a device had only its own records.
 - **Fix.** A device inherits the facts of the loggers before it on the same register. Signing copies at the replacement was rejected, because it would not repair the records that exist.
 - **Test.** `max_flow_of_a_parallel_meter_follows_its_register`, and the cases `loggers-*`, which both verifiers check.
-- **Remains.** A fact is not inherited if only the new logger's site or variable is renamed. The total then says that no maximum flow is signed.
 - **Cost.** None was measured.

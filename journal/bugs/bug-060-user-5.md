@@ -26,5 +26,5 @@ On a deployment that 0.6.0 provisioned, the report lists the old values, and an 
 **What remains.**
 - Values that an earlier release signed are still disclosed (`known-issues/old-spare-attributes.toml`).
 - The name and position of a moved device's other site are too (`known-issues/moved-device-description.toml`).
-- New with this fix (`known-issues/definitions-differ-in-spare-attribute.toml`): if two operator-signed definitions of one id both count and differ only in spare attributes, stations call the sensor undefined, while a verifier sees equal definitions.
+- New with this fix, and [since fixed](definitions-differ-in-spare-attribute.md): if two operator-signed definitions of one id both count and differ only in spare attributes, stations call the sensor undefined, while a verifier sees equal definitions.
   The rows are the same under either. By reading the code, and not tried: equal definitions of versions 7 and 8 with spare attributes differ for a verifier, so that no exhibit can be made until the root key defines the sensor.

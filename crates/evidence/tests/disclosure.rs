@@ -390,17 +390,60 @@ fn spare_attribute_of_an_earlier_release_is_withheld() {
     );
 }
 
-/// An expected failure: only a registry with whole records compares the spare attributes.
 #[test]
-#[should_panic(expected = "only the verifier has a definition")]
 fn definitions_that_differ_in_a_spare_attribute_have_one_result() {
-    let (mut cell, id) = (TEST_CELL.clone(), SensorId::new(CELL, 40));
-    for code in ["4711", "4712"] {
-        cell.add_operator_record(create_definition_with_gate_code(code));
+    let id = SensorId::new(CELL, 40);
+    for has_inline_attributes in [false, true] {
+        let mut cell = TEST_CELL.clone();
+        let first = cell.add_operator_record(create_definition_with_gate_code("4711"));
+        let second = match has_inline_attributes {
+            true => (cell.operator_key.sign_with_inline_attributes(
+                &cell.registry.fingerprint(),
+                START_MS,
+                create_definition_with_gate_code("4711"),
+            ))
+            .unwrap(),
+            false => cell.add_operator_record(create_definition_with_gate_code("4712")),
+        };
+        let [registry, reversed] = [[&first, &second], [&second, &first]].map(|records| {
+            let mut registry = TEST_CELL.registry.clone();
+            for record in records {
+                registry.insert_all(vec![record.clone()]).unwrap();
+            }
+            registry
+        });
+        assert_eq!(registry.get_sensor(id), reversed.get_sensor(id));
+        let records = registry.disclose_records([], &[id]).unwrap();
+        let disclosed = Registry::from_disclosed_records(registry.fingerprint(), records).unwrap();
+        assert_eq!(
+            [&registry, &disclosed].map(|it| it.get_sensor(id).is_some()),
+            [!has_inline_attributes; 2]
+        );
     }
-    let records = cell.registry.disclose_records([], &[id]).unwrap();
+}
+
+#[test]
+fn reason_that_was_also_given_for_another_sensor_is_withheld() {
+    let mut cell = create_populated_cell();
+    for (sensors, reason) in [
+        (vec![SENSOR, NEIGHBOUR], "in one record"),
+        (vec![SENSOR], "in two records"),
+        (vec![REMOTE_SENSOR], "in two records"),
+        (vec![SENSOR], "of one sensor"),
+    ] {
+        cell.add_operator_record(RecordBody::Declaration(Declaration {
+            subject: Subject::Sensors(sensors),
+            at_ms: START_MS,
+            reason: reason.to_owned(),
+        }));
+    }
+    let records = cell.registry.disclose_records([], &[SENSOR]).unwrap();
+    let text = String::from_iter(records.iter().map(Record::get_content));
+    assert_eq!(
+        ["in one record", "in two records", "of one sensor"].map(|it| text.contains(it)),
+        [false, false, true]
+    );
     let disclosed = Registry::from_disclosed_records(cell.registry.fingerprint(), records).unwrap();
-    let is_verifier_alone =
-        disclosed.get_sensor(id).is_some() && cell.registry.get_sensor(id).is_none();
-    assert!(!is_verifier_alone, "only the verifier has a definition");
+    disclosed.check_disclosure(&[SENSOR]).unwrap();
+    assert_eq!(disclosed.get_compromise_time_ms(SENSOR), Some(START_MS));
 }

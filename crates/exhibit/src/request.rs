@@ -90,6 +90,15 @@ impl TotalsOptions {
         if range_ms.end == u64::MAX {
             range_ms.end = get_wall_time_ms();
         }
+        let request = self.create_request(range_ms, zone)?;
+        for site in sites {
+            SiteIntegrator::new_checked(registry, site, &request)?;
+        }
+        Ok(request)
+    }
+
+    /// Divides `range_ms` into the periods.
+    pub fn create_request(&self, range_ms: Range<u64>, zone: &TimeZone) -> Result<TotalsRequest> {
         ensure!(!range_ms.is_empty(), "the time range is empty");
         let mut request = TotalsRequest::new(
             self.variable.clone(),
@@ -99,9 +108,6 @@ impl TotalsOptions {
             zone,
         )?;
         request.kind = self.kind;
-        for site in sites {
-            SiteIntegrator::new_checked(registry, site, &request)?;
-        }
         Ok(request)
     }
 }

@@ -102,6 +102,19 @@ fn max_flow_of_a_parallel_meter_follows_its_register() {
             .contains("no maximum flow"),
         "{row}"
     );
+
+    // Another name for the new logger alone would take its readings from the inherited record.
+    for table in ["id,site\nb,well", "id,variables,units\nb,register,m3"] {
+        fs::write(cluster.get_path("names.csv"), table).unwrap();
+        let command = "add --sensors-file names.csv --update --correct-past --reason typo --yes";
+        let mut command = cluster.build_command(&Vec::from_iter(command.split(' ')));
+        let output = command.output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && message.contains("would not apply to the readings"),
+            "{table}: {message}"
+        );
+    }
 }
 
 #[test]

@@ -30,7 +30,10 @@ use pastnet_evidence::{Hash, Reading, Registry};
 use pastnet_protocol::{Decimal, Payload, SensorId};
 
 use self::text::{Layout, TextEncoder};
-pub use attributes::{ROLLOVER_ATTRIBUTE, SAME_REGISTER_ATTRIBUTE, is_attribute, parse_modulus};
+pub use attributes::{
+    ROLLOVER_ATTRIBUTE, SAME_REGISTER_ATTRIBUTE, has_flag, has_same_register, is_attribute,
+    parse_modulus,
+};
 pub use buckets::{Buckets, Extent};
 pub use evaluator::{Adjustments, ChannelEvaluator, Evaluation, Outcome};
 pub use interval::Interval;

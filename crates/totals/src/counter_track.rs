@@ -195,8 +195,8 @@ impl CounterTrack {
                     accepted,
                 } => (kind, step.volume, maximum, Some(accepted)),
                 _ => {
-                    let maximum = step.volume.saturating_add(step.backflow);
-                    (ExceptionKind::CutStep, -step.backflow, Some(maximum), None)
+                    let maximum = (step.get_maximum()).map(|it| it.saturating_add(step.backflow));
+                    (ExceptionKind::CutStep, -step.backflow, maximum, None)
                 }
             };
             let device = &devices[step.to.device_index];
@@ -289,6 +289,7 @@ impl StepSink for Sink<'_> {
             is_unbounded: excess.is_none(),
             provisional: (step.is_provisional).then(|| create_flow(step.get_provisional_volume())),
             lacks_max_flow: step.limit.is_none(),
+            can_hide_restart: step.can_hide_restart,
             cut_step: can_be_cut
                 .then(|| CutStep::new(&step, device.id, span.unit_size))
                 .flatten(),

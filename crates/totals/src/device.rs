@@ -7,8 +7,8 @@ pub use pastnet_evidence::{PARALLEL_ATTRIBUTE, is_totals_attribute};
 use pastnet_evidence::{Registry, Sensor, SeriesEffect, Variable};
 use pastnet_protocol::SensorId;
 use pastnet_rows::{
-    ChannelEvaluator, ChannelSpan, DAY_MS, ROLLOVER_ATTRIBUTE, SAME_REGISTER_ATTRIBUTE,
-    SensorSeries, SeriesFilter, intersect_ranges, is_attribute, list_descriptions, parse_modulus,
+    ChannelEvaluator, ChannelSpan, DAY_MS, ROLLOVER_ATTRIBUTE, SensorSeries, SeriesFilter,
+    has_flag, has_same_register, intersect_ranges, is_attribute, list_descriptions, parse_modulus,
     parse_rate,
 };
 use rangemap::{RangeMap, RangeSet};
@@ -40,12 +40,6 @@ pub fn list_devices<'a>(registry: &'a Registry, site: &str) -> Result<Vec<(Senso
     Ok(devices)
 }
 
-fn has_flag(sensor: &Sensor, attribute: &str) -> bool {
-    sensor.attributes.iter().any(|(name, value)| {
-        is_attribute(name, attribute) && ["yes", "true"].contains(&&*value.to_ascii_lowercase())
-    })
-}
-
 fn find_parallel_ms(registry: &Registry, id: SensorId) -> RangeSet<u64> {
     collect_ranges(
         list_descriptions(registry, id).filter_map(|(range_ms, description)| {
@@ -70,13 +64,6 @@ fn list_replacements(id: SensorId, site_devices: &[(SensorId, &Sensor)]) -> Vec<
 /// Returns the first device of the chain of replacements of `id`.
 fn find_meter(id: SensorId, site_devices: &[(SensorId, &Sensor)]) -> SensorId {
     list_replacements(id, site_devices).pop().unwrap_or(id)
-}
-
-/// Returns whether `id` is stated to read the register of its predecessor.
-fn has_same_register(registry: &Registry, id: SensorId) -> bool {
-    (registry.get_sensor(id))
-        .and_then(|sensor| registry.get_sensor_at(id, sensor.installed_at_ms))
-        .is_some_and(|description| has_flag(description, SAME_REGISTER_ATTRIBUTE))
 }
 
 /// Returns the devices that `id` replaces, from the newest, each with whether `id` reads its register.

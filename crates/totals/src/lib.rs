@@ -198,6 +198,8 @@ pub struct Total {
     pub total_max: Option<String>,
     /// Whether later readings can change the total.
     pub is_provisional: bool,
+    /// Whether `total` is only a lower bound, because a glitch or a small fall can be a restart of the register.
+    pub can_hide_restart: bool,
     /// `total` and `total_max` with each cut step shared by time. They are no measurement, and add up over periods.
     pub prorated: Option<String>,
     pub prorated_max: Option<String>,
@@ -268,12 +270,11 @@ impl fmt::Display for SiteTotals {
             None => formatter.write_str("none (coverage 0)"),
         }?;
         let (whole, unit) = (&self.whole, self.unit);
-        if whole.exception_count > 0 {
-            write!(
-                formatter,
-                ", a lower bound with {} exceptions and ",
-                whole.exception_count
-            )?;
+        if whole.exception_count > 0 || whole.can_hide_restart {
+            match whole.exception_count {
+                0 => formatter.write_str(", a lower bound with a possible restart and "),
+                count => write!(formatter, ", a lower bound with {count} exceptions and "),
+            }?;
             match &whole.total_max {
                 Some(maximum) => write!(formatter, "the upper bound {maximum} {unit}"),
                 None => formatter.write_str("no upper bound"),

@@ -28,6 +28,7 @@ pub(super) struct Uncertainty {
     /// The part of its flow that later readings can remove, if they can change it.
     pub provisional: Option<Flow>,
     pub lacks_max_flow: bool,
+    pub can_hide_restart: bool,
     /// Present if a part of it has only bounds.
     pub cut_step: Option<CutStep>,
 }
@@ -55,6 +56,7 @@ impl IntervalSum {
         }
         margins.is_unbounded |= uncertainty.is_unbounded;
         margins.lacks_max_flow |= uncertainty.lacks_max_flow;
+        margins.can_hide_restart |= uncertainty.can_hide_restart;
         if let Some(step) = &uncertainty.cut_step {
             let mut part = step.clone();
             part.counted_ms = counted_ms;

@@ -90,6 +90,8 @@ pub struct Margins {
     pub provisional: Volume,
     /// Whether a step has no maximum flow.
     pub lacks_max_flow: bool,
+    /// Whether a step that is no exception has a greater volume if its register restarted.
+    pub can_hide_restart: bool,
 }
 
 impl Margins {
@@ -100,6 +102,7 @@ impl Margins {
         self.is_unbounded |= other.is_unbounded;
         self.is_provisional |= other.is_provisional;
         self.lacks_max_flow |= other.lacks_max_flow;
+        self.can_hide_restart |= other.can_hide_restart;
     }
 }
 

@@ -117,6 +117,8 @@ impl<'a> TotalsRecalculation<'a> {
                     (findings.provisional_sites).extend(
                         (version == 6 && current.whole.is_provisional).then(|| stated.site.clone()),
                     );
+                    (findings.possible_restart_sites)
+                        .extend((current.whole.can_hide_restart).then(|| stated.site.clone()));
                     has_unannotated_change |= is_allowed
                         && periods.any(|(old, new)| {
                             parse_volume(&old.total_without_annotations)

@@ -201,7 +201,7 @@ impl VoidedEvidence<'_> {
             .map(SiteIntegrator::finish)
             .transpose()?;
         Ok(totals.map(|SiteTotals { whole, unit, .. }| {
-            let prefix = if whole.exception_count > 0 {
+            let prefix = if whole.exception_count > 0 || whole.can_hide_restart {
                 "at least "
             } else {
                 ""

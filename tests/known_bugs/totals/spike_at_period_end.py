@@ -20,6 +20,14 @@ def main() -> None:
     options = ["--site=pump", "--kind=counter", "--unit=gal"]
     options += ["--from", format_time(start_s), "--to", format_time(start_s + 86400)]
     row = get_total(cluster, *options, "--variable=volume")
+    check_condition(2300 <= float(row["total"]) <= 2400, f"2400 gal has the total {row['total']}")
+    # Without a signed fact, the fall after the spike can be a restart, which has no upper bound.
+    cluster.run_command(
+        "annotate",
+        *("--site=pump", "--variable=volume", "--accept", "--reason=No restart", "--yes"),
+        *("--from", format_time(start_s), "--to", format_time(start_s + 2 * 86400)),
+    )
+    row = get_total(cluster, *options, "--variable=volume")
     bounds = float(row["total"]), float(row["total_max"])
     check_condition(2300 <= bounds[0] <= 2400 <= bounds[1] <= 2500, f"2400 gal has bounds {bounds}")
     cluster.run_command("exhibit", *options, "--total=volume", "--output=exhibit")

@@ -8,7 +8,9 @@ use pastnet_evidence::{
     FieldValue, RecordBody, Registry, Sensor, SensorAmendment, SeriesEffect, SeriesTarget,
 };
 use pastnet_protocol::SensorId;
-use pastnet_rows::{are_stage_units_compatible, are_units_equal, intersect_ranges};
+use pastnet_rows::{
+    are_stage_units_compatible, are_units_equal, has_same_register, intersect_ranges,
+};
 
 use super::directory::{AmendedSensors, find_unused_id, list_placements};
 use super::records::{SiteRecords, describe_record, has_unit};
@@ -188,7 +190,7 @@ impl SiteAmendment {
             let records = SiteRecords::new(&directory, transition.old.get_site_id());
             for (record, target) in records.list_records() {
                 let applied_ms = records.get_applied_range_ms(target);
-                if target.has_device(transition.sensor)
+                if is_device_concerned(registry, target, transition.sensor)
                     && !intersect_ranges(&transition.range_ms, &applied_ms).is_empty()
                     && let Some(text) =
                         describe_problem(&directory, &records, target, transition, is_correction)
@@ -306,6 +308,21 @@ impl SiteAmendment {
     pub fn list_renames(&self) -> impl Iterator<Item = &String> {
         self.renames.iter()
     }
+}
+
+/// Returns whether the record `target` names `sensor`, or is a counter's fact that `sensor` inherits from a
+/// logger that it replaces.
+fn is_device_concerned(registry: &Registry, target: &SeriesTarget<'_>, sensor: SensorId) -> bool {
+    let mut visited = BTreeSet::new();
+    let find_predecessor = |id: &SensorId| {
+        let is_inherited = match target.entry.effect {
+            SeriesEffect::MeterChange { .. } => true,
+            SeriesEffect::Counter(_) => has_same_register(registry, *id),
+            _ => false,
+        };
+        (registry.get_sensor(*id)?.predecessor).filter(|_| is_inherited && visited.insert(*id))
+    };
+    std::iter::successors(Some(sensor), find_predecessor).any(|id| target.has_device(id))
 }
 
 /// Describes how `transition` takes readings from the record `target`, or changes its meaning.

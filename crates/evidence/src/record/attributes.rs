@@ -151,9 +151,14 @@ impl RecordBody {
 }
 
 impl Record {
+    /// Returns whether it has an entry of spare attributes, disclosed or not.
+    pub(crate) fn has_spare_entry(&self) -> bool {
+        self.get_version() == SPARE_ENTRY_VERSION && self.get_body().describes_sensors()
+    }
+
     /// Returns the index of the entry of spare attributes, if this copy discloses one.
     pub fn find_spare_entry(&self) -> Option<usize> {
-        if self.get_version() != SPARE_ENTRY_VERSION || !self.get_body().describes_sensors() {
+        if !self.has_spare_entry() {
             return None;
         }
         let entries = ContentText::split(self.get_content()).entries;

@@ -85,9 +85,15 @@ impl Disclosure {
                     && matches!(batch.sensors.get(index), Some(None))
                     && cancelled_devices.contains(&SensorId(batch.first_sensor.0 + index as u32)))
         };
+        let reasons = records.values().filter_map(|it| it.get_body().get_reason());
+        let shared_reasons =
+            registry.select_shared_reasons(reasons.collect(), |id| self.sensors.contains(&id));
         let withhold_entries = |record: &Record| {
+            let has_shared_reason = registry.list_reason_sensors(record).is_some()
+                && (record.get_body().get_reason()).is_some_and(|it| shared_reasons.contains(it));
             record.withhold_entries(|index| {
-                !self.needs_entry(registry, record, index) && !is_cancellation(record, index)
+                index == 0 && has_shared_reason
+                    || !self.needs_entry(registry, record, index) && !is_cancellation(record, index)
             })
         };
         records.values().map(withhold_entries).collect()
@@ -98,7 +104,10 @@ impl Disclosure {
             .list_records()
             .filter(|record| record.has_withheld_entries())
         {
-            let mut withheld = record.list_withheld_entries().into_iter();
+            // No result depends on the reason of a record about sensors, which can name other sites.
+            let first_index = usize::from(registry.list_reason_sensors(record).is_some());
+            let mut withheld =
+                (record.list_withheld_entries().into_iter()).filter(|index| *index >= first_index);
             // `check_site_disclosure` decides on the first entry, by the digest in the second.
             if matches!(record.get_body(), RecordBody::SiteSeries(it) if it.site_digest.flatten().is_some())
             {
@@ -128,6 +137,31 @@ fn hash_site_ids(site_ids: &BTreeSet<String>) -> BTreeSet<Hash> {
 }
 
 impl Registry {
+    /// Returns the sensors for which `record` states a reason. `None` if it has none, or one about a station.
+    fn list_reason_sensors(&self, record: &Record) -> Option<Vec<SensorId>> {
+        record.get_body().get_reason()?;
+        match record.get_body().get_entry_subject(0) {
+            EntrySubject::Sensors(sensors) => Some(sensors),
+            EntrySubject::WithdrawnRecord(id) => self.list_reason_sensors(self.get_record(&id)?),
+            _ => None,
+        }
+    }
+
+    /// Returns those of `reasons` that some record states for a sensor for which `is_own` returns false. One
+    /// command signs its reason in a record for each cell and time, so a single record does not show that.
+    pub fn select_shared_reasons<'a>(
+        &self,
+        reasons: BTreeSet<&'a str>,
+        is_own: impl Fn(SensorId) -> bool,
+    ) -> BTreeSet<&'a str> {
+        let find_shared_reason = |record: &Record| {
+            let reason = reasons.get(record.get_body().get_reason()?)?;
+            let sensors = self.list_reason_sensors(record)?;
+            (!sensors.into_iter().all(&is_own)).then_some(*reason)
+        };
+        self.list_records().filter_map(find_shared_reason).collect()
+    }
+
     /// Returns the ids of the sites called `sites`, and of those that the sensors of `ranges` have in them.
     pub fn list_covered_site_ids(
         &self,

@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, RandomState};
 use pastnet_protocol::SensorId;
 
 use super::Registry;
-use crate::{Hash, Record, RecordBody, Sensor, SensorBatch};
+use crate::{Hash, Record, RecordBody, Sensor, SensorBatch, is_totals_attribute};
 
 /// What a batch rests on, in ascending order of precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,7 +45,28 @@ fn get_batch(record: &Record) -> &SensorBatch {
     }
 }
 
+/// Returns the entry of `record` for `number` as an exhibit shows it, without the record's spare entry.
+/// Definitions are compared in this form, so that stations and verifiers agree on which are equal.
+fn create_disclosed_entry(record: &Record, number: usize) -> Option<Sensor> {
+    let batch = get_batch(record);
+    let mut sensor = batch.sensors[number - batch.get_numbers().start].clone()?;
+    if record.has_spare_entry() {
+        (sensor.attributes).retain(|name, _| is_totals_attribute(name));
+    }
+    Some(sensor)
+}
+
 impl SensorTable {
+    /// Returns whether `record`, which covers `number`, discloses the same entry as the definition of `number`.
+    fn has_equal_definition(&self, record: &Record, number: usize) -> bool {
+        let Some(SensorDefinition::Defined(_, index)) = self.definitions.get(number) else {
+            return false;
+        };
+        let current = &self.records[*index as usize];
+        current.id() == record.id()
+            || create_disclosed_entry(current, number) == create_disclosed_entry(record, number)
+    }
+
     fn get_entry(&self, record_index: u32, number: usize) -> Option<&Sensor> {
         let batch = get_batch(&self.records[record_index as usize]);
         batch.sensors[number - batch.get_numbers().start].as_ref()
@@ -75,12 +96,11 @@ impl SensorTable {
 
     /// Iterates over the records, effective or not, whose entry equals the definition of `number`.
     pub fn list_equal_records(&self, number: usize) -> impl Iterator<Item = &Record> {
-        let definition = self.get_sensor(number);
-        (0..).zip(&self.records).filter_map(move |(index, record)| {
-            (definition.is_some()
+        let is_defined = self.get_sensor(number).is_some();
+        self.records.iter().filter(move |record| {
+            is_defined
                 && get_batch(record).get_numbers().contains(&number)
-                && self.get_entry(index, number) == definition)
-                .then_some(record)
+                && self.has_equal_definition(record, number)
         })
     }
 
@@ -142,13 +162,15 @@ impl SensorTable {
         }
     }
 
-    /// Returns whether each entry of `batch` is the definition of its sensor, and some entry rests on
+    /// Returns whether each entry of `record` is the definition of its sensor, and some entry rests on
     /// an operator key alone.
-    pub fn needs_attestation(&self, batch: &SensorBatch) -> bool {
+    pub fn needs_attestation(&self, record: &Record) -> bool {
+        let batch = get_batch(record);
         let mut entries = batch.get_numbers().zip(&batch.sensors);
         (batch.get_numbers()).any(|number| self.get_authority(number) == Some(Authority::Operator))
             && entries.all(|(number, entry)| {
-                self.get_authority(number).is_some() && self.get_sensor(number) == entry.as_ref()
+                self.has_equal_definition(record, number)
+                    && self.get_sensor(number) == entry.as_ref()
             })
     }
 
@@ -176,11 +198,16 @@ impl SensorTable {
                     continue;
                 }
                 SensorDefinition::Defined(other, current)
-                    if other == authority
-                        && authority != Authority::Root
-                        && self.get_entry(current, number) != self.get_entry(index, number) =>
+                    if other == authority && authority != Authority::Root =>
                 {
-                    SensorDefinition::Ambiguous(authority)
+                    if !self.has_equal_definition(record, number) {
+                        SensorDefinition::Ambiguous(authority)
+                    } else if super::supersedes(record, self.records.get(current as usize)) {
+                        // The earliest record has the spare attributes, in any order of insertion.
+                        continue;
+                    } else {
+                        SensorDefinition::Defined(authority, index)
+                    }
                 }
                 _ => SensorDefinition::Defined(authority, index),
             };

@@ -72,7 +72,7 @@ impl Registry {
             return false;
         };
         (self.sensor_tables.get(&batch.first_sensor.cell()))
-            .is_some_and(|table| table.needs_attestation(batch))
+            .is_some_and(|table| table.needs_attestation(record))
     }
 
     fn get_sensor_authority(&self, sensor: SensorId) -> Option<Authority> {

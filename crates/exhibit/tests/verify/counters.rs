@@ -142,7 +142,11 @@ fn compute_replacement_totals(attribute_text: &str, has_dropout: bool) -> SiteTo
 #[test]
 fn new_logger_continues_the_register_only_if_that_is_stated() {
     for (text, has_dropout, expected) in [
-        ("yes", true, "200.000000 m3 (coverage 1.000000)"),
+        (
+            "yes",
+            true,
+            "200.000000 m3 (coverage 1.000000), a lower bound with a possible restart and no upper bound",
+        ),
         (
             "",
             false,

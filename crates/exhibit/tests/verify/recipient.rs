@@ -1,5 +1,7 @@
 //! What the recipient's options require, and what the verdict says about them.
 
+use pastnet_evidence::{Declaration, Subject};
+
 use super::*;
 
 #[test]
@@ -82,4 +84,24 @@ fn exhibit_omits_the_attributes_of_a_device_at_its_next_site() {
 fn exhibit_omits_the_name_of_the_next_site_of_a_device() {
     let records = read_records_of_moved_device();
     assert!(!records.contains("ranch"), "the exhibit has the next site");
+}
+
+#[test]
+fn readings_of_a_thief_close_no_gap_of_the_replacement() {
+    use cases::sites::{HOUR_MS, OLD_SENSOR, Season};
+    let (directory, mut history) = (tempfile::tempdir().unwrap(), History::new(1));
+    let declaration = Declaration {
+        subject: Subject::Sensors(vec![OLD_SENSOR]),
+        at_ms: START_MS + 27 * HOUR_MS,
+        reason: "stolen".to_owned(),
+    };
+    (history.cell).add_operator_record(RecordBody::Declaration(declaration));
+    // The old device transmits until hour 31, and its replacement reads from hour 28 on.
+    let findings = Season::new(history).write(directory.path()).unwrap();
+    let gaps = findings.sensors.iter().flat_map(|sensor| &sensor.gaps);
+    let mut hours = Vec::from_iter(
+        gaps.map(|gap| [gap.from_ms, gap.to_ms].map(|time_ms| (time_ms - START_MS) / HOUR_MS)),
+    );
+    hours.sort_unstable();
+    assert_eq!(hours, [[9, 13], [26, 28], [58, 72]]);
 }

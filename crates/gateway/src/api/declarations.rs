@@ -146,10 +146,15 @@ fn describe_declaration(catalog: &Catalog, record: &Record) -> Option<Declaratio
         ),
     };
     // An operator's text can name the other sites or the station.
-    let get_reason = |reason: &String| match is_wholly_own {
-        true => reason.clone(),
-        false => WITHHELD_REASON.to_owned(),
+    let is_shared = |reason: &str| {
+        let shared = registry.select_shared_reasons([reason].into(), |id| catalog.has_sensor(id));
+        !shared.is_empty()
     };
+    let get_reason =
+        |reason: &String| match is_wholly_own && !(catalog.is_limited() && is_shared(reason)) {
+            true => reason.clone(),
+            false => WITHHELD_REASON.to_owned(),
+        };
     let get_signer_name = |record: &Record| {
         registry
             .get_signer_name(record.get_signer())

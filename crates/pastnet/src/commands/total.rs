@@ -111,15 +111,30 @@ impl Arguments {
         Ok((request, offsets))
     }
 
-    /// Prints the volumes of the sites that have only voided devices, and so no total.
+    /// Returns `result`. If it is an error, a revocation may have voided the only meter of a site, so this
+    /// first prints the voided devices.
+    async fn explain_error<T>(
+        &self,
+        result: Result<T>,
+        registry: &Registry,
+        source: EvidenceSource<'_>,
+    ) -> Result<T> {
+        if result.is_err()
+            && let Err(error) = self.print_voided_sites(registry, source).await
+        {
+            tracing::debug!("cannot list the voided devices: {error:#}");
+        }
+        result
+    }
+
+    /// Prints the volumes of the sites' voided devices, if the sites have no total.
     async fn print_voided_sites(
         &self,
         registry: &Registry,
         source: EvidenceSource<'_>,
     ) -> Result<()> {
         let zone_name = self.time_zone.as_deref().or(registry.get_time_zone());
-        let mut sites = self.sites.list_names(registry)?;
-        sites.retain(|site| registry.list_site_sensors(site).is_empty());
+        let sites = self.sites.list_names(registry)?;
         let installations_ms = (sites.iter())
             .flat_map(|site| registry.list_void_site_devices(site).into_keys())
             .filter_map(|id| Some(registry.get_void_definition(id)?.1.installed_at_ms));
@@ -149,9 +164,9 @@ impl Arguments {
                 .source
                 .open_archive(location, &self.deployment.directory))
             .await?;
-            self.print_voided_sites(&registry, EvidenceSource::Archive(&archive, &registry))
-                .await?;
-            let sites = self.sites.list_sites(&registry)?;
+            let source = EvidenceSource::Archive(&archive, &registry);
+            let sites = self.sites.list_sites(&registry);
+            let sites = self.explain_error(sites, &registry, source).await?;
             let extent = find_archive_extent(&archive, &registry, &sites, &[]).await?;
             // Only a checkpoint from after the start excludes a declaration that preceded the start.
             let is_due = self.as_of.is_none()
@@ -169,18 +184,16 @@ impl Arguments {
                 hex::encode(id)
             );
         }
-        let (request, offsets) = self.resolve(&registry, &sites, extent.end_ms)?;
+        let source = EvidenceSource::Archive(&archive, &registry);
+        let periods = self.resolve(&registry, &sites, extent.end_ms);
+        let (request, offsets) = self.explain_error(periods, &registry, source).await?;
         let zone_name = self.time_zone.as_deref().or(registry.get_time_zone());
         let required_ms = (self
             .as_of
             .map(|time| time.resolve_ms(zone_name))
             .transpose())
         .map_err(anyhow::Error::msg)?;
-        print_voided(
-            &EvidenceSource::Archive(&archive, &registry)
-                .list_voided(&sites, &request)
-                .await?,
-        );
+        print_voided(&source.list_voided(&sites, &request).await?);
         let totals = compute_archived_totals(&archive, registry, &sites, &request).await?;
         // The pages of the totals are complete until the end of the range, and name the records until then.
         let proven_ms = extent.as_of_ms.max(request.get_range_ms().end);
@@ -211,17 +224,20 @@ impl Arguments {
         } = &connection;
         // A new site can be in any cell. Only the cells of the sites' devices must have a quorum.
         let registry = connection.try_refresh_all_cells();
-        runtime.block_on(self.print_voided_sites(&registry, EvidenceSource::Stations(client)))?;
-        let sites = self.sites.list_sites(&registry)?;
+        let (source, sites) = (
+            EvidenceSource::Stations(client),
+            self.sites.list_sites(&registry),
+        );
+        let sites = runtime.block_on(self.explain_error(sites, &registry, source))?;
         let registry = runtime.block_on(refresh_sites(client, &sites))?;
-        let (request, offsets) = self.resolve(&registry, &sites, u64::MAX)?;
+        let periods = self.resolve(&registry, &sites, u64::MAX);
+        let (request, offsets) =
+            runtime.block_on(self.explain_error(periods, &registry, source))?;
         let history = open_archived_history(&connection.deployment, request.get_range_ms());
         let totals = runtime.block_on(compute_totals_with_history(
             client, history, &sites, &request,
         ))?;
-        print_voided(
-            &runtime.block_on(EvidenceSource::Stations(client).list_voided(&sites, &request))?,
-        );
+        print_voided(&runtime.block_on(source.list_voided(&sites, &request))?);
         Ok((totals, offsets))
     }
 }
@@ -332,6 +348,12 @@ fn print_notes(totals: &[SiteTotals], offsets: &UtcOffsets) {
                 "At site {site:?}, `total` is only a lower bound where `exception_count` is above 0. `--list-exceptions` prints the \
                  exceptions ({}), and `pastnet annotate` resolves all but `cut_step` with `--accept`, `--drop` or `--estimate`.",
                 counter.exceptions.len()
+            );
+        }
+        if whole.can_hide_restart {
+            eprintln!(
+                "At site {site:?}, `total` is only a lower bound: the register falls or is blank and then returns, as it would after a restart. \
+                 `pastnet annotate` excludes a restart with `--accept` or `--drop` for that time, or with a `--max-flow` that cannot refill the register."
             );
         }
         if let Some(minimum) = whole.total_min.as_ref().filter(|_| whole.is_provisional) {

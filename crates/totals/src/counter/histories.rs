@@ -483,7 +483,7 @@ fn under_one_percent_of_new_registers_have_a_false_jump() {
 }
 
 /// Checks that a large spike or dip across a midnight widens the bounds of the days around it by at most the
-/// flow of its step. The register has no maximum flow, and can be idle.
+/// flow of its step. The register has no maximum flow, and can be idle. An acceptance excludes a restart.
 fn check_tightness(seed: u64) -> Result<(), String> {
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     let mut flows = generate_flows(random, 8 * 24, HOUR_MS);
@@ -504,14 +504,13 @@ fn check_tightness(seed: u64) -> Result<(), String> {
         *value += offset;
     }
     let readings = (START_MS..).step_by(HOUR_MS as usize).zip(values);
-    let steps = list_steps(&create_facts(HOUR_MS), readings);
+    let steps = list_steps(&create_facts(HOUR_MS).with_acceptance(), readings);
     let get_time_ms = |hour: usize| START_MS + hour as u64 * HOUR_MS;
     let step_flow = truth[after] - truth[before];
     for (from, to) in [(before, midnight), (midnight, after)] {
         let (minimum, maximum) =
             compute_bounds(&steps, (get_time_ms(from), get_time_ms(to)), false);
-        // The step itself can be a jump, which has no upper bound.
-        if minimum != 0 || maximum.is_some_and(|maximum| maximum != step_flow) {
+        if (minimum, maximum) != (0, Some(step_flow)) {
             return Err(format!(
                 "seed {seed}, offset {offset}, hours {from}..{to}: step's flow {step_flow}, bounds {minimum} to {maximum:?}"
             ));
@@ -549,6 +548,39 @@ fn burst_of_random_values_adds_no_volume() {
         seeds.len(),
         seeds[0]
     );
+}
+
+/// Checks a low register that restarts from 0, undeclared, at up to three times.
+fn check_restarts(seed: u64) -> Result<(), String> {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut facts = create_facts(HOUR_MS);
+    if random.random() {
+        facts = facts.with_max_flow(MAX_FLOW);
+    }
+    let restart_indices = [(); 3].map(|()| random.random_range(1..96));
+    let (mut values, mut truth) = (vec![random.random_range(1..3 * MAX_FLOW)], 0);
+    for (index, flow) in (1..).zip(generate_flows(random, 96, HOUR_MS)) {
+        let (previous, later_flow) = (values[index - 1], random.random_range(0..=flow));
+        // A restart without a fall has the readings of a smaller flow.
+        values.push(
+            match restart_indices.contains(&index) && later_flow < previous {
+                true => later_flow,
+                false => previous + flow,
+            },
+        );
+        truth += flow;
+    }
+    let steps = list_steps(&facts, (START_MS..).step_by(HOUR_MS as usize).zip(values));
+    match compute_bounds(&steps, (0, u64::MAX), false) {
+        (minimum, maximum) if minimum <= truth && maximum.is_none_or(|it| truth <= it) => Ok(()),
+        bounds => Err(format!("seed {seed}: truth {truth}, bounds {bounds:?}")),
+    }
+}
+
+#[test]
+fn truth_lies_between_the_bounds_after_undeclared_restarts() {
+    let results = (0..20_000).into_par_iter().map(check_restarts);
+    assert_no_errors(&results.collect::<Vec<_>>());
 }
 
 #[test]

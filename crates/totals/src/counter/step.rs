@@ -88,6 +88,8 @@ pub(crate) struct Step {
     pub backflow: i128,
     /// Whether later readings can change it.
     pub is_provisional: bool,
+    /// Whether it is exact only if its fall or its omitted readings are no restart, which no signed fact excludes.
+    pub can_hide_restart: bool,
 }
 
 /// What all readings from the start of a step to its end show.
@@ -152,7 +154,7 @@ impl Step {
             Certainty::Exact | Certainty::Accepted => self.volume,
             Certainty::Estimated { maximum } | Certainty::Exception { maximum, .. } => maximum?,
         };
-        match self.is_provisional {
+        match self.is_provisional || self.can_hide_restart {
             true => Some(maximum.max(self.limit?)),
             false => Some(maximum),
         }
@@ -310,6 +312,11 @@ impl Step {
             limit,
             backflow: backflow.max(-volume),
             is_provisional: context.is_open && !is_version_6,
+            can_hide_restart: kind.is_none()
+                && can_restart
+                && (course.omitted_count > 0 || volume < 0)
+                && !is_version_6
+                && !is_accepted(),
         })
     }
 }

@@ -42,6 +42,12 @@ impl CounterFacts {
         self
     }
 
+    /// Accepts all steps, so that no upper bound allows for a restart.
+    pub(super) fn with_acceptance(mut self) -> Self {
+        self.accepted_ms.insert(0..u64::MAX);
+        self
+    }
+
     pub(super) fn with_modulus(mut self, modulus: i64) -> Self {
         self.moduli.push((0, Some(Decimal::new(modulus, 0))));
         self
@@ -155,6 +161,40 @@ fn glitches_that_return_give_the_net_volume() {
             "{values:?}"
         );
     }
+}
+
+/// Returns the final bounds of the hourly `values`.
+fn compute_final_bounds(facts: &CounterFacts, values: &[i64]) -> (i64, Option<i64>) {
+    let readings = (START_MS..).step_by(HOUR_MS as usize);
+    let steps = list_steps(facts, readings.zip(values.iter().copied()));
+    compute_bounds(&steps, (0, u64::MAX), false)
+}
+
+#[test]
+fn upper_bound_allows_for_a_restart_unless_a_signed_fact_excludes_it() {
+    let facts = create_facts(HOUR_MS);
+    let values = [100, 200, 10, 110, 210, 310, 410];
+    assert_eq!(compute_final_bounds(&facts, &values), (310, None));
+    let limited = facts.clone().with_max_flow(150);
+    assert_eq!(compute_final_bounds(&limited, &values), (310, Some(750)));
+    assert_eq!(
+        compute_final_bounds(&limited, &values.map(|value| value + 5000)),
+        (310, Some(310))
+    );
+    let accepted = facts.with_acceptance();
+    assert_eq!(compute_final_bounds(&accepted, &values), (310, Some(310)));
+}
+
+#[test]
+#[should_panic(expected = "is outside the bounds")]
+fn bounds_include_the_flow_while_a_register_stands_still() {
+    // 100 l pass in each hour.
+    let values = [100, 200, 200, 200, 300];
+    let (_, maximum) = compute_final_bounds(&create_facts(HOUR_MS), &values);
+    assert!(
+        maximum.is_none_or(|it| it >= 400),
+        "400 is outside the bounds"
+    );
 }
 
 #[test]
@@ -457,7 +497,7 @@ fn backflow_after_midnight_leaves_both_days_within_their_bounds() {
     let pumping = (0..=24).map(|hour| 500_000 + 1000 * hour);
     let values = pumping.chain([523_500; 72]);
     let readings = (START_MS..).step_by(HOUR_MS as usize).zip(values);
-    let steps = list_steps(&create_facts(HOUR_MS), readings);
+    let steps = list_steps(&create_facts(HOUR_MS).with_acceptance(), readings);
     assert_eq!(add_steps(&steps), create_exact(23_500));
     let midnight_ms = START_MS + DAY_MS;
     assert_eq!(
@@ -618,6 +658,8 @@ fn only_a_glitch_within_20_times_the_flow_can_be_backflow() {
         compute_bounds(&steps, (START_MS, START_MS + DAY_MS), false)
     };
     let facts = create_facts(HOUR_MS);
+    assert_eq!(compute_day_bounds(&facts, 400_000), (2300, None));
+    let facts = facts.with_acceptance();
     assert_eq!(compute_day_bounds(&facts, 400_000), (2300, Some(2500)));
     assert_eq!(compute_day_bounds(&facts, 4101), (2300, Some(2500)));
     assert_eq!(compute_day_bounds(&facts, 4100), (-1700, Some(6500)));

@@ -70,6 +70,10 @@ fn describe_assumptions(kind: TotalKind, margins: &Margins) -> String {
             "later readings confirm the last ones",
         ),
         (margins.lacks_max_flow, "no maximum flow is signed"),
+        (
+            margins.can_hide_restart,
+            "only the upper bound allows for a restart at a glitch",
+        ),
         (true, "each lasting rise is flow"),
         (true, "the register misses no flow"),
         (true, "no restart or turn or backflow is hidden"),
@@ -287,6 +291,7 @@ impl SiteIntegrator<'_> {
                 .map(|_| describe_assumptions(self.request.kind, margins))
                 .unwrap_or_default(),
             is_provisional: margins.is_provisional,
+            can_hide_restart: margins.can_hide_restart,
             estimated: exact.estimated.as_ref().map(format_volume),
             peak_flow: exact.peak.map(|peak| peak.format_volume(HOUR_MS, unit)),
             total_without_annotations: match &exact.unannotated {

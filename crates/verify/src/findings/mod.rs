@@ -130,6 +130,9 @@ pub struct Findings {
     /// The sites whose total an earlier version states without saying that later readings can change it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub provisional_sites: Vec<String>,
+    /// The sites whose upper bound an earlier version states without allowing for a restart at a glitch.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub possible_restart_sites: Vec<String>,
     pub other_rating_totals: Vec<OtherRatingTotals>,
     /// The ids of the activations whose time no cell attests and no migration lists.
     pub unattested_activations: Vec<String>,
@@ -366,6 +369,7 @@ impl<'a> FindingsBuilder<'a> {
             total_changes: Vec::new(),
             unannotated_change_sites: Vec::new(),
             provisional_sites: Vec::new(),
+            possible_restart_sites: Vec::new(),
             other_rating_totals: Vec::new(),
             unattested_activations: Vec::new(),
             incompleteness: BTreeSet::new(),
@@ -420,7 +424,7 @@ impl<'a> FindingsBuilder<'a> {
                 .map(|id| (page.range.sensor, *id)),
         );
         let sensor = &mut self.sensors[self.sensor_indices[&page.range.sensor]];
-        sensor.add_page(page);
+        sensor.add_page(page, self.header.version);
         if let Some(reading) = sensor.skipped_indices.add_page(page)
             && reading.timestamp_ms < sensor.findings.complete_until_ms
         {

@@ -191,7 +191,7 @@ impl<'a> SensorAccumulator<'a> {
         })
     }
 
-    pub fn add_page(&mut self, page: &CheckedPage) {
+    pub fn add_page(&mut self, page: &CheckedPage, exhibit_version: u32) {
         let findings = &mut self.findings;
         let absence_ms =
             std::mem::replace(&mut self.covered_until_ms, page.range.to_ms)..page.range.from_ms;
@@ -205,9 +205,16 @@ impl<'a> SensorAccumulator<'a> {
             findings.complete_until_ms =
                 (page.as_of_ms.max(page.range.from_ms)).min(findings.complete_until_ms);
         }
+        // A thief's readings close no gap. The reports before version 6 list the gaps without that rule.
+        let is_suspect = |verdict| {
+            use Verdict::{AfterCompromise, ReceivedAfterCompromise, Retired};
+            exhibit_version > 5
+                && [AfterCompromise, ReceivedAfterCompromise, Retired].contains(&verdict)
+        };
         self.gaps
             .add_readings(page.readings.iter().filter(|reading| {
                 reading.is_certified()
+                    && !is_suspect(reading.verdict)
                     && reading.verdict != Verdict::Conflict
                     && reading.timestamp_ms < findings.complete_until_ms
             }));

@@ -220,6 +220,10 @@ pub(super) fn describe_record<'a>(registry: &'a Registry, record: &'a Record) ->
         RecordBody::Amendment(body) => (None, None, body.reason.as_str()),
         _ => (None, None, ""),
     };
+    let reason = match record.get_body().get_reason() == Some("") && record.has_withheld_entries() {
+        true => "(withheld)",
+        false => reason,
+    };
     RecordFacts {
         id: hex::encode(record.id()),
         kind: record.get_body().get_kind(),

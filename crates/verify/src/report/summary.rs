@@ -84,7 +84,8 @@ fn count_period_rows(sensors: &[SensorFindings]) -> BTreeMap<&'static str, u64> 
 fn describe_totals(totals: &SiteTotals) -> Row {
     let whole = &totals.whole;
     let format_number = |number: &Option<String>| number.clone().unwrap_or("none".to_owned());
-    let is_least = whole.total.is_some() && whole.covered_ms < whole.to_ms - whole.from_ms;
+    let is_least = whole.total.is_some()
+        && (whole.covered_ms < whole.to_ms - whole.from_ms || whole.can_hide_restart);
     create_row! {
         qualifier = "provisionally ".repeat(whole.is_provisional.into()) + &"at least ".repeat(is_least.into()),
         stated_total = whole.total.as_deref().unwrap_or("an unknown volume"),

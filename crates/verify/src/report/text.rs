@@ -226,6 +226,13 @@ impl fmt::Display for Findings {
                 "Notice"
             )?;
         }
+        for site in &self.possible_restart_sites {
+            writeln!(
+                output,
+                "  {:<20} the total of site {site:?} is only a lower bound, and its stated upper bound does not allow for a restart at a glitch",
+                "Notice"
+            )?;
+        }
         if !self.other_rating_totals.is_empty() {
             writeln!(
                 output,

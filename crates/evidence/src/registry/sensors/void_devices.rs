@@ -99,6 +99,12 @@ impl Registry {
             .map(|(id, it)| (*id, &it.original))
     }
 
+    /// Iterates over the sensors that have only a void definition, with each name that one gives a site of theirs.
+    pub fn list_void_placements(&self) -> impl Iterator<Item = (SensorId, &str)> {
+        (self.get_void_definitions().by_sensor.iter())
+            .flat_map(|(id, it)| it.site_names.values().map(|name| (*id, name.as_str())))
+    }
+
     /// Returns whether a record defines the cell of `sensor`, with its entry disclosed or not.
     pub fn has_cell_definition(&self, sensor: SensorId) -> bool {
         self.list_records().any(|record| {

@@ -27,6 +27,18 @@ fn create_gauge(
     gauge
 }
 
+/// Like [`create_gauge`], with a maximum flow that excludes a restart of a high register.
+fn create_limited_gauge(
+    cases: &CaseWriter<'_>,
+    hours: Range<u64>,
+    get_value: fn(i64) -> Option<i64>,
+) -> Gauge {
+    let mut gauge = create_gauge(cases, "", hours, get_value);
+    let effect = CounterEffect::MaxFlow(create_quantity(2000, "m3/h"));
+    gauge.add_record(0.0..f64::MAX, SeriesEffect::Counter(effect));
+    gauge
+}
+
 /// Adds the exhibit of `gauge`, whose findings have `total`, and that of version 6.
 fn add_versions(
     cases: &mut CaseWriter<'_>,
@@ -83,14 +95,14 @@ fn add_cut_cases(cases: &mut CaseWriter<'_>) {
     add_versions(
         cases,
         "day-before-backflow",
-        &create_gauge(cases, "", 0..24, get_value),
+        &create_limited_gauge(cases, 0..24, get_value),
         " 22500.000000 m3 (coverage 0.958333), a lower bound with 1 exceptions and the upper bound 24000.000000 m3",
         (3, "changes from 23250.000000 m3 (coverage 1.000000)"),
     );
     add_versions(
         cases,
         "day-of-backflow",
-        &create_gauge(cases, "", 24..48, get_value),
+        &create_limited_gauge(cases, 24..48, get_value),
         " -500.000000 m3 (coverage 0.958333), a lower bound with 1 exceptions and the upper bound 1000.000000 m3",
         (3, "changes from 250.000000 m3 (coverage 1.000000)"),
     );
@@ -103,7 +115,7 @@ fn add_cut_cases(cases: &mut CaseWriter<'_>) {
     add_versions(
         cases,
         "dip-after-outage",
-        &create_gauge(cases, "", 48..72, get_value),
+        &create_limited_gauge(cases, 48..72, get_value),
         " -100.000000 m3 (coverage 0.000000), a lower bound with 1 exceptions and the upper bound 1000.000000 m3",
         (3, "changes from 257.142857 m3 (coverage 1.000000)"),
     );
@@ -155,6 +167,22 @@ fn add_jump_cases(cases: &mut CaseWriter<'_>) {
 pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
     add_cut_cases(cases);
     add_jump_cases(cases);
+
+    // 100 m3 pass in each hour, and the register restarts before hour 2.
+    let get_value = |hour| {
+        Some(if hour < 2 {
+            100 + 100 * hour
+        } else {
+            100 * hour - 190
+        })
+    };
+    add_versions(
+        cases,
+        "hidden-restart",
+        &create_gauge(cases, "", 0..6, get_value),
+        " 310.000000 m3 (coverage 1.000000), a lower bound with a possible restart and no upper bound",
+        (0, "its stated upper bound does not allow for a restart"),
+    );
 
     // A pump can run between the last reading and the reset at hour 23.5.
     let mut gauge = create_gauge(cases, "", 0..30, |_| Some(0));
