@@ -8,6 +8,7 @@ from exhibit_encoding import NEVER, format_time, select_least
 from exhibit_log import NO_NUMBER, Policy, RecordEntry, create_runs, has_number
 from exhibit_registry import WITHHELD, Record, Registry, is_exempt, list_named_sensors
 from exhibit_series import SeriesEntry
+from exhibit_sites import create_sensor
 from exhibit_voided import list_named_devices
 
 NO_END_MS = (1 << 64) - 1
@@ -83,6 +84,16 @@ def describe_new_subjects(
         new_sensors -= stays.keys()
     for subject in subjects + [f"sensor {registry.find_sensor(it).name!r}" for it in new_sensors]:
         yield f"the records do not show that {subject} existed before {format_time(end_ms)}"
+
+
+def list_late_corrections(policy: Policy, registry: Registry) -> Iterator[str]:
+    """Yields the effective corrections that were issued after the deadline of what they correct."""
+    for record in registry.list_corrections():
+        definitions = filter(None, map(registry.find_definition, record.value["sensors"]))
+        installed_ms = select_least(create_sensor(item).installed_at_ms for item in definitions)
+        deadline_ms = policy.get_deadline_ms(max(installed_ms, record.value["corrected_from_ms"]))
+        if record.issued_at_ms > deadline_ms and record in registry.effective:
+            yield record.id
 
 
 def describe_entry(entry: RecordEntry) -> str:
@@ -164,7 +175,8 @@ class RecordChecker:
         return voiding
 
     def collect_claims(self, verified_times: dict[int, int]) -> dict[str, list[int]]:
-        """Returns, by id, the times other than its issue time that each record claims."""
+        """Returns, by id, the times other than its issue time that each record claims. The
+        times that an omitted correction describes have the key `omitted ID`."""
         first_times = {item: verified_times.get(item, NEVER) for item in self.devices}
         for device in filter(self.registry.list_versions, self.devices):
             installed_at_ms = self.registry.find_sensor(device).installed_at_ms
@@ -195,7 +207,9 @@ class RecordChecker:
                     is_shown = sensor in self.devices and fields is not WITHHELD
                     if is_shown and any("coordinates" not in item for item in fields):
                         from_ms = value["corrected_from_ms"]
-                        times_ms.append(max(from_ms, start_times[sensor]))
+                        is_omitted = record.id in self.registry.omitted_ids
+                        key = f"omitted {record.id}" if is_omitted else record.id
+                        claims[key].append(max(from_ms, start_times[sensor]))
             elif kind == "sensor_range":
                 for sensor, entry in enumerate(record.entries, value["first_sensor"]):
                     if sensor in self.devices:
@@ -236,8 +250,13 @@ class RecordChecker:
                 record.id, period_ms.stop
             )
             deadline_ms = max(policy.get_deadline_ms(claimed_ms), period_ms.start)
+            corrected_ms = select_least(claims[f"omitted {record.id}"])
+            signed_ms = min(record.issued_at_ms, cosigned_ms)
+            is_late = signed_ms >= max(policy.get_deadline_ms(corrected_ms) + 1, period_ms.stop)
             if cosigned_ms == NEVER:
                 yield f"the {name} is not cosigned"
+            elif corrected_ms < period_ms.stop and not is_late:
+                yield f"it does not apply the {name}, which is timely or precedes the exhibit's end"
             elif is_due and cosigned_ms > deadline_ms:
                 claim = f"the {name} claims to date from {format_time(claimed_ms)}"
                 yield f"{claim}, but was cosigned only by {format_time(cosigned_ms)}"

@@ -329,6 +329,9 @@ class Registry:
     def __init__(self, records: Iterable[Record], fingerprint: bytes) -> None:
         self.fingerprint = fingerprint
         self.records: dict[str, Record] = {}
+        # Set these two before the first description or series record is derived.
+        self.omitted_ids: set[str] = set()  # The corrections that describe no reading.
+        self.uses_series_issue_times = False  # As exhibits up to version 6 do.
         cell_records: list[Record] = []
         for record in records:
             if record.proof:
@@ -382,6 +385,11 @@ class Registry:
 
     def list_records(self, kind: str) -> list[Record]:
         return [record for record in self.effective if record.kind == kind]
+
+    def list_corrections(self) -> list[Record]:
+        """Returns the amendments that correct the past, effective or not."""
+        amendments = (item for item in self.records.values() if item.kind == "amendment")
+        return [item for item in amendments if item.value["corrected_from_ms"] is not None]
 
     def list_values(self, kind: str) -> list[Any]:
         return [record.value for record in self.list_records(kind)]
@@ -454,6 +462,8 @@ class Registry:
             record_id: max(at_ms for at_ms in candidates if at_ms < min(candidates) + HOUR_MS)
             for record_id, candidates in attested.items()
         } | activated
+        if kind in ("series", "site_series") and not self.uses_series_issue_times:
+            dated_ids = set(times)
         return [
             (max(times[record.id], 0 if record.id in dated_ids else record.issued_at_ms), record)
             for record in self.list_records(kind)
@@ -731,7 +741,7 @@ class Registry:
         dated_ids = self.list_cell_dated_ids(sensor >> 20)
         amendments = sorted(self.list_stored("amendment", sensor >> 20))
         for stored_ms, record in sorted(amendments, key=lambda item: item[1].id in dated_ids):
-            if sensor in record.value["sensors"]:
+            if sensor in record.value["sensors"] and record.id not in self.omitted_ids:
                 changes = record.entries[1 + record.value["sensors"].index(sensor)]
                 from_ms = record.value["corrected_from_ms"]
                 for change in [] if changes is WITHHELD else changes:

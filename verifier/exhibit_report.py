@@ -15,7 +15,7 @@ from exhibit_voided import VoidedDevices, parse_only_row
 
 TEMPLATE_VERSIONS = {  # The exhibit version of each template, by its hash.
     "ebf2b93bccc469660871f175e760d0d515094b6f3a7c7de6a94c9560b5a1b468": 6,
-    "d17eee112f782f4260d53f3398f6e741843d7233466beda15aa6747f8b388d1e": 7,
+    "b1002c5c2e9f0d3143e9db41d4ee6f8fb18c9a34d019118fd6e11b0d7926facf": 7,
 }
 LABELS = "case_reference", "preparer", "fingerprint_source", "verifier_source"
 ENTITIES = str.maketrans({"&": "&amp;", "<": "&lt;", ">": "&gt;", '"': "&quot;"})
@@ -130,6 +130,8 @@ class Report:
         self.request: Json = claim.get("totals") or {}
         self.boundaries = self.request.get("boundaries_ms", [0, NEVER])
         self.counts: dict[int, RowCounts] = defaultdict(RowCounts)
+        self.recoveries: set[tuple[int, int]] = set()  # The cell and the date of each.
+        self.has_untrusted_page = False
 
     def add_reading(self, sensor: int, reading: Reading, verdict: Verdict) -> None:
         """Adds a reading that is not omitted."""
@@ -193,6 +195,16 @@ class Report:
             "provisional_totals": [
                 row for row in total_rows if "provisionally" in row["qualifier"]
             ],
+            "exclusions": [
+                item
+                for item in records
+                if (item["kind"], item["state"]) == ("exclusion", "in force")
+            ],
+            "recoveries": [
+                {"cell": cell, "date": self.format_time(date_ms)}
+                for cell, date_ms in sorted(self.recoveries)
+            ],
+            "omitted_corrections": [{"id": item[:12]} for item in sorted(registry.omitted_ids)],
             "estimates": [row for item in totals for row in list_estimates(item)],
             "devices": [*devices],
             "attributes": [*describe_spare_attributes(registry)],
@@ -261,6 +273,7 @@ class Report:
             "timestamped": anchors.claimed_count,
             "is_rate": kind == "rate",
             "is_counter": kind == "counter",
+            "unproven": self.has_untrusted_page or bool(self.recoveries),
             "voided": bool(lists["voided_devices"] or lists["unknown_devices"]),
         }
         return "".join(render_template(template, values, lists)).encode()

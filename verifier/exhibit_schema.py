@@ -228,6 +228,7 @@ CLAIM = dict.fromkeys(LABELS, Omissible(str)) | {
     "time_zone": Omissible({"name": str, "offsets": [(U64, range(-(1 << 31), 1 << 31))]}),
     "record_pages": Omissible([PAGE]),
     "voided_pages": Omissible([PAGE]),
+    "omitted_corrections": Omissible([str]),
 }
 
 

@@ -184,6 +184,15 @@ class Rating:
         self.curve = PowerCurve(curve) if kind == "power" else TableCurve(curve, kind != "linear")
         self.rate_stage = lru_cache(maxsize=1 << 16)(self.compute_rate)
 
+    def describe_curve(self) -> str:
+        ((kind, curve),) = self.definition["curve"].items()
+        if kind == "power":
+            text = "{coefficient} * (stage - {offset}) ^ {exponent}, up to stage {max_stage}"
+            return text.format_map(curve)
+        points = curve["points"]
+        first, last = (f"{flow} at stage {stage}" for stage, flow in (points[0], points[-1]))
+        return f"a {kind} table of {len(points)} points, from {first} to {last}"
+
     def compute_rate(self, stage: Number, shift: Number | None, unit: str) -> Number | None:
         """The specification's `rate`. Returns None outside the rating."""
         measured_size, rated_size = find_length_size(unit), find_length_size(self.stage_unit)
@@ -234,6 +243,22 @@ class SeriesEntry:
         if effect != "exclude":
             ((self.kind, content),) = effect.items()
             self.effect = self.parse_effect(content)
+
+    def describe_value(self) -> str:
+        """Returns the field `value` of the report."""
+        match self.kind, self.effect:
+            case "rating", Rating() as rating:
+                names = f"{rating.variable} in {rating.unit} from a stage in {rating.stage_unit}"
+                return f"{names}: {rating.describe_curve()}"
+            case "shift" | "offset", number:
+                return str(number) if self.unit is None else f"{number} {self.unit}"
+            case ("flag", text) | ("counter", ("reset_schedule", text)):
+                return str(text)
+            case "meter_change", values:
+                return " to ".join("unknown" if item is None else str(item) for item in values)
+            case "counter", (_, (number, unit)):
+                return f"{number} {unit}"
+        return ""
 
     def has_other_unit(self, unit: str) -> bool:
         return self.unit is not None and not are_units_equal(self.unit, unit)

@@ -106,7 +106,7 @@ def find_void_definitions(registry: Registry) -> dict[int, Record]:
 class RestoredRegistry(Registry):
     """The registry in which the void definitions apply, and `device` is alone at every site."""
 
-    def __init__(self, records: list[Record], fingerprint: bytes, void: dict[int, Record]) -> None:
+    def __init__(self, records: list[Record], registry: Registry, void: dict[int, Record]) -> None:
         restored = [
             record._replace(
                 issued_at_ms=NEVER,
@@ -118,7 +118,9 @@ class RestoredRegistry(Registry):
             )
             for sensor, record in void.items()
         ]
-        super().__init__(records + restored, fingerprint)
+        super().__init__(records + restored, registry.fingerprint)
+        self.omitted_ids = registry.omitted_ids
+        self.uses_series_issue_times = registry.uses_series_issue_times
         self.device = 0
 
     def list_devices(self, site: str) -> list[int]:
@@ -147,9 +149,7 @@ class VoidedDevices:
         self.registry, self.claim, self.as_of_ms = registry, claim, as_of_ms
         self.definitions = find_void_definitions(registry)
         self.restored = (
-            RestoredRegistry(records, registry.fingerprint, self.definitions)
-            if self.definitions
-            else None
+            RestoredRegistry(records, registry, self.definitions) if self.definitions else None
         )
         self.pages: dict[int, list[Json]] = defaultdict(list)
         for page in claim.get("voided_pages", []):

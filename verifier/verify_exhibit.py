@@ -49,7 +49,7 @@ from exhibit_encoding import (
 from exhibit_frozen_verdicts import FrozenEvaluation
 from exhibit_log import LogDirectory, Policy
 from exhibit_log_proof import MAGIC, LogProof, ReadingChecker
-from exhibit_log_records import RecordChecker, describe_new_subjects
+from exhibit_log_records import RecordChecker, describe_new_subjects, list_late_corrections
 from exhibit_pages import decode_pages
 from exhibit_policy import WITHOUT_POLICY, check_policy
 from exhibit_registry import (
@@ -257,6 +257,11 @@ class Exhibit:
         require(0 < len(self.ranges) == len(claim["ranges"]), "ranges is empty or repeats a sensor")
         self.records = list(parse_records(self.files.read_file("registry.txt"), fingerprint))
         self.registry = Registry(self.records, fingerprint)
+        omitted_ids = set(claim.get("omitted_corrections", []) if self.version > 6 else [])
+        is_valid = omitted_ids <= {item.id for item in self.registry.list_corrections()}
+        require(is_valid, "omitted_corrections has an id that is not of a correction of the past")
+        self.registry.omitted_ids = omitted_ids
+        self.registry.uses_series_issue_times = self.version < 7
         self.registry.check_disclosure(set(self.ranges))
         is_unattested = self.version > 2 and self.registry.has_unattested_activation()
         require(not is_unattested, "the time of an activation rests on an operator key alone")
@@ -553,6 +558,13 @@ def read_records_file(path: Path) -> tuple[bytes, list[Json], list[Json]]:
     return text, pages, evidence
 
 
+def check_deployment(text: bytes, fingerprint: bytes) -> None:
+    """Raises UnreadableError if another root key has signed the parameters in text."""
+    for signer in re.findall(rb'(?m)^(\w{64}) \w{128} [^"]*"[^{]*\{"parameters":', text):
+        if hash_parts(bytes.fromhex(signer.decode())) != fingerprint:
+            raise UnreadableError("the newer records are of another deployment")
+
+
 def read_roots_file(path: Path) -> TokenChecker:
     try:
         with path.open("rb") as file:
@@ -595,12 +607,17 @@ def list_warnings(
     name = exhibit.registry.find_sensor(page.sensor).name
     if renewed is None and not page.is_trusted(newer):
         yield "completeness is unproven: at most k summaries have a trusted signature"
-    for recovery in exhibit.registry.list_values("recovery"):
+    exhibit.report.has_untrusted_page |= not page.is_trusted(exhibit.registry)
+    records = exhibit.registry.list_records("recovery")
+    for recovery in (item.value for item in records):
         if (
             recovery["cell"] == page.sensor >> 20
             and recovery["at_ms"] > page.range.start
             and not (exhibit.version > 4 and page.precedes_recovery(recovery, exhibit.registry))
         ):
+            cell, at_ms = key = recovery["cell"], recovery["at_ms"]
+            equal = (it for it in records if (it.value["cell"], it.value["at_ms"]) == key)
+            exhibit.report.recoveries.add((cell, min(at_ms, *(it.issued_at_ms for it in equal))))
             yield "completeness is unproven: the cell was recovered"
     causes = {"a corrected rule": exhibit.registry} if exhibit.version == 1 else {}
     if newer.records.keys() != exhibit.registry.records.keys():
@@ -683,6 +700,19 @@ def has_same_series(registry: Registry, newer: Registry, sensor: int, times_ms: 
     if has_same_rows(registries, sensor, times_ms, False):
         lists = [[it for it in items if it.kind not in ("rating", "shift")] for items in lists]
     return [item.record_id for item in lists[0]] == [item.record_id for item in lists[1]]
+
+
+def compare_series_order(exhibit: Exhibit) -> Iterator[str]:
+    """Describes each sensor whose series records have another effect in the present order."""
+    if exhibit.version not in (4, 5, 6):
+        return
+    registry = exhibit.registry
+    present = Registry(exhibit.records, registry.fingerprint)
+    for sensor, until_ms in exhibit.complete_times.items():
+        parts = exhibit.remove_absences(sensor, range(exhibit.ranges[sensor].start, until_ms))
+        if not all(has_same_series(registry, present, sensor, item) for item in parts):
+            record = f"a record of sensor {registry.find_sensor(sensor).name!r}"
+            yield f"under a corrected rule, {record} no longer outranks later ones"
 
 
 def list_concerned_records(
@@ -885,6 +915,7 @@ def list_record_states(
             "full_id": record_id,
             "id": record_id[:12],
             "kind": kind,
+            "value": subject.describe_value(),
             "cause": cause,
         }
 
@@ -931,8 +962,12 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
         content = exhibit.files.read_file("log-proof.bin") if exhibit.version > 5 else MAGIC
         proof = LogProof(content, policy, arguments.root)
         cosigned = ReadingChecker(proof, policy, exhibit.ranges, exhibit.absences)
+    for lines, _, _ in files:
+        check_deployment(lines, arguments.root)
     records = [record for text, _, _ in files for record in parse_records(text, arguments.root)]
     newer = Registry(exhibit.records + records, arguments.root)
+    late_ids = set(list_late_corrections(policy, newer) if arguments.log else ())
+    newer.omitted_ids = exhibit.registry.omitted_ids | (late_ids - exhibit.registry.records.keys())
     try:
         newer.check_disclosure(set(exhibit.ranges))
         newer.check_site_disclosure(exhibit.site_ids)
@@ -1011,6 +1046,11 @@ def verify_exhibit(arguments: argparse.Namespace) -> Exhibit:
         ):
             name = exhibit.registry.find_sensor(sensor).name
             warnings.add(f"the newer records change the ratings or annotations of sensor {name!r}")
+    warnings.update(compare_series_order(exhibit))
+    for record_id in sorted(newer.omitted_ids):
+        print(f"Omitted correction, which no row or total applies: amendment {record_id[:12]}")
+    if newer.omitted_ids and not policy:
+        warnings.add("it omits a correction of the past, which only --policy can show to be late")
     for line in sorted(inactive_lines):
         print(f"Without effect: {line}")
     for record_id, end_ms, successor_id, kind, is_misstated in list_ended_records(exhibit):

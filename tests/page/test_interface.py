@@ -52,6 +52,14 @@ def test_each_verdict_is_accessible(page: Page) -> None:
     check_view(page, "phone")
 
 
+def test_mistyped_site_is_not_called_an_alteration(page: Page) -> None:
+    result = check_in_page(page, Inputs(ACCEPTED.exhibit, FINGERPRINT, site="Weir"))
+    assert result.verdict == "Rejected"
+    assert 'are of the sites "weir"' in result.output
+    assert "altered" not in page.inner_text("#result")
+    check_view(page, "mismatch")
+
+
 def test_keyboard_alone_checks_an_exhibit(page: Page) -> None:
     with page.expect_file_chooser() as chooser:
         page.keyboard.press("Tab")

@@ -160,6 +160,11 @@ impl Client {
         Response::decode(&response).map_err(|error| create_request_error(&registry, station, error))
     }
 
+    /// Calls [`Registry::set_omitted_corrections`] on the shared registry. No read may be in progress.
+    pub fn set_omitted_corrections(&self, ids: std::collections::BTreeSet<pastnet_evidence::Hash>) {
+        Arc::make_mut(&mut self.lock_registry()).set_omitted_corrections(ids);
+    }
+
     /// Adds the records of `other` to the store and to the shared registry.
     pub fn merge_registry(&self, other: &Arc<Registry>) {
         let mut registry = self.lock_registry();

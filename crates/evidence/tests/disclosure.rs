@@ -149,7 +149,7 @@ fn disclosure_proves_its_sensor_and_describes_nothing_else() {
 }
 
 #[test]
-fn no_disclosed_entry_can_be_withheld_or_changed() {
+fn no_entry_can_be_changed_and_only_the_reason_for_a_sensor_can_be_withheld() {
     let complete = create_populated_cell().registry;
     let records = disclose_sensor(&complete);
     let load_with = |index: usize, record: Record| {
@@ -168,10 +168,16 @@ fn no_disclosed_entry_can_be_withheld_or_changed() {
             assert_eq!(reduced.id(), record.id());
             if reduced.get_content() != content {
                 let result = load_with(index, reduced);
-                assert!(
-                    matches!(result, Err(Error::WithheldEntry { .. })),
-                    "{content}"
-                );
+                let is_optional = entry_index == 0
+                    && record.get_body().get_reason().is_some()
+                    && record.scope() != Scope::Global;
+                match is_optional {
+                    true => assert_eq!(result, Ok(()), "{content}"),
+                    false => assert!(
+                        matches!(result, Err(Error::WithheldEntry { .. })),
+                        "{content}"
+                    ),
+                }
                 checked_count += 1;
             }
         }

@@ -134,8 +134,8 @@ pub(crate) struct Plan {
     pub may_disclose: bool,
     /// In the order of the pages. Each group ascends.
     pub sensor_groups: Vec<Vec<SensorId>>,
-    /// For each device that has also been at other sites, its times at those of `header`.
-    site_ranges_ms: BTreeMap<SensorId, Vec<Range<u64>>>,
+    /// For each device that only a site selects, its installation and its times at the sites of `header`.
+    site_stays_ms: BTreeMap<SensorId, (u64, Vec<Range<u64>>)>,
 }
 
 /// Returns the parts of `stays_ms`, which ascend, that an exhibit of `range_ms` has. A verifier accepts an
@@ -155,12 +155,51 @@ fn select_stays(stays_ms: &[Range<u64>], mut range_ms: Range<u64>) -> Vec<Range<
     parts_ms.filter(|it| !it.is_empty()).collect()
 }
 
+/// Returns the first millisecond of `stays_ms` in `extent_ms` at which a device is installed, if there is one.
+fn find_first_presence_ms(
+    stays_ms: &[Range<u64>],
+    installed_at_ms: u64,
+    extent_ms: &Range<u64>,
+) -> Option<Range<u64>> {
+    let stay_ms =
+        (stays_ms.iter()).find(|it| extent_ms.start < it.end && it.start < extent_ms.end)?;
+    let time_ms = (installed_at_ms.min(stay_ms.end - 1)).max(stay_ms.start.max(extent_ms.start));
+    (installed_at_ms < extent_ms.end).then(|| time_ms..time_ms + 1)
+}
+
 impl Plan {
+    /// Returns the ranges that are read of each device of the sites. An absence can extend the exhibit beyond
+    /// `range_ms`, and a verifier requires every device of that time, so each of those gets one millisecond.
+    fn select_device_ranges_ms(&self) -> BTreeMap<SensorId, Vec<Range<u64>>> {
+        let select_ranges =
+            |(_, stays_ms): &(u64, Vec<_>)| select_stays(stays_ms, self.range_ms.clone());
+        let extent_ms = (self.site_stays_ms.values().flat_map(select_ranges))
+            .fold(self.range_ms.clone(), |all_ms, it| {
+                all_ms.start.min(it.start)..all_ms.end.max(it.end)
+            });
+        BTreeMap::from_iter(self.site_stays_ms.iter().map(
+            |(id, device @ (installed_at_ms, stays_ms))| {
+                let mut ranges_ms = select_ranges(device);
+                if let Some(first_ms) =
+                    find_first_presence_ms(stays_ms, *installed_at_ms, &extent_ms)
+                {
+                    match &mut ranges_ms[..] {
+                        [] => ranges_ms.push(first_ms),
+                        [range_ms] => range_ms.end = range_ms.end.max(first_ms.end),
+                        _ => {}
+                    }
+                }
+                (*id, ranges_ms)
+            },
+        ))
+    }
+
     /// Splits the groups by the ranges that are read of their sensors, and leaves out those without one.
     /// The ranges of a sensor that has several follow each other.
     pub fn list_reads(&self) -> Vec<(&[SensorId], Range<u64>)> {
-        let list_ranges_ms = |sensor: &SensorId| match self.site_ranges_ms.get(sensor) {
-            Some(stays_ms) => select_stays(stays_ms, self.range_ms.clone()),
+        let device_ranges_ms = self.select_device_ranges_ms();
+        let list_ranges_ms = |sensor: &SensorId| match device_ranges_ms.get(sensor) {
+            Some(ranges_ms) => ranges_ms.clone(),
             None => vec![self.range_ms.clone()],
         };
         let runs = self.sensor_groups.iter().flat_map(|sensors| {
@@ -262,10 +301,13 @@ impl ExhibitRequest {
         let sensors = Vec::from_iter(group_indices.keys().copied());
         select_records(registry, BTreeSet::new(), &sensors, self.may_disclose)?;
         let devices = sensors.iter().filter(|id| !self.sensors.contains(id));
-        let ranges_ms = devices.map(|id| (*id, header.list_site_ranges_ms(registry, *id)));
-        let site_ranges_ms = ranges_ms
-            .filter(|(_, it)| !it.contains(&(0..u64::MAX)))
-            .collect();
+        let site_stays_ms = BTreeMap::from_iter(devices.map(|id| {
+            let installed_at_ms = registry.get_sensor(*id).map_or(0, |it| it.installed_at_ms);
+            (
+                *id,
+                (installed_at_ms, header.list_site_ranges_ms(registry, *id)),
+            )
+        }));
         let mut groups: BTreeMap<usize, Vec<SensorId>> = BTreeMap::new();
         for (sensor, group_index) in group_indices {
             groups.entry(group_index).or_default().push(sensor);
@@ -274,7 +316,7 @@ impl ExhibitRequest {
             header,
             range_ms,
             may_disclose: self.may_disclose,
-            site_ranges_ms,
+            site_stays_ms,
             sensor_groups: groups.into_values().collect(),
         })
     }
@@ -390,6 +432,32 @@ mod tests {
         assert_eq!(
             list_read_ranges_ms(&["weir", "ditch", "weir"]),
             [0..1000, 2000..3000]
+        );
+    }
+
+    #[test]
+    fn devices_that_arrive_before_the_end_of_an_absence_are_read() {
+        let ids = [0, 1, 2, 3].map(|number| SensorId::new(CELL, number));
+        let devices = [
+            (0, vec![0..10, 40..u64::MAX]),
+            (0, vec![20..30, 60..70]),
+            (25, Vec::from_iter(Some(0..u64::MAX))),
+            (0, vec![50..60, 70..80]),
+        ];
+        let plan = Plan {
+            header: Header::default(),
+            range_ms: 5..15,
+            may_disclose: false,
+            sensor_groups: vec![ids.into()],
+            site_stays_ms: ids.into_iter().zip(devices).collect(),
+        };
+        assert_eq!(
+            Vec::from_iter(
+                plan.list_reads()
+                    .into_iter()
+                    .map(|(ids, it)| (ids[0].number(), it))
+            ),
+            [(0, 5..10), (0, 40..41), (1, 20..21), (2, 5..26)]
         );
     }
 

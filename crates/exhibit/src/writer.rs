@@ -243,6 +243,9 @@ impl ExhibitWriter {
             version: VERSION,
             ranges: self.ranges,
             absences: self.absences,
+            omitted_corrections: (registry.get_omitted_corrections().iter())
+                .map(hex::encode)
+                .collect(),
             ..header
         };
         // Without a site's later devices, a verifier could not tell that they are later.
@@ -273,6 +276,13 @@ impl ExhibitWriter {
             self.may_disclose,
         )?;
         let records = Registry::withhold_other_sites(records, &site_ids)?;
+        for id in registry.get_omitted_corrections() {
+            ensure!(
+                records.iter().any(|record| record.id() == *id),
+                "the omitted correction {:.12} concerns no device of this exhibit",
+                hex::encode(id)
+            );
+        }
         if !self.may_disclose {
             self.contents.add_records(&records);
             (header.voided_pages.iter()).for_each(|page| self.contents.add_page(page));

@@ -42,6 +42,7 @@ fn serve_request(
     host::send_response(&json!({
         "type": "outcome",
         "exitCode": outcome.exit_code,
+        "isInputMismatch": outcome.is_input_mismatch,
         "findings": outcome.findings.map(|findings| findings.to_string()),
         "conclusion": outcome.conclusion,
         "report": outcome.report,

@@ -26,6 +26,7 @@ export interface Request extends Inputs {
 export interface Outcome {
   type: "outcome";
   exitCode: number;
+  isInputMismatch: boolean;
   findings: string | null;
   conclusion: string;
   report: string | null;

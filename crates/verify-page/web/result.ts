@@ -1,4 +1,4 @@
-// Shows the result. The verdict is fixed text of `index.html`, which the exit code alone selects.
+// Shows the result. The verdict is fixed text of `index.html`, which no text of the exhibit selects.
 
 import { getElement } from "./elements";
 import type { Outcome } from "./messages";
@@ -32,7 +32,7 @@ export function showFailure(cause: string): void {
 
 /** `verifierArguments` are those that gave `outcome`. */
 export function showOutcome(outcome: Outcome, verifierArguments: string[]): void {
-  showVerdict(VERDICTS[outcome.exitCode] ?? "failure", outcome.conclusion);
+  showVerdict(outcome.isInputMismatch ? "mismatch" : (VERDICTS[outcome.exitCode] ?? "failure"), outcome.conclusion);
   for (const limit of getElement("result").querySelectorAll<HTMLElement>("[data-unless]")) {
     limit.hidden = verifierArguments.some((argument) => argument.startsWith(`--${limit.dataset.unless}=`));
   }

@@ -237,8 +237,14 @@ fn format_conclusion(findings: &Findings) -> String {
                 " Notice: no row or total has the readings of the voided devices above ({count})."
             ),
         };
+        let corrections = match findings.omitted_corrections.is_empty() {
+            true => "",
+            false => {
+                " Notice: the rows and totals are as they were logged in time, without the omitted corrections above, which were late."
+            }
+        };
         format!(
-            "Accepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above that the stations had saved by {}. The exhibit proves nothing about later deliveries, or about other sensors or times. Thefts and corrections were checked until {}, and no later ones. {observatory}{notice}{voided}",
+            "Accepted: the evidence supports all {row_count} rows, their verdicts, any totals and the report, and no row is omitted from the ranges above that the stations had saved by {}. The exhibit proves nothing about later deliveries, or about other sensors or times. Thefts and corrections were checked until {}, and no later ones. {observatory}{notice}{voided}{corrections}",
             pastnet_rows::format_timestamp(findings.get_proven_as_of_ms()),
             pastnet_rows::format_timestamp(findings.get_checked_until_ms())
         )
@@ -260,6 +266,8 @@ pub struct Outcome {
     pub conclusion: String,
     /// The exhibit's report, if the exhibit is accepted.
     pub report: Option<String>,
+    /// Whether it is rejected for a cause that shows no alteration, such as a mistyped site.
+    pub is_input_mismatch: bool,
 }
 
 /// Verifies the exhibit that `arguments` name in `file_system`. Only `--rating` and `--details` use local files.
@@ -279,6 +287,8 @@ pub fn compute_outcome(file_system: &'static dyn FileSystem, arguments: Argument
     };
     Outcome {
         exit_code,
+        is_input_mismatch: (result.as_ref())
+            .is_err_and(|error| error.is::<crate::files::InputMismatch>()),
         findings: result.ok(),
         conclusion,
         report,

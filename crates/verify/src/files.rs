@@ -29,6 +29,11 @@ impl Unreadable {
     }
 }
 
+/// Marks a rejection that a mistake of the recipient explains, and that shows no alteration of the exhibit.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct InputMismatch(pub String);
+
 enum Location {
     Directory(PathBuf),
     /// The ZIP file, and the directory in it with its trailing slash.

@@ -43,6 +43,9 @@ pub struct Header {
     /// The evidence of the sites' voided devices, from which their volumes follow.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub voided_pages: Vec<EvidencePage>,
+    /// The ids of the corrections of the past that the rows and totals do not apply, because they were logged late.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub omitted_corrections: BTreeSet<String>,
 }
 
 impl Header {
@@ -69,6 +72,9 @@ impl Header {
             header.voided_pages.clear();
             header.absences.clear();
         }
+        if version < 7 {
+            header.omitted_corrections.clear();
+        }
         let sensors: BTreeSet<_> = header.ranges.iter().map(|range| range.sensor).collect();
         ensure!(!sensors.is_empty(), "the exhibit covers no sensor");
         ensure!(
@@ -88,6 +94,21 @@ impl Header {
 
     pub fn list_sensors(&self) -> Vec<SensorId> {
         self.ranges.iter().map(|range| range.sensor).collect()
+    }
+
+    /// Gives `registry` the rules and the omitted corrections of this exhibit. Fails if one of those is no correction in it.
+    pub(crate) fn configure_registry(&self, registry: &mut Registry) -> Result<()> {
+        let ids = registry.list_corrections().map(|(record, _)| record.id());
+        let ids = BTreeSet::from_iter(
+            ids.filter(|id| self.omitted_corrections.contains(&hex::encode(id))),
+        );
+        ensure!(
+            ids.len() == self.omitted_corrections.len(),
+            "omitted_corrections has an id that is not of a correction of the past"
+        );
+        registry.set_omitted_corrections(ids);
+        registry.use_series_issue_times(self.version < 7);
+        Ok(())
     }
 
     /// Returns the ids of the sites whose ratings, shifts and annotations the exhibit needs.

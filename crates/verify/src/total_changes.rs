@@ -234,6 +234,35 @@ impl fmt::Display for LabelChange {
     }
 }
 
+/// Describes each correction that `registry` omits, with what it would change for `sensors`.
+pub(crate) fn describe_omitted_corrections(
+    registry: &Registry,
+    sensors: &[SensorFindings],
+) -> Vec<String> {
+    if registry.get_omitted_corrections().is_empty() {
+        return Vec::new();
+    }
+    let mut corrected = registry.clone();
+    corrected.set_omitted_corrections(Default::default());
+    let changes = Vec::from_iter(
+        (sensors.iter()).flat_map(|it| list_label_changes(it, registry, &corrected)),
+    );
+    Vec::from_iter(
+        registry
+            .get_omitted_corrections()
+            .iter()
+            .map(hex::encode)
+            .flat_map(|id| {
+                let own = changes.iter().filter(|change| change.record_id == id);
+                let texts = Vec::from_iter(own.map(ToString::to_string));
+                match texts.is_empty() {
+                    true => vec![format!("amendment {id:.12}")],
+                    false => texts,
+                }
+            }),
+    )
+}
+
 /// Lists the amendments in `newer` that apply before the exhibit of `sensor` ends. `registry` is the
 /// exhibit's own.
 pub(crate) fn list_label_changes(

@@ -1,6 +1,6 @@
 //! Derives an exhibit's rows, totals and report from its evidence, to compare or to write them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
@@ -18,10 +18,10 @@ use sha2::{Digest, Sha256};
 
 use crate::Header;
 use crate::comparer::Comparer;
-use crate::cosigning::{CosignedSensors, PolicyChecker, PolicyOptions};
+use crate::cosigning::{CosignedSensors, PolicyChecker, PolicyOptions, list_late_corrections};
 use crate::evidence_file::check_pages;
 use crate::file_system::{FileSystem, LocalFileSystem};
-use crate::files::{ExhibitFiles, Unreadable};
+use crate::files::{ExhibitFiles, InputMismatch, Unreadable};
 use crate::findings::{ChangeCause, Findings, FindingsBuilder, Incompleteness, SensorFindings};
 use crate::format::*;
 use crate::hashing_writer::HashingWriter;
@@ -39,7 +39,7 @@ use crate::requirements::{
     list_omitted_devices,
 };
 use crate::series_records::list_series_changes;
-use crate::total_changes::{TotalsRecalculation, list_label_changes};
+use crate::total_changes::{TotalsRecalculation, describe_omitted_corrections, list_label_changes};
 use crate::voided::{check_voided_devices, list_voided_amendments, list_voided_omissions};
 
 /// Inputs to [`verify_exhibit`] that come from outside the exhibit.
@@ -96,7 +96,7 @@ impl Exhibit {
     ) -> Result<Self> {
         let files = ExhibitFiles::open(file_system, path)?;
         let header = parse_header(&files)?;
-        let registry = decode_records(&files.read_file(REGISTRY_FILE)?)
+        let mut registry = decode_records(&files.read_file(REGISTRY_FILE)?)
             .and_then(|records| Registry::from_disclosed_records(fingerprint, records))
             .with_context(|| {
                 format!(
@@ -104,6 +104,7 @@ impl Exhibit {
                      (the fingerprint is wrong, or the exhibit is altered or of another deployment)"
                 )
             })?;
+        header.configure_registry(&mut registry)?;
         registry
             .check_disclosure(&header.list_sensors())
             .and_then(|()| registry.check_site_disclosure(&header.list_site_ids(&registry)))
@@ -365,6 +366,9 @@ impl Exhibit {
         findings.amendments = (findings.sensors.iter())
             .flat_map(|sensor| list_label_changes(sensor, registry, newer_registry))
             .collect();
+        findings.omitted_corrections =
+            describe_omitted_corrections(newer_registry, &findings.sensors);
+        self.compare_series_order(&mut findings);
         for sensor in findings.sensors.iter().filter(|_| newer_records.is_some()) {
             let compromise_time_ms =
                 (newer_registry.get_compromise_time_ms(sensor.id)).filter(|it| {
@@ -385,6 +389,26 @@ impl Exhibit {
             plots,
             cosigned,
         })
+    }
+
+    /// Adds a correction for each sensor whose series records have another effect in the present stored order.
+    fn compare_series_order(&self, findings: &mut Findings) {
+        if !(4..7).contains(&self.header.version) {
+            return;
+        }
+        let mut present = self.registry.clone();
+        present.use_series_issue_times(false);
+        let is_changed = |sensor: &&SensorFindings| {
+            let complete = SensorRange::new(sensor.id, sensor.from_ms, sensor.complete_until_ms);
+            (self.header.remove_absences(complete).into_iter())
+                .any(|range| !list_series_changes([&self.registry, &present], range).is_empty())
+        };
+        (findings.corrections).extend(findings.sensors.iter().filter(is_changed).map(|sensor| {
+            format!(
+                "under a corrected rule, a record of sensor {:?} that was dated in the future no longer outranks later ones",
+                sensor.sensor
+            )
+        }));
     }
 
     fn compute_id(&self) -> Result<String> {
@@ -544,9 +568,24 @@ pub(crate) fn verify_exhibit_in(
         pages.extend(file.pages);
         evidence.extend(file.evidence);
     }
+    ensure!(
+        (records
+            .iter()
+            .filter(|it| matches!(it.get_body(), RecordBody::Parameters(_))))
+        .all(|record| exhibit.registry.is_root_key(record.get_signer())),
+        Unreadable(format!(
+            "the newer records are of another deployment than root fingerprint {fingerprint}"
+        ))
+    );
     let add_records = || {
         let records = exhibit.registry.list_records().cloned().chain(records);
-        let registry = Registry::from_disclosed_records(fingerprint, records.collect())?;
+        let mut registry = Registry::from_disclosed_records(fingerprint, records.collect())?;
+        let mut omitted_ids = exhibit.registry.get_omitted_corrections().clone();
+        if let Some(options) = options.policy.as_ref().filter(|it| it.log.is_some()) {
+            let late_ids = list_late_corrections(&options.policy, &registry);
+            omitted_ids.extend(late_ids.filter(|id| exhibit.registry.get_record(id).is_none()));
+        }
+        registry.set_omitted_corrections(omitted_ids);
         let site_ids = exhibit.header.list_site_ids(&exhibit.registry);
         (registry.check_disclosure(&exhibit.header.list_sensors()))
             .and_then(|()| registry.check_site_disclosure(&site_ids))
@@ -605,9 +644,10 @@ pub(crate) fn verify_exhibit_in(
             .chain(&options.requirements.sites),
         collect_listed_ids(&newer_registry, &pages),
     );
-    options
+    (options
         .requirements
-        .check(&newer_registry, ranges, &findings)?;
+        .check(&newer_registry, ranges, &findings))
+    .map_err(|error| describe_mismatch(error, &findings))?;
     findings.cosigning = policy
         .map(|it| {
             it.finish(
@@ -620,6 +660,9 @@ pub(crate) fn verify_exhibit_in(
         .transpose()?;
     let warnings = [
         report_warning,
+        (findings.cosigning.is_none() && !findings.omitted_corrections.is_empty()).then(|| {
+            "it omits a correction of the past, which only --policy can show to be late".to_owned()
+        }),
         (options.other_rating.is_some() && other_ratings.is_empty()).then(|| {
             "--rating was not applied, because no rating derives the totals of a selected site"
                 .to_owned()
@@ -636,6 +679,16 @@ pub(crate) fn verify_exhibit_in(
         .filter(|sensor| is_relabelled(sensor, &exhibit.registry, &newer_registry));
     findings.relabelled_sensors = relabelled.map(|sensor| sensor.sensor.clone()).collect();
     Ok((findings, exhibit.files))
+}
+
+/// Adds the sites of the exhibit to `error`, which is an unmet requirement, since a name may be mistyped.
+fn describe_mismatch(error: anyhow::Error, findings: &Findings) -> InputMismatch {
+    let sites = BTreeSet::from_iter(findings.sensors.iter().flat_map(|it| &it.range_sites));
+    let names = report::shorten_list(sites.iter().map(|it| format!("{it:?}")), sites.len() as u64);
+    InputMismatch(format!(
+        "{error:#}. Its rows match its evidence, and are of the sites {}",
+        Vec::from_iter(names).join(", ")
+    ))
 }
 
 /// Returns whether `newer` gives a covered time of `sensor` another site, name, variable or unit.

@@ -88,7 +88,10 @@ pub(crate) fn check_zip_entries(
             || is_exhibit_file_alias(&String::from_utf8_lossy(&header_name));
         ensure!(
             (is_own || !is_alias) && !entry.is_symlink(),
-            "the ZIP entry {name:?} could replace a file of the exhibit"
+            crate::files::InputMismatch(format!(
+                "the ZIP entry {name:?} could replace a file of the exhibit; do not rely on that entry, and check the \
+                 exhibit's own directory instead"
+            ))
         );
     }
     Ok(())

@@ -202,17 +202,7 @@ impl Registry {
     /// must not retire a verified reading. The limit of one key period after the earliest keeps
     /// stations that are captured later from moving the time.
     pub fn get_stored_time_ms(&self, record: &Record, cell: CellId) -> Option<u64> {
-        let list_times = |is_attested: bool| {
-            let times = self.list_stored_times(&record.id(), cell);
-            times.filter_map(move |(record, at_ms)| {
-                (record.get_claim().is_some() == is_attested && self.is_record_effective(record))
-                    .then_some(at_ms)
-            })
-        };
-        let at_ms = list_times(false).min().or_else(|| {
-            let earliest_ms = list_times(true).min()?;
-            (list_times(true).filter(|at_ms| at_ms - earliest_ms < KEY_PERIOD_MS)).max()
-        })?;
+        let at_ms = self.get_attested_time_ms(record, cell)?;
         let issued_at_ms = record.get_issued_at_ms();
         Some(
             match issued_at_ms <= at_ms || self.is_dated_by_cell(record, cell) {
@@ -220,6 +210,21 @@ impl Registry {
                 false => issued_at_ms,
             },
         )
+    }
+
+    /// Returns [`Self::get_stored_time_ms`] from the attestations and activations alone, whatever the signer's clock showed.
+    pub(super) fn get_attested_time_ms(&self, record: &Record, cell: CellId) -> Option<u64> {
+        let list_times = |is_attested: bool| {
+            let times = self.list_stored_times(&record.id(), cell);
+            times.filter_map(move |(record, at_ms)| {
+                (record.get_claim().is_some() == is_attested && self.is_record_effective(record))
+                    .then_some(at_ms)
+            })
+        };
+        list_times(false).min().or_else(|| {
+            let earliest_ms = list_times(true).min()?;
+            (list_times(true).filter(|at_ms| at_ms - earliest_ms < KEY_PERIOD_MS)).max()
+        })
     }
 
     /// Returns whether `record` has no activation, and its earliest attestations by `cell` have two rounds.

@@ -71,6 +71,10 @@ pub struct Registry {
     memberships: BTreeMap<CellId, Arc<Membership>>,
     sensor_tables: BTreeMap<CellId, Arc<SensorTable>>,
     sensor_views: Arc<SensorViews>,
+    /// See [`Self::set_omitted_corrections`].
+    omitted_corrections: BTreeSet<Hash>,
+    /// See [`Self::use_series_issue_times`].
+    uses_series_issue_times: bool,
 }
 
 /// Returns a key that sorts each record after the records that it can depend on.
@@ -106,6 +110,8 @@ impl Registry {
             memberships: BTreeMap::new(),
             sensor_tables: BTreeMap::new(),
             sensor_views: Arc::default(),
+            omitted_corrections: BTreeSet::new(),
+            uses_series_issue_times: false,
         }
     }
 

@@ -1,11 +1,12 @@
 //! How amendments change a sensor's description over time.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
 use pastnet_protocol::SensorId;
 
 use super::Registry;
-use crate::{FieldValue, Record, RecordBody, Sensor};
+use crate::{FieldValue, Hash, Record, RecordBody, Sensor};
 
 /// One field that an amendment changed.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,6 +29,26 @@ pub(super) struct SensorHistory {
 
 pub(super) type SensorHistories = HashMap<SensorId, SensorHistory>;
 
+impl Registry {
+    /// Iterates over the amendments that correct the past, effective or not, each with its first timestamp.
+    pub fn list_corrections(&self) -> impl Iterator<Item = (&Record, u64)> {
+        self.list_records()
+            .filter_map(|record| match record.get_body() {
+                RecordBody::Amendment(amendment) => Some((record, amendment.corrected_from_ms?)),
+                _ => None,
+            })
+    }
+
+    /// Describes the sensors without the corrections `ids`, as an exhibit does that omits them as late.
+    pub fn set_omitted_corrections(&mut self, ids: BTreeSet<Hash>) {
+        (self.omitted_corrections, self.sensor_views) = (ids, Arc::default());
+    }
+
+    pub fn get_omitted_corrections(&self) -> &BTreeSet<Hash> {
+        &self.omitted_corrections
+    }
+}
+
 impl SensorHistory {
     pub fn derive(registry: &Registry, sensor: SensorId) -> Option<Self> {
         Self::derive_from(registry, sensor, registry.get_original_sensor(sensor)?)
@@ -40,6 +61,7 @@ impl SensorHistory {
             .list_amendments(sensor)
             .iter()
             .filter(|record| registry.is_record_effective(record))
+            .filter(|record| !registry.omitted_corrections.contains(&record.id()))
         {
             if let RecordBody::Amendment(amendment) = record.get_body()
                 && let Some(stored_ms) = registry.get_stored_time_ms(record, sensor.cell())

@@ -43,10 +43,19 @@ fn starts_within_rating(entry: &SeriesEntry, root: &SeriesEntry) -> bool {
 }
 
 impl Registry {
+    /// Makes a series record's stored time at least its issue time, unless its cell dated it, as exhibits
+    /// up to version 6 do. A record that was dated in the future then outranks later ones.
+    pub fn use_series_issue_times(&mut self, is_used: bool) {
+        self.uses_series_issue_times = is_used;
+    }
+
     /// Returns the stored time of the series record `record` in its own cell.
     pub fn get_series_stored_ms(&self, record: &Record) -> Option<u64> {
         match record.scope() {
-            Scope::Cell(cell) => self.get_stored_time_ms(record, cell),
+            Scope::Cell(cell) if self.uses_series_issue_times => {
+                self.get_stored_time_ms(record, cell)
+            }
+            Scope::Cell(cell) => self.get_attested_time_ms(record, cell),
             Scope::Global => None,
         }
     }

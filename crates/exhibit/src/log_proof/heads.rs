@@ -1,5 +1,5 @@
-//! Chooses the tree heads of a log proof. The recipient's policy is unknown, so every set of
-//! cosigners that signed a tree head together is kept, at most one interval late.
+//! Chooses the tree heads of a log proof. The recipient's policy is unknown, so each entry gets the
+//! first tree head of every set of cosigners that signed one together.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,9 +11,6 @@ use pastnet_verify::format::LogProofItem;
 
 use super::CONCURRENT_READ_COUNT;
 
-/// The interval is the time in which the exhibit's seals were cosigned, divided by this.
-const INTERVAL_COUNT: u64 = 128;
-const MAX_INTERVAL_S: u64 = 86_400;
 /// The cosigners of this many of the last files are the present ones.
 const RECENT_FILE_COUNT: u64 = 32;
 
@@ -23,22 +20,14 @@ pub(super) type Cosigners = BTreeSet<String>;
 struct PastHead {
     head: SignedHead,
     cosigners: Cosigners,
-    /// The median, which one wrong clock does not move far.
-    time_s: u64,
 }
 
 impl PastHead {
     /// Returns `None` if `head` has no cosignature.
     fn new(head: SignedHead) -> Option<Self> {
-        let (cosigners, mut times_s): (Cosigners, Vec<u64>) = (head.list_cosignatures())
-            .map(|(name, time_s)| (name.to_owned(), time_s))
-            .unzip();
-        times_s.sort_unstable();
-        Some(Self {
-            time_s: *times_s.get(times_s.len() / 2)?,
-            head,
-            cosigners,
-        })
+        let names = head.list_cosignatures().map(|(name, _)| name.to_owned());
+        let cosigners = Cosigners::from_iter(names);
+        (!cosigners.is_empty()).then_some(Self { head, cosigners })
     }
 }
 
@@ -112,20 +101,6 @@ fn remove_redundant_heads(
     heads
 }
 
-/// Returns `heads` without those that a later one of the same interval and cosigners replaces.
-fn thin_heads(heads: Vec<PastHead>, interval_s: u64) -> Vec<SignedHead> {
-    let mut kept = Vec::<PastHead>::new();
-    for past in heads.into_iter().rev() {
-        let is_same_interval =
-            |later: &&PastHead| later.time_s / interval_s == past.time_s / interval_s;
-        let mut later_heads = kept.iter().rev().take_while(is_same_interval);
-        if !later_heads.any(|later| later.cosigners.is_superset(&past.cosigners)) {
-            kept.push(past);
-        }
-    }
-    Vec::from_iter(kept.into_iter().rev().map(|past| past.head))
-}
-
 /// Returns the tree heads that prove the times of `entries`, ascending.
 pub(super) async fn select_heads(
     log: &LogReader,
@@ -134,16 +109,5 @@ pub(super) async fn select_heads(
     entries: &BTreeMap<u64, LogProofItem>,
 ) -> Result<Vec<SignedHead>> {
     let heads = remove_redundant_heads(read_heads(log, latest, cosigners, entries).await?, entries);
-    let mut seals = (entries.iter()).filter(|(_, item)| matches!(item, LogProofItem::Seal(_)));
-    let [first_s, last_s] = [seals.next(), seals.next_back()].map(|seal| {
-        let index = *seal?.0;
-        let past = heads.iter().find(|past| past.head.get_size() > index);
-        Some(past.or(heads.last())?.time_s)
-    });
-    let span_s =
-        (last_s.zip(first_s)).map_or(0, |(last_s, first_s)| last_s.saturating_sub(first_s));
-    Ok(thin_heads(
-        heads,
-        (span_s / INTERVAL_COUNT).clamp(1, MAX_INTERVAL_S),
-    ))
+    Ok(Vec::from_iter(heads.into_iter().map(|past| past.head)))
 }

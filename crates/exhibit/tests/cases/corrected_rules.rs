@@ -1,5 +1,6 @@
 //! Exhibits whose rows or totals differ between version 4 and the present one, in both versions.
 
+use pastnet_evidence::test_support::START_MS;
 use pastnet_evidence::{Curve, SeriesEffect};
 
 use super::CaseWriter;
@@ -32,7 +33,58 @@ impl CaseWriter<'_> {
 }
 
 /// The stage is 1 ft for 72 hours, which the rating turns into 1 m3/s.
+/// A rating of 10 m3/s is dated a year ahead, and the cell then stores one of 20 m3/s with the same start.
+fn add_future_rating_cases(cases: &mut CaseWriter<'_>) {
+    let create_effect = |flow| {
+        let points = create_points(&[("0", flow), ("2", flow)]);
+        SeriesEffect::Rating(create_rating(Curve::Linear { points }))
+    };
+    let mut gauge = Gauge::new(
+        cases.history.cell.clone(),
+        "stage",
+        "ft",
+        vec![Some(parse_decimal("1")); 72],
+    );
+    let cell = gauge.cell.clone();
+    let body = gauge
+        .sign_record(0.0..f64::MAX, create_effect("10"))
+        .get_body()
+        .clone();
+    gauge.cell = cell;
+    let fingerprint = gauge.cell.registry.fingerprint();
+    let future = (gauge
+        .cell
+        .operator_key
+        .sign_record(&fingerprint, START_MS + 365 * DAY_MS, body))
+    .unwrap();
+    gauge
+        .cell
+        .registry
+        .insert_all(vec![future.clone()])
+        .unwrap();
+    gauge.cell.attest_record(&future, END_MS);
+    let later = gauge.sign_record(0.0..f64::MAX, create_effect("20"));
+    gauge.cell.attest_record(&later, END_MS + 1000);
+    for (version, expected) in [
+        (7, (0, " 5184000.000000 m3")),
+        (6, (3, "no longer outranks later ones")),
+    ] {
+        cases.add_case(
+            &format!("future-rating-version-{version}"),
+            expected,
+            |directory, _| {
+                match version {
+                    7 => drop(gauge.write(directory)),
+                    _ => super::counters::write_earlier_exhibit(directory, &gauge, version),
+                }
+                None
+            },
+        );
+    }
+}
+
 pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
+    add_future_rating_cases(cases);
     let create_effect = |discharge| {
         let points = create_points(&[("0", "0"), ("10", discharge)]);
         SeriesEffect::Rating(create_rating(Curve::Linear { points }))

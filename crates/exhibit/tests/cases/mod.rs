@@ -24,6 +24,7 @@ mod random_outages;
 mod random_register;
 pub mod random_series;
 mod random_totals;
+mod reasons;
 mod recovery;
 pub mod renewed;
 mod service_start;
@@ -231,7 +232,17 @@ pub fn write_cases(directory: &Path) -> Vec<Case> {
     voided::add_cases(&mut writer);
     absences::add_cases(&mut writer);
     spare_attributes::add_cases(&mut writer);
+    reasons::add_cases(&mut writer);
     service_start::add_cases(&mut writer);
+    writer.add_case(
+        "records-of-another-deployment",
+        (4, "of another deployment"),
+        |directory, history| {
+            history.write(directory);
+            let sensors = [pastnet_evidence::test_support::SENSOR];
+            Some(builder::create_records_file(&History::new(2).cell, &sensors).encode())
+        },
+    );
     writer.add_case(
         "dispute",
         (0, "12 unverifiable (conflict)"),

@@ -46,13 +46,23 @@ pub fn add_cases(cases: &mut CaseWriter<'_>) {
                 at_ms,
             );
             write_exhibit(directory, &history.cell, pages);
+            let report = std::fs::read_to_string(directory.join("report.html")).unwrap();
+            assert_eq!(
+                ["No saved reading is left out", "Completeness is unproved"]
+                    .map(|it| report.contains(it)),
+                [expected == PROVEN, expected != PROVEN]
+            );
             None
         });
     }
     // The operator's clock was ahead, so only the signers tell that the summaries are the new cell's.
     cases.add_case(
         "successors-after-recovery",
-        UNPROVEN,
+        // The record's issue time, and not its `at_ms`.
+        (
+            3,
+            "lost its quorum and was recovered at 2027-01-15T08:00:00",
+        ),
         |directory, mut history| {
             let mut pages = history.list_pages();
             add_recovery(&mut history, 1, &pages, END_MS + DAY_MS);

@@ -421,7 +421,10 @@ fn add_registry_cases(cases: &mut CaseWriter<'_>) {
         },
     );
     cases.add_rejected("withheld-reason", "withh", |directory, mut history| {
-        let declaration = history.cell.declare_sensor(END_MS);
+        let declaration = history
+            .cell
+            .declare_stations(6..7, END_MS + DAY_MS, None)
+            .remove(0);
         history.write(directory);
         let withheld = declaration.withhold_entries(|_| true).unwrap();
         replace_text(

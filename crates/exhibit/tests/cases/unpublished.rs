@@ -27,7 +27,8 @@ pub(super) fn add_cases(cases: &mut CaseWriter<'_>) {
         (4, "for the whole exhibit"),
         |directory, mut history| {
             history.write(directory);
-            let declaration = history.cell.declare_sensor(END_MS);
+            let declaration =
+                (history.cell.declare_stations(6..7, END_MS + DAY_MS, None)).remove(0);
             let mut file = create_records_file(&history.cell, &[SENSOR]);
             file.records
                 .retain(|record| record.id() != declaration.id());

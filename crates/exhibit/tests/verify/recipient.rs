@@ -105,3 +105,68 @@ fn readings_of_a_thief_close_no_gap_of_the_replacement() {
     hours.sort_unstable();
     assert_eq!(hours, [[9, 13], [26, 28], [58, 72]]);
 }
+
+#[test]
+fn mistyped_site_is_an_input_mismatch_and_an_altered_row_is_none() {
+    #[derive(clap::Parser)]
+    struct Command {
+        #[command(flatten)]
+        arguments: pastnet_verify::command::Arguments,
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let root = (Gauge::with_ratings(History::new(1)).write(directory.path())).root_fingerprint;
+    let compute_outcome = || {
+        let path = directory.path().to_str().unwrap();
+        let words = ["verify", path, "--site=Weir", "--root", &root.to_string()];
+        let Command { arguments } = clap::Parser::parse_from(words);
+        pastnet_verify::command::compute_outcome(
+            &pastnet_verify::file_system::LocalFileSystem,
+            arguments,
+        )
+    };
+    let outcome = compute_outcome();
+    assert_eq!((outcome.exit_code, outcome.is_input_mismatch), (1, true));
+    assert!(
+        outcome.conclusion.ends_with(r#"sites "weir""#),
+        "{}",
+        outcome.conclusion
+    );
+    replace_text(directory.path(), "readings.csv", "1.50", "1.51");
+    let outcome = compute_outcome();
+    assert_eq!((outcome.exit_code, outcome.is_input_mismatch), (1, false));
+}
+
+#[test]
+fn report_has_the_dates_of_exclusions_and_the_values_of_records() {
+    let directory = tempfile::tempdir().unwrap();
+    Gauge::with_ratings(History::new(1)).write(directory.path());
+    let report = read_text(directory.path(), "report.html");
+    let (first_page, rest) = report.split_once("<h2>How the other side").unwrap();
+    assert_eq!(first_page.matches("<b>Excluded:</b>").count(), 1);
+    assert!(first_page.contains("from 2027-01-17T08:30:00.000Z until 2027-01-17T12:00:00.000Z"));
+    for value in [
+        "<td>offset</td><td><bdi>0.5</bdi>",
+        "<td>shift</td><td><bdi>1</bdi>",
+        "a linear table of 3 points, from 0 at stage 0 to 40 at stage 4",
+    ] {
+        assert!(rest.contains(value), "{value}");
+    }
+}
+
+#[test]
+fn details_name_the_delivery_limit_that_was_attested_last() {
+    let (directory, mut history) = (tempfile::tempdir().unwrap(), History::new(1));
+    for (hour_count, stored_ms) in [(5, END_MS + 2000), (7, END_MS + 1000)] {
+        let limit = pastnet_evidence::DeliveryLimit::new(hour_count * 3_600_000);
+        let record = history
+            .cell
+            .add_root_record(RecordBody::DeliveryLimit(limit));
+        let attestation = history.cell.sign_both_rounds(&record, stored_ms);
+        history.cell.registry.insert_all(vec![attestation]).unwrap();
+    }
+    history.write(directory.path());
+    assert!(
+        render_test_details(directory.path())
+            .contains(r#"delivery limit is <span class="whole">5 hours"#)
+    );
+}

@@ -20,13 +20,14 @@ weir,discharge,2027-01-17T00:00:00.000-07:00,2027-01-18T00:00:00.000-07:00,43200
         findings.totals[0].whole.total.as_deref(),
         Some("284400.000000")
     );
-    let gap_counts: Vec<_> = (findings.sensors.iter())
-        .map(|sensor| (sensor.sensor.as_str(), sensor.gap_count))
-        .collect();
+    let gap_hours = Vec::from_iter(findings.sensors.iter().flat_map(|sensor| {
+        (sensor.gaps.iter())
+            .map(|gap| (sensor.sensor.as_str(), (gap.from_ms - START_MS) / 3_600_000))
+    }));
     assert_eq!(
-        gap_counts,
-        [("new", 0), ("old", 1)],
-        "the replacement is no gap"
+        gap_hours,
+        [("new", 58), ("old", 9)],
+        "the replacement is no gap, and the compromise is one"
     );
 }
 

@@ -1,15 +1,17 @@
 //! `pastnet exhibit`.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use clap::ArgGroup;
 use pastnet_archive::Archive;
 use pastnet_deployment::Deployment;
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_evidence::Registry;
+use pastnet_evidence::{Hash, Registry};
 use pastnet_exhibit::{
     ExhibitEntry, ExhibitRequest, TokenSource, TotalsOptions, export_archived_exhibit,
     export_exhibit, resolve_time_zone,
@@ -89,6 +91,9 @@ pub struct Arguments {
     /// Include what the proof cannot withhold about other sites and, before `pastnet migrate`, about all stations
     #[arg(long, visible_alias = "disclose")]
     disclose_locations: bool,
+    /// Describe the readings as before this `add --correct-past`, which `verify --policy` calls late (repeatable)
+    #[arg(long = "omit-correction", value_name = "ID")]
+    omitted_corrections: Vec<String>,
     /// Print the exhibits that this deployment directory and its gateway have made
     #[arg(long, group = "selection", conflicts_with_all = ["output", "sensors", "sites", "sites_file"])]
     list: bool,
@@ -97,6 +102,23 @@ pub struct Arguments {
 impl Arguments {
     fn find_sensors(&self, registry: &Registry) -> Result<Vec<SensorId>> {
         list_named_sensors(registry, &self.sensors)
+    }
+
+    fn find_omitted_corrections(&self, registry: &Registry) -> Result<BTreeSet<Hash>> {
+        let find_correction = |prefix: &String| {
+            let ids = registry.list_corrections().map(|(record, _)| record.id());
+            let has_prefix = |id: &Hash| hex::encode(id).starts_with(&prefix.to_ascii_lowercase());
+            match Vec::from_iter(ids.filter(has_prefix))[..] {
+                [id] if !prefix.is_empty() => Ok(id),
+                _ => bail!(
+                    "--omit-correction is {prefix:?}; expected the start of the id of one amendment that corrects the past, from `pastnet log`"
+                ),
+            }
+        };
+        self.omitted_corrections
+            .iter()
+            .map(find_correction)
+            .collect()
     }
 
     fn create_request(&self, registry: &Registry) -> Result<ExhibitRequest> {
@@ -132,7 +154,11 @@ impl Arguments {
             runtime,
         } = &connection;
         // Any cell can have a new site, or another sensor with one of the names.
-        let registry = connection.try_refresh_all_cells();
+        let mut registry = connection.try_refresh_all_cells();
+        if !self.omitted_corrections.is_empty() {
+            client.set_omitted_corrections(self.find_omitted_corrections(&registry)?);
+            registry = client.get_registry();
+        }
         let sites = match self.sites.is_empty() {
             true => Vec::new(),
             false => self.sites.list_sites(&registry)?,
@@ -170,10 +196,12 @@ impl Arguments {
         location: &str,
         output: &Path,
     ) -> Result<(ExhibitRequest, Findings)> {
-        let (archive, registry) = self
+        let (archive, mut registry) = self
             .source
             .open_archive(location, &self.deployment.directory)
             .await?;
+        let omitted_ids = self.find_omitted_corrections(&registry)?;
+        Arc::make_mut(&mut registry).set_omitted_corrections(omitted_ids);
         let request = self.create_request(&registry)?;
         let findings = export_archived_exhibit(&archive, registry, &request, output).await?;
         Ok((request, findings))
@@ -214,6 +242,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         output.display()
     )?;
     eprintln!("`pastnet verify --details FILE` generates the exhibit's charts and calculations.");
+    for cause in &findings.completeness_warnings {
+        tracing::warn!("a verifier will not accept this exhibit as complete: {cause}");
+    }
     let objections = findings.list_missing_proofs();
     if !objections.is_empty() {
         let remedy = match arguments.source.archive {

@@ -24,6 +24,7 @@ use self::proof::LogProof;
 pub(crate) use self::readings::CosignedPages;
 pub use self::readings::{CosignedRows, RowTally};
 pub use self::records::LaterRecord;
+pub(crate) use self::records::list_late_corrections;
 use self::records::{RecordChecker, RecordSelector};
 pub(crate) use self::text::{describe_cosigning, describe_limits};
 use crate::files::ExhibitFiles;
@@ -54,6 +55,12 @@ pub struct CosigningFindings {
     pub log: Option<LogFindings>,
     /// Why the policy does not accept the exhibit.
     pub objections: Vec<String>,
+}
+
+/// Returns the time by which `policy` requires whatever dates from `time_ms` to be cosigned.
+#[inline]
+fn compute_deadline_ms(policy: &Policy, time_ms: u64) -> u64 {
+    (time_ms.max(policy.start_ms.unwrap_or(0))).saturating_add(policy.max_logging_delay_ms)
 }
 
 /// An exhibit's valid log proof, with what it is checked against.
@@ -103,8 +110,7 @@ impl<'a> PolicyChecker<'a> {
     /// Returns the time by which whatever dates from `time_ms` must have been cosigned.
     #[inline]
     fn get_deadline_ms(&self, time_ms: u64) -> u64 {
-        let start_ms = self.policy.start_ms.unwrap_or(0);
-        (time_ms.max(start_ms)).saturating_add(self.policy.max_logging_delay_ms)
+        compute_deadline_ms(self.policy, time_ms)
     }
 
     fn get_sensor_name(&self, sensor: SensorId) -> &str {

@@ -6,13 +6,13 @@ use std::ops::Range;
 use pastnet_evidence::{
     Device, EndOfService, FieldValue, Hash, Record, RecordBody, Registry, Scope,
 };
-use pastnet_log::{NumberSet, RecordEntry};
+use pastnet_log::{NumberSet, Policy, RecordEntry};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_rows::format_timestamp;
 use serde::Serialize;
 
-use super::PolicyChecker;
 use super::proof::LoggedRecords;
+use super::{PolicyChecker, compute_deadline_ms};
 
 /// The kinds whose times are checked although their entries do not show which sensors they affect.
 const COMMON_KINDS: [&str; 3] = ["stations", "cells", "confirmation"];
@@ -187,7 +187,51 @@ fn was_voided(registry: &Registry, earlier: &Record, record: &Record) -> bool {
         && !lists.any(|it| matches!(it.get_body(), RecordBody::RecordList(list) if list.records.contains(&record.id())))
 }
 
+/// Iterates over the effective corrections of `registry` whose own issue time is after the deadline of what they correct.
+pub(crate) fn list_late_corrections(
+    policy: &Policy,
+    registry: &Registry,
+) -> impl Iterator<Item = Hash> {
+    let is_late = |(record, from_ms): &(&Record, u64)| {
+        let RecordBody::Amendment(amendment) = record.get_body() else {
+            return false;
+        };
+        let sensors =
+            (amendment.sensors.iter()).filter_map(|it| registry.get_original_sensor(it.sensor));
+        let first_ms = sensors.map(|it| it.installed_at_ms.max(*from_ms)).min();
+        registry.is_record_effective(record)
+            && first_ms
+                .is_some_and(|it| record.get_issued_at_ms() > compute_deadline_ms(policy, it))
+    };
+    registry
+        .list_corrections()
+        .filter(is_late)
+        .map(|(record, _)| record.id())
+}
+
 impl RecordChecker<'_> {
+    /// Objects to the omission of the correction `record` unless it is late, and follows every reading of the exhibit.
+    /// A maker therefore cannot choose between a correction and its omission. `claimed_ms` is the first time that it corrects.
+    fn describe_omission_fault(
+        &self,
+        record: &Record,
+        claimed_ms: u64,
+        cosigned_ms: u64,
+    ) -> Option<String> {
+        let (signed_ms, end_ms) = (
+            record.get_issued_at_ms().min(cosigned_ms),
+            self.period_ms.end,
+        );
+        let is_late = signed_ms > self.checker.get_deadline_ms(claimed_ms) && signed_ms >= end_ms;
+        (claimed_ms < end_ms && !is_late).then(|| {
+            format!(
+                "it does not apply the {} of {}, which is timely or precedes the exhibit's end",
+                describe_record(record),
+                format_timestamp(signed_ms)
+            )
+        })
+    }
+
     /// Returns an objection for each record that is unlogged or late.
     pub fn list_objections(&self) -> Vec<String> {
         let (registry, mut claims) = (self.selector.registry, self.collect_relative_claims());
@@ -195,7 +239,22 @@ impl RecordChecker<'_> {
             let Some(cosigned_ms) = self.logged.find_cosigned_ms(record) else {
                 return Some(format!("the {} is not cosigned", describe_record(record)));
             };
-            let claims_ms = (self.list_claims_ms(record).into_iter())
+            let mut own_claims_ms = self.list_claims_ms(record);
+            if registry.get_omitted_corrections().contains(&record.id())
+                && let Some(claimed_ms) = own_claims_ms.drain(..).min()
+                && let Some(fault) = self.describe_omission_fault(record, claimed_ms, cosigned_ms)
+            {
+                return Some(fault);
+            }
+            let is_correction =
+                matches!(record.get_body(), RecordBody::Amendment(_)) && !own_claims_ms.is_empty();
+            let remedy = match is_correction {
+                true => {
+                    " (`exhibit --omit-correction` proves the earlier readings as they were logged)"
+                }
+                false => "",
+            };
+            let claims_ms = (own_claims_ms.into_iter())
                 .chain(claims.remove(&record.id()).into_iter().flatten())
                 .chain([record.get_issued_at_ms()]);
             let end_ms = self.period_ms.end;
@@ -204,7 +263,7 @@ impl RecordChecker<'_> {
             let deadline_ms = self.checker.get_deadline_ms(claimed_ms);
             (cosigned_ms > deadline_ms.max(self.period_ms.start)).then(|| {
                 format!(
-                    "the {} claims to date from {}, but was cosigned only by {}",
+                    "the {} claims to date from {}, but was cosigned only by {}{remedy}",
                     describe_record(record),
                     format_timestamp(claimed_ms),
                     format_timestamp(cosigned_ms)

@@ -11,7 +11,8 @@ use std::fmt;
 use anyhow::Result;
 use pastnet_evidence::read::SensorRange;
 use pastnet_evidence::{
-    Reading, Record, Registry, RootFingerprint, collect_spare_attributes, get_period_start_ms,
+    Reading, Record, RecordBody, Registry, RootFingerprint, collect_spare_attributes,
+    get_period_start_ms,
 };
 use pastnet_protocol::{CellId, Payload, ReadingRef, SensorId};
 use pastnet_rows::format_timestamp;
@@ -93,6 +94,9 @@ pub struct Findings {
     /// The sensors whose rows the newer records give another site, name, variable or unit.
     pub relabelled_sensors: Vec<String>,
     pub amendments: Vec<LabelChange>,
+    /// What the corrections of the past that no row or total applies would change.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub omitted_corrections: Vec<String>,
     /// How the newer records change the ratings, shifts and annotations of the rows.
     pub series_changes: BTreeSet<String>,
     /// By sensor name, each compromise time that only the newer records have and that changes a verified row.
@@ -299,6 +303,14 @@ impl Findings {
     }
 }
 
+/// Returns when the recovery of `cell` with `at_ms` was signed, or `at_ms` if that is earlier.
+fn find_recovery_date_ms(registry: &Registry, cell: CellId, at_ms: u64) -> u64 {
+    let records = registry.list_records().filter(|record| {
+        matches!(record.get_body(), RecordBody::Recovery(it) if (it.cell, it.at_ms) == (cell, at_ms))
+    });
+    records.map(Record::get_issued_at_ms).fold(at_ms, u64::min)
+}
+
 /// Returns the number of rows that `reading` has unless it is omitted.
 #[inline]
 pub(crate) fn count_values(reading: &Reading) -> u64 {
@@ -351,6 +363,7 @@ impl<'a> FindingsBuilder<'a> {
             relabelled_sensors: Vec::new(),
             sensors: Vec::new(),
             amendments: Vec::new(),
+            omitted_corrections: Vec::new(),
             series_changes: BTreeSet::new(),
             new_compromise_times_ms: BTreeMap::new(),
             ended_records: BTreeSet::new(),
@@ -413,6 +426,11 @@ impl<'a> FindingsBuilder<'a> {
         let times_ms = (self.registry.list_recoveries(cell)).map(|recovery| recovery.at_ms);
         for (at_ms, &is_earlier) in times_ms.zip(&page.precedes_recoveries) {
             if at_ms > page.range.from_ms && !(is_earlier && self.header.version >= 5) {
+                // `at_ms` includes the greatest error of the signer's clock. Earlier reports contain it.
+                let at_ms = match self.header.version {
+                    ..6 => at_ms,
+                    _ => find_recovery_date_ms(self.registry, cell, at_ms),
+                };
                 let recovery = Incompleteness::Recovery { cell, at_ms };
                 findings.incompleteness.insert(recovery);
                 findings.completeness_warnings.insert(recovery.to_string());

@@ -208,6 +208,23 @@ fn create_figure<'a>(
     })
 }
 
+/// Returns the greatest of the delivery limits that the verdicts of the exhibit's cells now use.
+fn find_delivery_limit_ms(registry: &Registry, header: &Header) -> Option<u64> {
+    if header.version > 5 {
+        let cells = BTreeSet::from_iter(header.ranges.iter().map(|range| range.sensor.cell()));
+        let limits = cells
+            .into_iter()
+            .filter_map(|cell| registry.list_attested_limits(cell).next_back());
+        return limits.map(|(limit, _)| limit.max_delay_ms).max();
+    }
+    // The reports of earlier versions contain the limit that was issued last.
+    let (_, limit) = registry.list_delivery_limits().rfind(|(record, _)| {
+        let mut cells = registry.list_cells().into_iter();
+        cells.any(|cell| registry.get_stored_time_ms(record, cell).is_some())
+    })?;
+    Some(limit.max_delay_ms)
+}
+
 pub(super) fn describe_record<'a>(registry: &'a Registry, record: &'a Record) -> RecordFacts<'a> {
     let (at_ms, withdrawn_id, reason) = match record.get_body() {
         RecordBody::Declaration(body) => (Some(body.at_ms), None, body.reason.as_str()),
@@ -426,12 +443,7 @@ pub(super) fn collect_facts<'a>(
         quorum_size: parameters.quorum.size(),
         max_captured_count: parameters.quorum.k,
         witness_retention_ms: parameters.witness_retention_ms,
-        delivery_limit_ms: (registry.list_delivery_limits())
-            .rfind(|(record, _)| {
-                let mut cells = registry.list_cells().into_iter();
-                cells.any(|cell| registry.get_stored_time_ms(record, cell).is_some())
-            })
-            .map(|(_, limit)| limit.max_delay_ms),
+        delivery_limit_ms: find_delivery_limit_ms(registry, header),
         from_ms: range_ms.start,
         to_ms: range_ms.end,
         stretches: sensors

@@ -3,9 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
-use pastnet_evidence::{Record, Registry, SeriesEffect, get_period_start_ms};
+use pastnet_evidence::{
+    CounterEffect, Curve, Record, Registry, SeriesEffect, SeriesTarget, get_period_start_ms,
+};
+use pastnet_protocol::Decimal;
 use pastnet_totals::{SiteTotals, TotalKind};
 
+use crate::findings::Incompleteness;
 use crate::series_records::{RecordFilter, get_effect_name};
 use crate::{Findings, Header, InactiveCause, SensorFindings};
 
@@ -112,6 +116,57 @@ fn list_estimates(totals: &SiteTotals) -> impl Iterator<Item = Row> {
         .map(|(id, author)| create_row!(site = totals.site, id = id[..12], author = author))
 }
 
+fn describe_curve(curve: &Curve) -> String {
+    let (kind, points) = match curve {
+        Curve::Linear { points } => ("linear", points),
+        Curve::Logarithmic { points, .. } => ("logarithmic", points),
+        Curve::Power {
+            coefficient,
+            exponent,
+            offset,
+            max_stage,
+        } => {
+            return format!(
+                "{coefficient} * (stage - {offset}) ^ {exponent}, up to stage {max_stage}"
+            );
+        }
+    };
+    // A valid table has two points or more.
+    let [first, last] = [points[0], points[points.len() - 1]]
+        .map(|(stage, flow)| format!("{flow} at stage {stage}"));
+    format!(
+        "a {kind} table of {} points, from {first} to {last}",
+        points.len()
+    )
+}
+
+/// Returns the numbers or the text that the record `target` states.
+fn describe_value(target: &SeriesTarget<'_>) -> String {
+    let format_value =
+        |value: Option<Decimal>| value.map_or("unknown".to_owned(), |it| it.to_string());
+    match &target.entry.effect {
+        SeriesEffect::Rating(rating) => format!(
+            "{} in {} from a stage in {}: {}",
+            rating.variable,
+            rating.unit,
+            rating.stage_unit,
+            describe_curve(&rating.curve)
+        ),
+        SeriesEffect::Shift(value) | SeriesEffect::Offset(value) => {
+            (target.unit).map_or(value.to_string(), |unit| format!("{value} {unit}"))
+        }
+        SeriesEffect::Flag(text) => text.clone(),
+        SeriesEffect::MeterChange { last, first } => {
+            format!("{} to {}", format_value(*last), format_value(*first))
+        }
+        SeriesEffect::Counter(CounterEffect::MaxFlow(it) | CounterEffect::Estimate(it)) => {
+            format!("{} {}", it.value, it.unit)
+        }
+        SeriesEffect::Counter(CounterEffect::ResetSchedule(schedule)) => schedule.to_string(),
+        _ => String::new(),
+    }
+}
+
 /// Lists, by id, the series records that concern a range of the exhibit, without effective withdrawals.
 fn list_series_records(registry: &Registry, header: &Header, findings: &Findings) -> Vec<Row> {
     let statuses = findings.record_statuses.iter();
@@ -135,6 +190,7 @@ fn list_series_records(registry: &Registry, header: &Header, findings: &Findings
             kind = get_effect_name(&entry.effect),
             site = subject.site,
             variable = subject.variable,
+            value = describe_value(&target),
             reason = entry.reason,
             from = format_time(header, subject.from_ms),
             until = (subject.to_ms).map_or("no end".to_owned(), |it| format_time(header, it)),
@@ -228,7 +284,28 @@ fn collect_lists(
     });
     let reasons = count_period_rows(&findings.sensors).into_iter().skip(1);
     let records = list_series_records(registry, header, findings);
+    let is_exclusion = |row: &&Row| row["kind"] == "exclusion" && row["state"] == "in force";
+    let recoveries = findings
+        .incompleteness
+        .iter()
+        .filter_map(|cause| match cause {
+            Incompleteness::Recovery { cell, at_ms } => {
+                Some(create_row!(cell = cell.0, date = format_time(*at_ms)))
+            }
+            Incompleteness::UntrustedSummaries { .. } => None,
+        });
     BTreeMap::from([
+        (
+            "exclusions",
+            records.iter().filter(is_exclusion).cloned().collect(),
+        ),
+        ("recoveries", recoveries.collect()),
+        (
+            "omitted_corrections",
+            Vec::from_iter(
+                (header.omitted_corrections.iter()).map(|id| create_row!(id = id[..12])),
+            ),
+        ),
         (
             "sites",
             Vec::from_iter(header.sites.iter().map(|site| create_row!(site = site))),
@@ -328,6 +405,7 @@ pub(crate) fn render_summary(
         timestamped = findings.anchors.claimed_row_count,
         is_rate = format_flag(kind == Some(TotalKind::Rate)),
         is_counter = format_flag(kind == Some(TotalKind::Counter)),
+        unproven = format_flag(!findings.incompleteness.is_empty()),
         voided = format_flag(!findings.voided_devices.is_empty()),
     };
     let lists = collect_lists(registry, header, findings);

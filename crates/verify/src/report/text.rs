@@ -150,6 +150,9 @@ fn describe_exhibit(findings: &Findings) -> Vec<(&'static str, String)> {
         };
         (label, change.to_string())
     }));
+    lines.extend(
+        (findings.omitted_corrections.iter()).map(|text| ("Omitted correction", text.clone())),
+    );
     lines.extend((findings.series_changes.iter()).map(|text| ("Changed since", text.clone())));
     lines.extend(
         (findings.unconfirmed_records.iter())
@@ -201,6 +204,14 @@ impl fmt::Display for Findings {
         }
         for totals in &self.totals {
             writeln!(output, "  {:<20} {totals}", format!("{:?}", totals.site))?;
+            if totals.whole.excluded_ms > 0 {
+                let duration = describe_duration(totals.whole.excluded_ms);
+                writeln!(
+                    output,
+                    "  {:<20} without the {duration} that exclusions remove, which are no gap of the readings",
+                    ""
+                )?;
+            }
             if !totals.whole.assumptions.is_empty() {
                 writeln!(
                     output,

@@ -163,7 +163,7 @@ fn add_cosigner_cases(cases: &mut CaseWriter<'_>) {
     assert_eq!(ATTACK_MS, START_MS + (72 + 240) * HOUR_MS);
 }
 
-/// Adds an exhibit of hourly seals with hourly tree heads, and checks that its proof keeps one a day.
+/// Adds an exhibit of hourly seals with hourly tree heads, and checks that its proof keeps each, as a strict policy needs.
 fn add_long_case(cases: &mut CaseWriter<'_>, day_count: u32) {
     let (mut observatory, mut pages) = (Observatory::create_empty(), Vec::new());
     observatory.remove_records(|it| {
@@ -198,7 +198,7 @@ fn add_long_case(cases: &mut CaseWriter<'_>, day_count: u32) {
     (observatory.sensors, observatory.period_ms.end) = (vec![METER], observatory.now_ms);
     let mut scenario = Scenario::new("hourly-seals", observatory);
     scenario.pages = pages;
-    scenario.policy = scenario.policy.replace("delay 1d", "delay 26h");
+    scenario.policy = scenario.policy.replace("delay 1d", "delay 2h");
     scenario.add_cases(cases, "(coverage 1.000000)", [ACCEPTED; 2]);
 
     let bytes = fs::read(
@@ -212,9 +212,9 @@ fn add_long_case(cases: &mut CaseWriter<'_>, day_count: u32) {
     let head_count = items
         .filter(|item| matches!(item, LogProofItem::Head(_)))
         .count();
-    assert_eq!(head_count, day_count as usize + 1);
+    assert_eq!(head_count, 24 * day_count as usize + 1);
     assert!(
-        bytes.len() < 360 * 24 * day_count as usize,
+        bytes.len() < 1250 * 24 * day_count as usize,
         "the proof has {} bytes",
         bytes.len()
     );

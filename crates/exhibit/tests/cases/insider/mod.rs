@@ -39,6 +39,7 @@ struct Scenario {
     public_log: MemoryLog,
     edit_proof: fn(&mut Vec<LogProofItem>),
     records_file: Option<Vec<u8>>,
+    exit_code_without_policy: u8,
 }
 
 impl Scenario {
@@ -53,6 +54,7 @@ impl Scenario {
             observatory,
             edit_proof: |_| {},
             records_file: None,
+            exit_code_without_policy: 0,
         }
     }
 
@@ -68,7 +70,7 @@ impl Scenario {
         self
     }
 
-    /// Adds a case without the policy, in which the exhibit must be accepted and show `claim`, one with the
+    /// Adds a case without the policy, in which the exhibit must show `claim`, one with the
     /// policy, and one with the log too.
     fn add_cases(
         self,
@@ -91,7 +93,7 @@ impl Scenario {
             records
         });
         for ((expected_exit_code, expected_text), policy, log) in [
-            ((0, claim), None, None),
+            ((self.exit_code_without_policy, claim), None, None),
             (under_policy, Some(policy.clone()), None),
             (under_log, Some(policy), Some(log)),
         ] {

@@ -26,6 +26,7 @@ pub fn add_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
     add_device_cases(cases, honest);
     add_definition_cases(cases, honest);
     add_correction_cases(cases, honest);
+    add_omitted_correction_cases(cases, honest);
     add_outage_cases(cases, honest);
     add_newer_record_cases(cases, honest);
 }
@@ -377,6 +378,48 @@ fn add_correction_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
         "60 unverifiable (retired)",
         [LATE; 2],
     );
+}
+
+/// A correction of the second meter's unit, which the exhibit does not apply.
+fn add_omitted_correction_cases(cases: &mut CaseWriter<'_>, honest: &Observatory) {
+    let correct_unit = |observatory: &mut Observatory| {
+        let amendment = observatory
+            .add_root_record(correct_second_meter(FieldValue::Unit(0, "l/s".to_owned())));
+        observatory.attest_record(&amendment);
+        amendment.id()
+    };
+    let listed = (
+        0,
+        r#"changes the unit 1 of sensor "second-meter" from "m3/s" to "l/s""#,
+    );
+    let refused = (3, "which is timely or precedes the exhibit's end");
+    // The delay is one day, and the readings last for three.
+    for (name, hour, expected) in [
+        ("late-correction-omitted", HOUR_COUNT, listed),
+        ("correction-within-the-period-omitted", 48, refused),
+        ("timely-correction-omitted", 12, refused),
+    ] {
+        let mut observatory = Observatory::create_empty();
+        observatory.run_hours(0..hour, true);
+        observatory.advance_time(observatory.now_ms + 1);
+        let id = correct_unit(&mut observatory);
+        observatory.run_hours(hour..HOUR_COUNT, true);
+        (observatory.cell.registry).set_omitted_corrections([id].into());
+        let mut scenario = Scenario::new(name, observatory);
+        scenario.exit_code_without_policy = 3;
+        scenario.add_cases(cases, TRUE_TOTAL, [expected; 2]);
+    }
+
+    // The exhibit precedes the correction, which only the newer records and the log have.
+    let mut later = honest.clone();
+    correct_unit(&mut later);
+    later.log_entries();
+    let mut scenario = Scenario::new("late-correction-in-newer-records", honest.clone());
+    (scenario.observatory, scenario.public_log) = (honest.clone(), later.log.clone());
+    scenario.records_file = Some(create_records_file(&later));
+    scenario.exit_code_without_policy = 3;
+    let changed = "changes from 777600.000000 m3";
+    scenario.add_cases(cases, changed, [(3, changed), listed]);
 }
 
 /// Records of the day after the exhibit's end, which are cosigned nine days later.
