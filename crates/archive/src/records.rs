@@ -139,11 +139,18 @@ impl Archive {
         Ok(registry)
     }
 
-    /// Inserts the valid archived records into `registry`, and returns the other objects.
-    pub async fn check_records(&self, registry: &mut Registry) -> Result<Vec<DamagedRecord>> {
+    /// Returns the sorted names of the archived registry's objects.
+    pub async fn list_record_names(&self) -> Result<Vec<String>> {
         let mut names = self.store.list_objects(REGISTRY_DIRECTORY).await?;
         // Desktops and S3 consoles leave files of their own, such as `._NAME.record`.
         names.retain(|name| name.ends_with(".record") && !name.starts_with('.'));
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// Inserts the valid archived records into `registry`, and returns the other objects.
+    pub async fn check_records(&self, registry: &mut Registry) -> Result<Vec<DamagedRecord>> {
+        let names = self.list_record_names().await?;
         let read_records = |name: String| async move {
             let path = format!("{REGISTRY_DIRECTORY}/{name}");
             let records = decode_records(&self.store.read_object(&path).await?);

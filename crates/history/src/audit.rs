@@ -10,7 +10,6 @@ use pastnet_archive::{Archive, CheckpointId};
 use pastnet_evidence::{Hash, Registry, RootFingerprint, SignatureVerifier};
 use pastnet_protocol::{CellId, SensorId};
 use pastnet_rows::{DAY_MS, format_timestamp, intersect_ranges};
-use rangemap::RangeSet;
 use rayon::prelude::*;
 
 use crate::archive_audit::list_damaged_objects;
@@ -20,9 +19,10 @@ use crate::fact::Fact;
 use crate::fact_file::{plan_batches, read_facts, recreate_columns};
 use crate::file::IndexedFile;
 use crate::file_audit::{check_file, find_problem, read_rows, require_content};
+use crate::gap_audit::{GapAudit, Gaps, merge_gaps};
 use crate::log_audit::audit_logs;
 use crate::manifest::{
-    IndexCache, Manifest, Partition, RULES_VERSION, find_day_ms, overlaps, select_sensor_ranges,
+    IndexCache, Manifest, Partition, RULES_VERSION, overlaps, select_sensor_ranges,
 };
 use crate::missing_evidence::{list_missing_checkpoints, list_missing_records};
 use crate::partition::{BATCH_ROWS, PartitionWriter, digest_checkpoint, digest_seal};
@@ -33,7 +33,7 @@ use crate::schema::Table;
 use crate::seal_audit::list_omitted_seals;
 use crate::snapshot::{ListedFile, Snapshot};
 use crate::store::{Store, block_on};
-use crate::update::{Update, find_origin_ms, get_present_ms, list_missing_days};
+use crate::update::{Update, get_present_ms, list_missing_days};
 
 /// A gateway lists all checkpoints daily.
 const MAX_CHECKPOINT_LAG_MS: u64 = 2 * DAY_MS;
@@ -63,9 +63,6 @@ struct Audit<'a> {
     registry: &'a Registry,
     manifest: &'a Manifest,
 }
-
-/// For some sensors, the times that lack valid evidence.
-type Gaps = BTreeMap<SensorId, RangeSet<u64>>;
 
 /// The cells and periods of some partitions.
 type Periods = Vec<(CellId, Range<u64>)>;
@@ -372,11 +369,12 @@ impl Audit<'_> {
         Ok(())
     }
 
-    /// Returns the periods of the partitions that are wrong, or `None` if the cell is wrong as a whole.
+    /// Returns the periods of the partitions that are wrong, or `None` if the cell is wrong as a whole. Adds the times
+    /// that lack valid evidence under the snapshot's records to `gaps`.
     fn audit_cell(
         &self,
         cell: CellId,
-        report: &mut AuditReport,
+        (report, gaps): (&mut AuditReport, &mut Gaps),
         advance: &dyn Fn(),
     ) -> Result<Option<Vec<Range<u64>>>> {
         let (store, registry) = (self.store, self.registry);
@@ -401,7 +399,7 @@ impl Audit<'_> {
             sensors: &sensors,
         };
         let stored = self.manifest.cells.get(&cell).cloned().unwrap_or_default();
-        let (mut gaps, mut wrong_ms) = (Gaps::new(), Vec::new());
+        let mut wrong_ms = Vec::new();
         let mut record = |partition: &Partition, result: Result<()>| {
             let problem = find_problem(result)?.err();
             if let Some(problem) = &problem {
@@ -419,7 +417,7 @@ impl Audit<'_> {
                 intersect_ranges(&partition.get_range_ms(), &(0..stored.closed_until_ms));
             let result = (self.check_files(partition, &closed_ms))
                 .and_then(|()| self.check_seals(writer, (partition, &closed_ms), &mut newer_count))
-                .and_then(|()| self.check_facts(writer, partition, &closed_ms, &mut gaps));
+                .and_then(|()| self.check_facts(writer, partition, &closed_ms, gaps));
             store.discard_staged();
             is_intact &= record(partition, result)?;
             advance();
@@ -437,7 +435,6 @@ impl Audit<'_> {
                 "cell {cell} has {newer_count} sealed reading(s) of closed time that are newer than the snapshot"
             ));
         }
-        report.archive_problems.extend(describe_gaps(cell, &gaps));
         Ok(Some(wrong_ms))
     }
 }
@@ -450,86 +447,25 @@ fn describe_gaps(cell: CellId, gaps: &Gaps) -> Vec<String> {
             format_range(&range_ms)
         )
     };
-    RangeSet::from_iter(gaps.values().flat_map(RangeSet::iter).cloned())
-        .into_iter()
-        .map(describe)
-        .collect()
+    merge_gaps(gaps).into_iter().map(describe).collect()
 }
 
-/// Returns the gaps in the archived time of `cell` from `from_ms` on, which no snapshot has.
-fn check_open_time(store: &Store, registry: &Registry, cell: CellId, from_ms: u64) -> Result<Gaps> {
-    let checkpoints = block_on(
-        store
-            .archive
-            .list_usable_checkpoints(cell, from_ms..u64::MAX),
-    )?;
-    let end_ms = checkpoints
-        .iter()
-        .map(|id| id.get_range_ms().end.min(id.as_of_ms))
-        .max();
-    let end_ms = end_ms.unwrap_or(0).min(get_present_ms(from_ms) + DAY_MS);
-    let (verifier, cache) = (
-        &SignatureVerifier::with_shared_cache(),
-        &IndexCache::default(),
-    );
-    let sensors = &Vec::from_iter(registry.list_cell_sensors(cell).map(|it| it.0));
-    let evidence = CellEvidence {
-        archive: &store.archive,
-        registry,
-        verifier,
-        cell,
-        checkpoints: &checkpoints,
-        seals: &list_signed_seals(&store.archive, cell, from_ms..u64::MAX)?,
-    };
-    let (writer, mut gaps) = (
-        PartitionWriter {
-            store,
-            cache,
-            evidence,
-            sensors,
-        },
-        Gaps::new(),
-    );
-    let origin_ms = find_origin_ms(store, registry, cell)?.unwrap_or(end_ms);
-    for day_ms in (find_day_ms(from_ms.max(origin_ms)).start..end_ms).step_by(DAY_MS as usize) {
-        let selection = vec![(
-            intersect_ranges(&find_day_ms(day_ms), &(from_ms..end_ms)),
-            sensors.iter().copied().collect(),
-        )];
-        for gap in writer
-            .stage_selection(&Partition::new(find_day_ms(day_ms), false), &selection)?
-            .0
-            .index
-            .gaps
-        {
-            gaps.entry(gap.sensor).or_default().insert(gap.range_ms);
-        }
-        store.discard_staged();
-    }
-    Ok(gaps)
-}
-
-/// Returns the gaps of `cell` from `from_ms` on. `rebuilt` has just been computed from the seals, so it gives those of
-/// its closed time.
-fn list_later_gaps(
+/// Adds the gaps that the partitions of `rebuilt` have from `from_ms` on to `gaps`.
+fn add_rebuilt_gaps(
     store: &Store,
-    (registry, rebuilt): (&Registry, Option<&Manifest>),
-    cell: CellId,
+    rebuilt: &[Partition],
     from_ms: u64,
-) -> Result<Gaps> {
-    let Some(rebuilt) = rebuilt.and_then(|it| it.cells.get(&cell)) else {
-        return check_open_time(store, registry, cell, from_ms);
-    };
-    let mut gaps = check_open_time(store, registry, cell, rebuilt.closed_until_ms.max(from_ms))?;
+    gaps: &mut Gaps,
+) -> Result<()> {
     let (cache, later_ms) = (IndexCache::default(), from_ms..u64::MAX);
-    for partition in rebuilt.partitions.iter().filter(|it| it.defect_count > 0) {
+    for partition in rebuilt.iter().filter(|it| it.defect_count > 0) {
         let index = cache.load_index(store, partition)?;
         for gap in (index.gaps.iter()).filter(|it| overlaps(&it.range_ms, &later_ms)) {
             (gaps.entry(gap.sensor).or_default())
                 .insert(intersect_ranges(&gap.range_ms, &later_ms));
         }
     }
-    Ok(gaps)
+    Ok(())
 }
 
 /// Completes `manifest`, and commits it.
@@ -574,7 +510,7 @@ fn rebuild_table(store: &Store, manifest: &mut Manifest, rebuilt: Periods) -> Re
 fn audit_snapshot(
     store: &Store,
     (snapshot, archived): (&Snapshot, &Registry),
-    report: &mut AuditReport,
+    (report, gaps): (&mut AuditReport, &mut BTreeMap<CellId, Gaps>),
     progress: &dyn Fn(u64, u64),
 ) -> Result<(Manifest, Periods)> {
     require_content!(
@@ -616,7 +552,7 @@ fn audit_snapshot(
             .into_iter()
             .chain(manifest.cells.keys().copied()),
     ) {
-        match audit.audit_cell(cell, report, &|| {
+        match audit.audit_cell(cell, (report, gaps.entry(cell).or_default()), &|| {
             progress(step.replace(step.get() + 1) + 1, step_count)
         })? {
             Some(wrong_ms) => {
@@ -652,6 +588,7 @@ pub fn audit_archive(
         rules_version <= RULES_VERSION,
         "the history table has the rules of version {rules_version}, and this release has {RULES_VERSION}; upgrade it"
     );
+    let record_names = block_on(archive.list_record_names())?;
     let mut archived = Registry::new(root);
     for record in block_on(archive.check_records(&mut archived))? {
         ensure!(record.is_redundant(&archived), "{record}");
@@ -679,6 +616,7 @@ pub fn audit_archive(
     }
     let (mut manifest, mut rebuilt, mut wrong_objects) =
         (Manifest::default(), Vec::new(), Vec::new());
+    let mut suspected_gaps = BTreeMap::new();
     match &publisher.latest {
         Some(snapshot) => {
             report.checked = Some((snapshot.header.version, snapshot.header.as_of_ms));
@@ -690,7 +628,7 @@ pub fn audit_archive(
             match find_problem(audit_snapshot(
                 store,
                 (snapshot, &archived),
-                &mut report,
+                (&mut report, &mut suspected_gaps),
                 progress,
             ))? {
                 Ok(result) => (manifest, rebuilt) = result,
@@ -715,9 +653,20 @@ pub fn audit_archive(
         );
     }
     let rebuilt = Some(&manifest).filter(|_| matches!(report.rebuilt, Some(Ok(_))));
-    for cell in archived.list_cells() {
-        let from_ms = checked_until_ms.get(&cell).copied().unwrap_or(0);
-        let gaps = list_later_gaps(store, (&archived, rebuilt), cell, from_ms)?;
+    let mut gap_audit = GapAudit {
+        store,
+        registry: archived,
+        record_names,
+    };
+    for cell in gap_audit.registry.list_cells() {
+        let mut from_ms = checked_until_ms.get(&cell).copied().unwrap_or(0);
+        let suspected = suspected_gaps.entry(cell).or_default();
+        // A rebuilt table has just been computed from the seals, so it gives the gaps of its closed time.
+        if let Some(rebuilt) = rebuilt.and_then(|it| it.cells.get(&cell)) {
+            add_rebuilt_gaps(store, &rebuilt.partitions, from_ms, suspected)?;
+            from_ms = from_ms.max(rebuilt.closed_until_ms);
+        }
+        let gaps = gap_audit.list_gaps(cell, suspected, from_ms)?;
         (report.archive_problems).extend(list_damaged_objects(archive, cell)?);
         report.archive_problems.extend(describe_gaps(cell, &gaps));
     }

@@ -18,6 +18,7 @@ mod fact_file;
 mod file;
 mod file_audit;
 mod fingerprint;
+mod gap_audit;
 mod log_audit;
 mod manifest;
 mod missing_evidence;

@@ -121,7 +121,12 @@ pub async fn audit_log(
     let is_continued = state.is_some_and(|it| it.sensors == numbers);
     let overdue_until_ms = (policy.zip(saved.as_ref())).map_or(0, |(policy, saved)| {
         let time_ms = policy.verify(saved).map_or(0, |it| it.current_at_ms);
-        time_ms.saturating_sub(policy.max_logging_delay_ms)
+        let until_ms = time_ms.saturating_sub(policy.max_logging_delay_ms);
+        // The delay of older readings counts from the policy's start.
+        match until_ms > policy.start_ms.unwrap_or(0) {
+            true => until_ms,
+            false => 0,
+        }
     });
     let (mut new_records, mut late_seals) = (Vec::new(), Vec::new());
     let handle_entry = |index, entry| match entry {

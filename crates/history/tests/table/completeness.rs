@@ -1,10 +1,12 @@
 //! What the table calls complete or current follows from evidence.
 
+use std::cell::RefCell;
 use std::path::Path;
 use std::sync::Arc;
 
 use pastnet_evidence::test_support::{CELL, START_MS};
-use pastnet_evidence::{Cell, DeliveryLimit, RecordBody, SensorBatch};
+use pastnet_evidence::{Cell, DeliveryLimit, RecordBody, SensorBatch, Subject};
+use pastnet_history::audit_archive;
 use pastnet_protocol::{CellId, SensorId, StationId};
 use pastnet_rows::DAY_MS;
 
@@ -186,4 +188,24 @@ fn the_days_before_the_first_seal_of_a_cell_have_rows() {
     basin.skip_periods(12 * 48);
     basin.advance(48);
     assert_eq!(list_volume_days(&basin), Vec::from_iter(0..13));
+}
+
+#[test]
+fn record_and_checkpoint_that_arrive_during_an_audit_are_no_missing_evidence() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut basin = create_basin(directory.path());
+    basin.advance(2 * 48);
+    basin.update_table(&mut basin.create_writer("key"));
+    let (archive, root) = (basin.archive.clone(), basin.cell.registry.fingerprint());
+    let basin = RefCell::new(basin);
+    let publish_record = |step, _| {
+        if step == 1 {
+            let mut basin = basin.borrow_mut();
+            basin.declare(Subject::Sensors(vec![METER]), START_MS + DAY_MS);
+            basin.advance(2);
+        }
+    };
+    let report = audit_archive(&archive, root, &publish_record).unwrap();
+    assert!(basin.borrow().covered_ms > START_MS + 2 * DAY_MS);
+    assert!(report.archive_problems.is_empty(), "{report:#?}");
 }

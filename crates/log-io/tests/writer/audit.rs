@@ -213,3 +213,28 @@ async fn a_mirror_directory_follows_the_log_and_refuses_a_fork() {
     }
     assert!(!directory.path().join("tile/entries/000.p").exists());
 }
+
+#[tokio::test]
+async fn the_delay_of_older_seals_counts_from_the_start_of_the_policy() {
+    for (start_ms, late_count) in [(NOW_MS, 0), (NOW_MS - 9 * DAY_MS, 1)] {
+        let (mut log, mut policy, mut state) = (create_keys(), create_policy(), None);
+        policy.start_ms = Some(start_ms);
+        let (sensors, mut late_counts) = (BTreeSet::from([SensorId(5)]), Vec::new());
+        for age_days in [20, 30] {
+            log.append(&[create_entry(NOW_MS - age_days * DAY_MS)], NOW_MS);
+            let reader = open_log(&log, &Process::default());
+            let audit = audit_log(
+                &reader,
+                Some(&policy),
+                state.as_ref(),
+                &sensors,
+                false,
+                NOW_MS,
+            );
+            let report = audit.await.unwrap();
+            late_counts.push(report.late_seals.len());
+            state = Some(report.state);
+        }
+        assert_eq!(late_counts, [0, late_count]);
+    }
+}
