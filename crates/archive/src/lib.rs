@@ -94,6 +94,20 @@ impl Archive {
         Ok(Self::new(store, root))
     }
 
+    /// Fails if `location` is on an S3 server that states that it lacks conditional writes. A directory needs none.
+    pub async fn require_conditional_writes(location: &str, root: RootFingerprint) -> Result<()> {
+        if !location.starts_with("s3://") {
+            return Ok(());
+        }
+        let store = Store::open_with_retries(
+            location,
+            &Self::format_prefix(root),
+            std::time::Duration::ZERO,
+        )
+        .with_context(|| format!("cannot open the archive {location:?}"))?;
+        store.require_conditional_writes().await
+    }
+
     /// Like [`Self::open`] for a directory, but syncs no write. It is for generated data only.
     pub fn open_without_sync(directory: &str, root: RootFingerprint) -> Result<Self> {
         let store = Store::open_directory(directory, &Self::format_prefix(root), false)?;

@@ -1,15 +1,19 @@
 //! The files of a public log: in an archive, or in a copy in a directory, a bucket or on a web server.
 
+use std::io::Read;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use flate2::read::MultiGzDecoder;
 use futures::future::BoxFuture;
 use pastnet_evidence::Hash;
 use pastnet_log::{
     HEAD_PATH, MAX_FILE_BYTES, SealSalter, SignedHead, Tile, TileCache, decode_heads,
     format_heads_path,
 };
+use reqwest::header::CONTENT_ENCODING;
 use reqwest::{StatusCode, Url};
 
 use crate::store::Store;
@@ -81,6 +85,8 @@ struct HttpLogStore {
     prefix: String,
     token: Option<String>,
     http: reqwest::Client,
+    /// Whether the server has returned a file. Amazon S3 answers 403 for an absent one, unless the client may list the bucket.
+    is_authorized: AtomicBool,
 }
 
 impl HttpLogStore {
@@ -92,14 +98,39 @@ impl HttpLogStore {
         // The URL can hold a credential, so errors omit it.
         let response = request.send().await.map_err(reqwest::Error::without_url)?;
         match response.status() {
-            StatusCode::OK => read_response_body(response, MAX_FILE_BYTES).await.map(Some),
+            StatusCode::OK => {
+                self.is_authorized.store(true, Ordering::Relaxed);
+                // `tlog-tiles` lets a server compress a file without negotiation.
+                let encoding = response.headers().get(CONTENT_ENCODING);
+                let is_compressed =
+                    encoding.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"gzip"));
+                let body = read_response_body(response, MAX_FILE_BYTES).await?;
+                Ok(Some(if is_compressed {
+                    decompress_file(&body)?
+                } else {
+                    body
+                }))
+            }
             StatusCode::NOT_FOUND => Ok(None),
+            StatusCode::FORBIDDEN if self.is_authorized.load(Ordering::Relaxed) => Ok(None),
             status @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {
                 bail!("the server answers {status}; a gateway needs its token in {TOKEN_VARIABLE}")
             }
             status => bail!("the server answers {status}"),
         }
     }
+}
+
+fn decompress_file(body: &[u8]) -> Result<Vec<u8>> {
+    let mut file = Vec::new();
+    (MultiGzDecoder::new(body).take(MAX_FILE_BYTES as u64 + 1))
+        .read_to_end(&mut file)
+        .context("the response is not valid gzip")?;
+    ensure!(
+        file.len() <= MAX_FILE_BYTES,
+        "the decompressed response exceeds {MAX_FILE_BYTES} bytes"
+    );
+    Ok(file)
 }
 
 impl LogStore for HttpLogStore {
@@ -170,6 +201,7 @@ impl LogReader {
             prefix: url.as_str().trim_end_matches('/').to_owned(),
             token: (std::env::var(TOKEN_VARIABLE).ok()).map(|token| token.trim().to_owned()),
             http: builder.read_timeout(READ_TIMEOUT).build()?,
+            is_authorized: false.into(),
         })))
     }
 
@@ -246,5 +278,46 @@ impl Archive {
             self.write_object(SALTER_PATH, salter.0.into()).await?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use flate2::write::GzEncoder;
+
+    use super::*;
+
+    /// Serves `/N` as `N` zeros in gzip, and answers 403 for any other path.
+    fn open_mock_log() -> LogReader {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().map(Result::unwrap) {
+                let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+                let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+                let length = head[0].split(['/', ' ']).nth(2).unwrap().parse().ok();
+                let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::fast());
+                encoder.write_all(&vec![0; length.unwrap_or(0)]).unwrap();
+                let status = length.map_or("403 Forbidden", |_| "200 OK");
+                let headers = "Content-Encoding: gzip\r\nConnection: close";
+                write!(stream, "HTTP/1.1 {status}\r\n{headers}\r\n\r\n").unwrap();
+                stream.write_all(&encoder.finish().unwrap()).unwrap();
+            }
+        });
+        LogReader::open(&url).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_web_server_may_compress_files_and_forbid_absent_ones() {
+        let log = open_mock_log();
+        let error = log.read_file("absent").await.unwrap_err();
+        assert!(format!("{error:#}").contains(TOKEN_VARIABLE));
+        assert_eq!(log.read_file("3").await.unwrap(), Some(vec![0; 3]));
+        assert_eq!(log.read_file("absent").await.unwrap(), None);
+        let oversized_path = (MAX_FILE_BYTES + 1).to_string();
+        assert!(log.read_file(&oversized_path).await.is_err());
     }
 }

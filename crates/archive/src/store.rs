@@ -48,9 +48,20 @@ pub struct Store {
 impl Store {
     /// Opens `location`. All later paths are relative to `prefix` inside it.
     pub fn open(location: &str, prefix: &str) -> Result<Self> {
+        Self::open_with_retries(location, prefix, RETRY_TIMEOUT)
+    }
+
+    /// Like [`Self::open`], and repeats a failed request to S3 for `retry_timeout`.
+    pub fn open_with_retries(
+        location: &str,
+        prefix: &str,
+        retry_timeout: Duration,
+    ) -> Result<Self> {
         match location.split_once("://") {
             None => Self::open_directory(location, prefix, true),
-            Some(("s3", path)) => open_bucket(AmazonS3Builder::from_env(), path, prefix),
+            Some(("s3", path)) => {
+                open_bucket(AmazonS3Builder::from_env(), path, prefix, retry_timeout)
+            }
             Some((scheme, _)) => {
                 bail!("the scheme is {scheme:?}; expected a directory or s3://BUCKET/PREFIX")
             }
@@ -179,7 +190,12 @@ impl Store {
 }
 
 /// Opens `prefix` inside `path`, which is `BUCKET` or `BUCKET/PREFIX`.
-fn open_bucket(builder: AmazonS3Builder, path: &str, prefix: &str) -> Result<Store> {
+fn open_bucket(
+    builder: AmazonS3Builder,
+    path: &str,
+    prefix: &str,
+    retry_timeout: Duration,
+) -> Result<Store> {
     // Without this check, object_store would ask the cloud metadata address for credentials.
     ensure!(
         builder
@@ -195,7 +211,7 @@ fn open_bucket(builder: AmazonS3Builder, path: &str, prefix: &str) -> Result<Sto
         // A bucket with Object Lock refuses a write without a checksum.
         .with_checksum_algorithm(Checksum::SHA256)
         .with_retry(RetryConfig {
-            retry_timeout: RETRY_TIMEOUT,
+            retry_timeout,
             ..Default::default()
         })
         .with_config(get_key(ClientConfigKey::Timeout), REQUEST_TIMEOUT);
@@ -243,7 +259,7 @@ mod tests {
             .with_access_key_id("gateway")
             .with_secret_access_key("secret");
         std::thread::spawn(move || serve(&listener));
-        open_bucket(builder, "basin/archive", "v1").unwrap()
+        open_bucket(builder, "basin/archive", "v1", RETRY_TIMEOUT).unwrap()
     }
 
     #[tokio::test]

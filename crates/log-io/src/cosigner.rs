@@ -65,6 +65,20 @@ impl std::fmt::Display for Refusal {
     }
 }
 
+/// A valid cosignature whose time is that many seconds off. Some cosigners return a stored one for an unchanged tree head.
+#[derive(Debug)]
+pub(crate) struct TimeOffset(u64);
+
+impl std::fmt::Display for TimeOffset {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let offset_s = self.0;
+        write!(
+            formatter,
+            "its time is {offset_s} s from this machine's; the limit is {MAX_CLOCK_OFFSET_S} s"
+        )
+    }
+}
+
 /// One cosigner, which is not trusted.
 pub struct CosignerClient {
     key: VerifierKey,
@@ -99,10 +113,7 @@ impl CosignerClient {
         let time_s = (head.add_cosignature(&self.key, &lines))
             .context("its response has no valid cosignature by the configured key")?;
         let offset_s = time_s.abs_diff(now_ms / 1000);
-        ensure!(
-            offset_s <= MAX_CLOCK_OFFSET_S,
-            "its time is {offset_s} s from this machine's; the limit is {MAX_CLOCK_OFFSET_S} s"
-        );
+        ensure!(offset_s <= MAX_CLOCK_OFFSET_S, TimeOffset(offset_s));
         Ok(head)
     }
 

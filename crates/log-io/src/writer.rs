@@ -19,7 +19,7 @@ use pastnet_log::{
     encode_bundle, format_batch_path,
 };
 
-use crate::cosigner::Refusal;
+use crate::cosigner::{Refusal, TimeOffset};
 use crate::files::{
     advance_head, is_damage, keep_heads, read_verified_head, resume_tree, write_tiles,
 };
@@ -287,6 +287,11 @@ impl LogWriter {
         while cosigning.cosigners.len() < majority
             && let Some((cosigner, result)) = responses.next().await
         {
+            // Whatever its time, a cosignature shows that the cosigner has no later entry.
+            let result = result.or_else(|error| match error.is::<TimeOffset>() {
+                true => Ok(tip.head.clone()),
+                false => Err(error),
+            });
             cosigning.add_result(cosigner, &result);
         }
         drop(responses);

@@ -1,12 +1,13 @@
 //! Objects whose names and contents another crate defines. Paths are relative to the root fingerprint.
 
 use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{Error, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 
 use super::Store;
 use crate::Archive;
@@ -14,6 +15,20 @@ use crate::Archive;
 /// A paused process can hold a lock for any time.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// An empty object, which [`Store::require_conditional_writes`] writes.
+const PROBE_PATH: &str = "write-probe";
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns whether `error` is what `link` gives on a file system without hard links, such as many network shares.
+fn lacks_hard_links(error: &Error) -> bool {
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
+    (causes.filter_map(|cause| cause.downcast_ref::<std::io::Error>())).any(|it| {
+        matches!(
+            it.kind(),
+            ErrorKind::Unsupported | ErrorKind::PermissionDenied
+        )
+    })
+}
 
 /// Locks the directory or the file at `path` until the result is dropped. It blocks.
 fn lock_path(path: &Path) -> Result<File> {
@@ -46,18 +61,22 @@ impl Store {
 
     /// See [`Archive::create_object`].
     pub async fn create_object(&self, path: &str, bytes: Vec<u8>) -> Result<bool> {
-        let location = self.resolve_path(path).await?;
-        match (self
-            .writer
-            .put_opts(&location, bytes.into(), PutMode::Create.into()))
-        .await
-        {
+        let (location, payload) = (self.resolve_path(path).await?, PutPayload::from(bytes));
+        let result = (self.writer).put_opts(&location, payload.clone(), PutMode::Create.into());
+        match result.await {
             Ok(_) => Ok(true),
             // S3 also answers a concurrent request with a conflict, and then stores nothing.
             Err(Error::AlreadyExists { .. }) if self.reader.head(&location).await.is_ok() => {
                 Ok(false)
             }
-            Err(error) => Err(error).with_context(|| format!("cannot write {path} to the archive")),
+            Err(error) => match self.lock_path.clone().filter(|_| lacks_hard_links(&error)) {
+                Some(locked_path) => {
+                    let bytes = Vec::from_iter(payload.into_iter().flatten());
+                    self.replace_locked_file(locked_path, path, None, bytes)
+                        .await
+                }
+                None => Err(error).with_context(|| format!("cannot write {path} to the archive")),
+            },
         }
     }
 
@@ -68,10 +87,41 @@ impl Store {
         expected: Option<Vec<u8>>,
         bytes: Vec<u8>,
     ) -> Result<bool> {
-        let Some(locked_path) = self.lock_path.clone() else {
-            return (self.replace_bucket_object(path, expected, bytes).await)
-                .with_context(|| format!("cannot write {path} to the archive with If-Match"));
+        match self.lock_path.clone() {
+            Some(locked_path) => {
+                self.replace_locked_file(locked_path, path, expected, bytes)
+                    .await
+            }
+            None => (self.replace_bucket_object(path, expected, bytes).await)
+                .with_context(|| format!("cannot write {path} to the archive with If-Match")),
+        }
+    }
+
+    /// Fails if the server states that it lacks conditional writes. Any other failure may be temporary.
+    pub(crate) async fn require_conditional_writes(&self) -> Result<()> {
+        let create = self.create_object(PROBE_PATH, Vec::new());
+        let replace = self.replace_object(PROBE_PATH, Some(Vec::new()), Vec::new());
+        let probe = async {
+            create.await?;
+            replace.await
         };
+        match tokio::time::timeout(PROBE_TIMEOUT, probe).await {
+            // object_store has the status only in its message.
+            Ok(Err(error)) if format!("{error:#}").contains("501 Not Implemented") => Err(error.context(
+                "the archive's server lacks If-None-Match or If-Match, which the history table and the public log need; \
+                 use another server or a directory",
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    async fn replace_locked_file(
+        &self,
+        locked_path: PathBuf,
+        path: &str,
+        expected: Option<Vec<u8>>,
+        bytes: Vec<u8>,
+    ) -> Result<bool> {
         let (store, path) = (self.clone(), path.to_owned());
         // A write goes on if its future is dropped, and so must the lock.
         let task = tokio::spawn(async move {

@@ -247,6 +247,20 @@ async fn one_faulty_cosigner_delays_neither_the_log_nor_the_quorum() {
 }
 
 #[tokio::test]
+async fn a_restarted_writer_appends_after_old_cosignatures_of_its_tree_head() {
+    let (world, mirror) = (World::default(), Files::default());
+    let start_writer = || world.start_writer(&Process::default(), &mirror);
+    run_cycle(&mut start_writer(), 0..1).await.unwrap();
+    world.set_behaviors([WrongTime; 4]);
+    let mut writer = start_writer();
+    let cosigning = run_cycle(&mut writer, 0..2).await.unwrap();
+    assert!(cosigning.cosigners.is_empty());
+    world.set_behaviors([Honest; 4]);
+    run_cycle(&mut writer, 0..0).await.unwrap();
+    world.check_log(0..2).await;
+}
+
+#[tokio::test]
 async fn a_running_writer_appends_while_all_cosigners_are_down() {
     let (world, mut writer, ..) = create_backups().await;
     world.set_behaviors([Down; 4]);

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use pastnet_archive::Archive;
 use pastnet_deployment::Deployment;
 use pastnet_gateway::{Config, run_gateway};
 
@@ -52,6 +53,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .transpose()?;
     pastnet_supervisor::raise_descriptor_limit();
     let runtime = tokio::runtime::Runtime::new()?;
+    if let Some(location) = config.get_archive_location() {
+        runtime.block_on(Archive::require_conditional_writes(
+            location,
+            deployment.get_root_fingerprint(),
+        ))?;
+    }
     let result = runtime.block_on(run_gateway(&deployment, &config));
     // Streamed responses end as incomplete instead of delaying the exit.
     runtime.shutdown_background();
