@@ -99,11 +99,6 @@ impl ReservingFileSystem {
         }
     }
 
-    /// Returns the free space of the disk, if it is known.
-    pub fn get_free_bytes(&self) -> Option<u64> {
-        self.reserve.directory.get_available_bytes()
-    }
-
     pub fn get_reserved_bytes(&self) -> u64 {
         self.reserve.reserved_bytes.load(Ordering::Relaxed)
     }
@@ -161,6 +156,10 @@ impl FileSystem for ReservingFileSystem {
 
     fn get_available_bytes(&self) -> Option<u64> {
         Some(self.get_free_bytes()?.saturating_sub(self.margin_bytes))
+    }
+
+    fn get_free_bytes(&self) -> Option<u64> {
+        self.reserve.directory.get_available_bytes()
     }
 }
 

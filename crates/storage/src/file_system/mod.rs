@@ -57,6 +57,11 @@ pub trait FileSystem: Send + Sync {
         None
     }
 
+    /// Like [`Self::get_available_bytes`], with any margin that an implementation leaves out of that.
+    fn get_free_bytes(&self) -> Option<u64> {
+        self.get_available_bytes()
+    }
+
     /// Returns a file's contents, or `None` if there is no such file.
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         self.open_file(name)?

@@ -192,6 +192,25 @@ impl Log {
         self.file_system.sync_directory(&self.directory)
     }
 
+    /// Durably removes the committed record at `location` and all later ones, and so frees their space. The log can
+    /// then only be read, truncated further or deleted, and counts as damaged if it is reopened.
+    pub fn truncate(&mut self, location: Location) -> io::Result<()> {
+        self.has_failed = true;
+        let files = self.closed_files.values_mut().chain([&mut self.active]);
+        for file in files
+            .rev()
+            .take_while(|it| it.name.number >= location.file_number)
+        {
+            file.length = match file.name.number == location.file_number {
+                true => location.offset,
+                false => 0,
+            };
+            file.file.set_length(file.length.into())?;
+            file.file.sync()?;
+        }
+        Ok(())
+    }
+
     /// Commits, starts a new file and returns its number.
     pub fn rotate(&mut self) -> io::Result<u32> {
         self.rotate_to_sequence(self.sequence)

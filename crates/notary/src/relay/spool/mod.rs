@@ -3,6 +3,7 @@
 
 mod allowance;
 mod forecast;
+mod import;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -15,7 +16,7 @@ use std::sync::Arc;
 
 use pastnet_evidence::SlotId;
 use pastnet_protocol::{CellId, Frame, MAX_SLOTS, SensorId, StationId};
-use pastnet_storage::{FileSystem, Log, RECORD_HEADER_BYTES};
+use pastnet_storage::{FileSystem, RECORD_HEADER_BYTES};
 
 use self::allowance::Allowance;
 use self::forecast::Forecast;
@@ -24,7 +25,7 @@ use self::queue::{CellQueue, SharedIndex};
 use super::pacing::Quota;
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S};
 use crate::packed::push_item;
-use crate::{RelayStatus, Result, Tuning};
+use crate::{MIN_FREE_DISK_BYTES, RelayStatus, Result, Tuning};
 
 /// Holds the log of each cell. Until release 0.5.0 it was itself one log for all cells.
 const DIRECTORY: &str = "spool";
@@ -35,8 +36,6 @@ const MAX_INDEXED_FRAMES: usize = 1 << 19;
 const MAX_EXAMINED_FRAMES: usize = 1024;
 /// How long the frames of a sensor wait for an origin that has deferred a probe with one of them.
 const POSTPONEMENT_S: u32 = 30;
-/// The frames that [`Spool::import_shared_log`] buffers.
-const IMPORT_COMMIT_FRAMES: u64 = 1 << 14;
 
 /// A cell and the slot that a frame addresses.
 pub type Destination = (CellId, SlotId);
@@ -92,9 +91,7 @@ impl Spool {
             }
         }
         spool.divide_index();
-        if Log::exists(&*spool.data, DIRECTORY)? {
-            spool.import_shared_log(now_ms)?;
-        }
+        spool.import_shared_log(now_ms)?;
         spool.measure_disk();
         Ok(spool)
     }
@@ -114,23 +111,6 @@ impl Spool {
         Ok(())
     }
 
-    /// Moves the frames of the log of release 0.5.0 to those of their cells. A crash duplicates them.
-    fn import_shared_log(&mut self, now_ms: u64) -> Result<()> {
-        let (mut result, mut frame_count) = (Ok(()), 0);
-        let (log, _) = Log::open(self.data.clone(), DIRECTORY, |_, bytes| {
-            if let (Ok(()), Ok(frame)) = (&result, Frame::parse(bytes)) {
-                frame_count += 1;
-                result = self.store_frame(&frame, 0, now_ms);
-                if result.is_ok() && frame_count % IMPORT_COMMIT_FRAMES == 0 {
-                    result = self.commit();
-                }
-            }
-        })?;
-        result?;
-        self.commit()?;
-        Ok(log.delete()?)
-    }
-
     /// Gives each cell that has frames the same part of the index.
     fn divide_index(&mut self) {
         let queues = self.queues.values();
@@ -141,12 +121,22 @@ impl Spool {
         }
     }
 
-    /// The capacity is a share of the space that the other files of the disk leave.
+    /// The capacity is a share of the space that the other files of the disk leave. Where that is too little for acks,
+    /// the spool is all that keeps the sensors sampling, so half of the station's margin counts too.
     fn measure_disk(&mut self) {
         let disk_bytes = self.queues.values().map(CellQueue::get_disk_bytes).sum();
         let percent = u64::from(self.tuning.spool_disk_percent.min(100));
-        let share_bytes = (self.data.get_available_bytes())
-            .map(|available_bytes| available_bytes.saturating_add(disk_bytes) / 100 * percent);
+        let space_bytes = (self.data.get_available_bytes()).zip(self.data.get_free_bytes());
+        let share_bytes = space_bytes.map(|(available_bytes, free_bytes)| {
+            let margin_bytes = free_bytes
+                .saturating_add(disk_bytes)
+                .min(MIN_FREE_DISK_BYTES);
+            available_bytes
+                .saturating_add(disk_bytes)
+                .max(margin_bytes / 2)
+                / 100
+                * percent
+        });
         let limits_bytes = share_bytes.into_iter().chain(self.tuning.max_spool_bytes);
         self.allowance.capacity_bytes = limits_bytes.min().unwrap_or(u64::MAX);
         self.allowance.disk_bytes = disk_bytes;

@@ -3,9 +3,10 @@ use std::collections::BTreeSet;
 use pastnet_protocol::{
     BlockRef, FrameHeader, FrameWriter, LinkKey, MAX_FRAME_BYTES, ReadingRef, SensorId,
 };
-use pastnet_storage::{MemoryFileSystem, PowerLoss};
+use pastnet_storage::{Log, MemoryFileSystem, PowerLoss};
 
 use super::*;
+use crate::disk_space::DiskSpace;
 use crate::packed::iterate_items;
 
 const CELL: CellId = CellId(0);
@@ -138,6 +139,33 @@ fn silent_origin_or_cell_keeps_its_frames_and_blocks_no_others() {
 }
 
 /// The frames of release 0.5.0 are imported, and those of the origin 0 are moved within their log.
+#[test]
+fn import_needs_less_free_space_than_the_shared_log_has_and_survives_power_loss() {
+    let frames = create_frames(CELL, 24_000, 200);
+    let write_log = |disk: &MemoryFileSystem| {
+        let (mut log, _) = Log::open(Arc::new(disk.clone()), DIRECTORY, |_, _| {}).unwrap();
+        frames.iter().for_each(|frame| _ = log.append(frame));
+        log.commit().unwrap();
+        assert!(log.size_bytes() > 5 << 20);
+        disk.set_capacity(Some(disk.get_used_bytes() + (3 << 20)));
+    };
+    // Each frame is read by a call of its own.
+    for call_count in [3000, 9000, 20_000, 24_100, 100_000] {
+        let disk = MemoryFileSystem::new(0);
+        write_log(&disk);
+        disk.fail_calls_after(call_count);
+        let is_complete = open_spool(&disk, 0).is_ok();
+        disk.clear_faults();
+        disk.lose_power(PowerLoss::Tear);
+        open_spool(&disk, 0).unwrap();
+        let mut imported = Vec::new();
+        let read_frame = |_, bytes: &[u8]| imported.push(bytes.to_vec());
+        Log::open(Arc::new(disk.clone()), "spool/cell-0", read_frame).unwrap();
+        assert!(BTreeSet::from_iter(&imported) == BTreeSet::from_iter(&frames));
+        assert!(!is_complete || imported == frames);
+    }
+}
+
 #[test]
 fn power_loss_at_any_call_of_an_import_or_a_move_loses_no_frame() {
     let frames = [CELL, CellId(1)]
@@ -302,4 +330,15 @@ fn postponed_sensor_lets_the_others_pass_and_follows_before_the_next_group() {
     // The first group has 136 frames for this origin, 7 of them of the postponed sensor.
     assert!(!take(129, 0).contains(&3));
     assert_eq!(take(7, POSTPONEMENT_S), [3; 7]);
+}
+
+#[test]
+fn disk_that_is_too_full_for_acks_still_takes_frames() {
+    let disk = MemoryFileSystem::new(0);
+    disk.set_capacity(Some(MIN_FREE_DISK_BYTES - 1));
+    let space = DiskSpace::open(Arc::new(MemoryFileSystem::new(0)), Arc::new(disk));
+    let data = space.get_directories().1;
+    let mut spool = Spool::open(data, StationId(0), Tuning::default(), 0).unwrap();
+    append_frames(&mut spool, &create_frames(CELL, 1000, 8));
+    assert!(spool.allowance.capacity_bytes <= MIN_FREE_DISK_BYTES / 4);
 }
