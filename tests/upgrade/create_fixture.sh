@@ -5,7 +5,8 @@
 # cell's declaration, a total, a replica and a radio plan. From 0.4.0 on it has a rating, a shift,
 # annotations, a counter, a revocation and a copy of the feed with its cursor. From 0.5.0 on it has
 # a second cell, a renamed site with devices in both cells, a voided and a withdrawn record, a meter
-# change and timestamp tokens. Its keys are public.
+# change and timestamp tokens. From 0.6.0 on it has a history table, a cosigned log with an audit's
+# state, access tokens and spools; that needs the Python package `cryptography`. Its keys are public.
 #
 # Usage: tests/upgrade/create_fixture.sh RELEASED_BINARY
 set -euo pipefail
@@ -32,6 +33,11 @@ signal.pause()' > authority_url.txt &
     mkdir -p deployment/gateway
     printf '[[timestamp_authorities]]\nname = "test"\nurl = "%s"\nroot_certificates = "%s"\n' \
         "$(< authority_url.txt)" "$PWD/authority/root.pem" > deployment/gateway/gateway.toml
+fi
+if is_release_at_least 0.6.0; then
+    python3 -B "$script_directory/serve_cosigner.py" 0 0 > cosigner.toml &
+    until [ -s cosigner.toml ]; do sleep 1; done
+    cat cosigner.toml >> deployment/gateway/gateway.toml
 fi
 "$binary" up | grep -o 'http://[0-9.:]*' > gateway_url.txt
 "$binary" fleet --duration 5s
@@ -164,6 +170,24 @@ if is_release_at_least 0.5.0; then
     rm added.csv values.csv laptop.key
 fi
 
+if is_release_at_least 0.6.0; then
+    root=$(grep -oP 'root_fingerprint = "\K\w+' deployment/deployment.toml)
+    "$binary" cosigning --policy > policy.txt
+    until "$binary" exhibit --site weir --total discharge --from "$series_start" --to "$series_end" --output exhibit-cosigned &&
+        "$binary" verify exhibit-cosigned --root "$root" --policy policy.txt; do
+        rm -rf exhibit-cosigned
+        sleep 10
+    done
+    until "$binary" audit --archive deployment/gateway/archive | grep -E 'with [1-9][0-9]* facts'; do sleep 10; done
+    "$binary" exhibit --sensor sensor-0 --archive deployment/gateway/archive --root "$root" --output exhibit-archived
+    "$binary" audit --log "deployment/gateway/archive/v1/$root/log" --policy policy.txt --exhibit exhibit-cosigned
+    "$binary" token issue --name observatory > observatory.token
+    "$binary" token issue --name counsel --site weir > counsel.token
+    "$binary" token issue --name former > former.token
+    "$binary" token revoke --name former
+    python3 "$script_directory/update_feed_copy.py" "$(< gateway_url.txt)" feed.json observatory.token > /dev/null
+fi
+
 "$binary" fleet --duration 3s
 "$binary" sensor --id sensor-3 --duration 2s
 # A sensor that is killed leaves readings whose witnesses never arrive.
@@ -175,13 +199,24 @@ for arguments in total-*.arguments; do
     if [ -f "$arguments" ]; then xargs "$binary" < "$arguments" > "${arguments%.*}.csv"; fi
 done
 "$binary" status --json > status.json || true
+if is_release_at_least 0.6.0; then
+    # These readings follow created_at.txt. The cell loses its quorum, so only spools have the later ones.
+    date +%s > created_at.txt
+    sleep 2
+    "$binary" sensor --id sensor-3 --duration 25s --drain-timeout 10s --history spooled.jsonl &
+    until grep -qs acked spooled.jsonl; do sleep 0.2; done
+    "$binary" down --station station-4 --station station-5 --station station-6
+    wait $! || true
+    { "$binary" status --json --timeout 2s || true; } | grep -E '"spooled_frames": ?[1-9]' > /dev/null
+fi
 "$binary" down
 grep -q ,tainted, rows.csv
 grep -q ,pending, rows.csv
 grep -Eq '"unsealed_readings": ?[1-9][0-9]' status.json
 grep -oP '"root_fingerprint": ?"\K\w+' status.json > root.txt
-date +%s > created_at.txt
-# The timestamp authority ends with this script.
-rm -rf authority authority_url.txt deployment/gateway/gateway.toml
+[ -f created_at.txt ] || date +%s > created_at.txt
+# The timestamp authority and the cosigner end with this script.
+rm -rf authority authority_url.txt cosigner.toml deployment/gateway/gateway.toml
 rm -r deployment/run status.json gateway_url.txt
-tar --create --xz --file "$output" --owner 0 --group 0 -- *
+# A station fills its reserves again, and their random bytes do not compress.
+tar --create --xz --file "$output" --exclude reserve --owner 0 --group 0 -- *

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Updates a copy of the change feed, as docs/spec/api.md describes, and prints its verdicts.
 
-Usage: update_feed_copy.py GATEWAY_URL COPY_FILE
+Usage: update_feed_copy.py GATEWAY_URL COPY_FILE [TOKEN_FILE]
 """
 
 import json
@@ -36,6 +36,8 @@ def main() -> None:
     url, path = sys.argv[1], Path(sys.argv[2])
     copy: Row = json.loads(path.read_text()) if path.exists() else {"parameters": {}, "rows": []}
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    if len(sys.argv) > 3:
+        opener.addheaders = [("Authorization", f"Bearer {Path(sys.argv[3]).read_text().strip()}")]
     sensor_rows: defaultdict[str, dict[tuple[Any, ...], Row]] = defaultdict(dict)
     for row in copy["rows"]:
         sensor_rows[row["sensor"]][get_key(row)] = row

@@ -141,9 +141,9 @@ class MockCosigner:
 
     NAME = "example.org/cosigner"
 
-    def __init__(self, get_time_s):
+    def __init__(self, get_time_s, private_key=None):
         self.get_time_s, self.is_available, self.size, self.signature_count = get_time_s, True, 0, 0
-        self.lock, self.private_key = threading.Lock(), Ed25519PrivateKey.generate()
+        self.lock, self.private_key = threading.Lock(), private_key or Ed25519PrivateKey.generate()
         public_key = b"\4" + self.private_key.public_key().public_bytes_raw()
         self.key_id = hashlib.sha256(self.NAME.encode() + b"\n" + public_key).digest()[:4]
         key = f"{self.NAME}+{self.key_id.hex()}+{b64encode(public_key).decode()}"
