@@ -34,8 +34,13 @@ pub struct DeploymentEditor {
 impl DeploymentEditor {
     /// Locks `deployment`, and completes a change or a retirement that was interrupted.
     pub fn open(deployment: &Deployment) -> Result<Self> {
+        Self::open_or_wait(deployment, false)
+    }
+
+    /// Like [`Self::open`]. With `waits_for_lock` it waits for another editor instead of failing.
+    pub fn open_or_wait(deployment: &Deployment, waits_for_lock: bool) -> Result<Self> {
         let editor = Self {
-            transaction: Transaction::begin(deployment.get_directory())?,
+            transaction: Transaction::begin_or_wait(deployment.get_directory(), waits_for_lock)?,
             deployment: deployment.clone(),
         };
         editor.erase_retired_keys()?;

@@ -34,9 +34,21 @@ pub(crate) struct Transaction {
 impl Transaction {
     /// Locks `directory` and completes or discards an interrupted transaction.
     pub fn begin(directory: &Path) -> Result<Self> {
+        Self::begin_or_wait(directory, false)
+    }
+
+    /// Like [`Self::begin`]. With `waits_for_lock` it waits for another transaction instead of failing.
+    pub fn begin_or_wait(directory: &Path, waits_for_lock: bool) -> Result<Self> {
         let lock = File::open(directory)
             .with_context(|| format!("cannot open {}", directory.display()))?;
         match lock.try_lock() {
+            Err(TryLockError::WouldBlock) if waits_for_lock => {
+                tracing::info!(
+                    "waiting for another command that is changing {}",
+                    directory.display()
+                );
+                lock.lock()?
+            }
             Err(TryLockError::WouldBlock) => {
                 bail!("another command is changing {}", directory.display())
             }

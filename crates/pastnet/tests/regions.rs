@@ -187,8 +187,7 @@ fn recovery_that_awaits_its_successors_fails_no_other_step() {
     let table = format!("id,host,radio-address\n{}", String::from_iter(rows));
     std::fs::write(cluster.get_path("spares.csv"), table).unwrap();
 
-    let options =
-        "replace-region --spares-file spares.csv --reason Fire --archive none --yes --lost";
+    let options = "replace-region --spares-file spares.csv --reason Fire --archive none --timeout 1s --yes --lost";
     let output = cluster.run_command(&[Vec::from_iter(options.split(' ')), lost.clone()].concat());
     let [names, error] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
     let retired_names = names.lines().map(|line| line.split('\t').next().unwrap());
@@ -201,6 +200,55 @@ fn recovery_that_awaits_its_successors_fails_no_other_step() {
         !output.status.success() && error.contains("1 steps are not complete"),
         "{error}"
     );
+}
+
+#[test]
+fn successors_for_other_hosts_are_exported_and_started_while_the_command_waits() {
+    let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let registry = cluster.open_deployment().load_registry().unwrap();
+    let lost = Vec::from_iter(registry.list_stations().take(3));
+    lost.iter().for_each(|it| cluster.kill_station(&it.name));
+    // A host name makes each spare a bundle. Its port stays reserved until it starts.
+    let listeners = [(); 3].map(|()| TcpListener::bind("0.0.0.0:0").unwrap());
+    let rows = lost.iter().zip(&listeners).map(|(it, listener)| {
+        let port = listener.local_addr().unwrap().port();
+        format!("new-{},localhost:{port},{}\n", it.name, it.radio_address)
+    });
+    let table = format!("id,host,radio-address\n{}", String::from_iter(rows));
+    std::fs::write(cluster.get_path("spares.csv"), table).unwrap();
+    let options = "replace-region --spares-file spares.csv --reason Fire --archive none --timeout 3m --yes --lost";
+    let names = lost.iter().map(|it| it.name.as_str());
+    let mut command = cluster.spawn_command(&Vec::from_iter(options.split(' ').chain(names)));
+    let _successors = Vec::from_iter(lost.iter().zip(listeners).map(|(it, listener)| {
+        let name = format!("new-{}", it.name);
+        wait_until("the bundle", || {
+            cluster.open_deployment().open_station(&name).is_ok()
+        });
+        cluster.run_ok(&["export-station", "--id", &name, "--output", &name]);
+        drop(listener);
+        cluster.spawn_command(&["station", "--directory", &name])
+    }));
+    command.wait_for_success();
+}
+
+#[test]
+fn silent_successor_of_the_same_reason_fails_the_command() {
+    let cluster = Cluster::start(7, 1, &FAST_PARAMETERS);
+    let run_command = |reason: &str| {
+        let line = "replace-region --center 44.7,-114.3 --radius-km 500 --yes --reason";
+        cluster.run_command(&Vec::from_iter(line.split(' ').chain([reason])))
+    };
+    cluster.kill_station("station-0");
+    assert!(run_command("Fire").status.success());
+    cluster.kill_station("station-7");
+    let output = run_command("Fire");
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        !output.status.success() && error.contains("[\"station-7\"] do not answer"),
+        "{error}"
+    );
+    assert!(run_command("Second fire").status.success());
+    assert!(list_cells(&cluster)[0].contains(&"station-8".to_owned()));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use pastnet_archive::{Archive, Checkpoint};
 use pastnet_deployment::time::get_wall_time_ms;
-use pastnet_deployment::{Change, Succession, get_exposure_limit};
+use pastnet_deployment::{StationDirectory, Succession, get_exposure_limit};
 use pastnet_evidence::{
     Hash, Registry, Signature, SignatureVerifier, SigningHistory, Statement, get_key_period,
 };
@@ -48,21 +48,20 @@ impl Session {
         Ok(archive)
     }
 
-    /// Commits `change` with the archived segments of `cell` in the catalogs of its new stations, which
-    /// then refuse the reads that need one until it is restored. They also get the archive's
+    /// Returns a function that puts the archived segments of `cell` in the catalog of a new station, which
+    /// then refuses the reads that need one until it is restored. It also gets the archive's
     /// version 1 `.unsigned` files, which a running station cannot authenticate.
-    pub(crate) fn commit_with_catalogs(
+    pub(crate) fn prepare_catalog(
         &self,
-        change: Change,
         archive: &Archive,
         cell: CellId,
-    ) -> Result<()> {
+    ) -> Result<impl Fn(&StationDirectory) -> Result<()> + use<>> {
         let ids = self
             .runtime
             .block_on(archive.list_segments(cell, 0..u64::MAX))?;
         let legacy_files = self.runtime.block_on(archive.read_legacy_segments(cell))?;
         let directory = get_segment_directory(cell);
-        self.commit_prepared_change(change, |station| {
+        Ok(move |station: &StationDirectory| {
             let data = OsFileSystem::open(station.get_initial_data_directory())?;
             for (path, bytes) in &legacy_files {
                 data.replace_file(&format!("{directory}/{path}"), bytes)?;

@@ -4,11 +4,17 @@
 //! A command writes a lease to a quorum and then reads every cell, so at least one of two sees the
 //! other. The one with the earlier lease yields. The later one first waits for whatever the other
 //! has decided without seeing it.
+//!
+//! A recovery's cell has no quorum, so it writes to and reads from every station that answers. One
+//! station that both machines reach suffices.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::future::{join_all, select};
 use pastnet_deployment::list_station_cells;
+use pastnet_evidence::read::Request;
 use pastnet_evidence::{Hash, Lease, Record, RecordBody, Registry, Scope};
 use pastnet_protocol::{CellId, StationId};
 
@@ -21,11 +27,14 @@ const PUBLICATION_WAIT_MS: u64 = 30_000;
 const RENEWAL_AGE_MS: u64 = 3 * PUBLICATION_WAIT_MS;
 /// No running command relies on a lease of this age.
 const EXPIRY_AGE_MS: u64 = 600_000;
+/// How long [`broadcast_records`] waits for the last station.
+const BROADCAST_TIMEOUT_MS: u64 = 8000;
 
 /// One command's lease for the replacement of `station`, a member of `cells`.
 pub(super) struct ReplacementLease<'a> {
     station: StationId,
     cells: &'a [CellId],
+    is_recovery: bool,
     /// The record, and the time by which a quorum held it.
     published: Option<(Record, u64)>,
 }
@@ -35,7 +44,16 @@ impl<'a> ReplacementLease<'a> {
         Self {
             station,
             cells,
+            is_recovery: false,
             published: None,
+        }
+    }
+
+    /// Like [`Self::new`], for a lost `station` whose `cells` have no quorum.
+    pub fn for_recovery(station: StationId, cells: &'a [CellId]) -> Self {
+        Self {
+            is_recovery: true,
+            ..Self::new(station, cells)
         }
     }
 
@@ -51,7 +69,10 @@ impl<'a> ReplacementLease<'a> {
         loop {
             let (own, published_ms) = self.publish_if_old(environment).await?;
             let read_ms = environment.get_time_ms();
-            environment.refresh_registry(self.cells).await?;
+            match self.is_recovery {
+                true => drop(environment.refresh_registry(&[]).await),
+                false => environment.refresh_registry(self.cells).await?,
+            }
             let registry = environment.get_registry();
             ensure!(
                 list_station_cells(&registry, self.station) == self.cells,
@@ -91,13 +112,40 @@ impl<'a> ReplacementLease<'a> {
             station: self.station,
             holder: environment.get_lease_holder(),
         }))?;
-        environment.commit_change(builder.finish())?;
-        environment.publish_changes(self.cells).await?;
+        if self.is_recovery {
+            broadcast_records(
+                environment,
+                &environment.get_registry(),
+                vec![record.clone()],
+            )
+            .await;
+        } else {
+            environment.commit_change(builder.finish())?;
+            environment.publish_changes(self.cells).await?;
+        }
         Ok(self
             .published
             .insert((record, environment.get_time_ms()))
             .clone())
     }
+}
+
+/// Sends `records` to each member that is in service in `registry`, and needs no answer.
+pub(super) async fn broadcast_records(
+    environment: &impl OperatorEnvironment,
+    registry: &Registry,
+    records: Vec<Record>,
+) {
+    let request = &Request::PutRecords { records };
+    let members = (registry.list_stations().map(|it| it.id)).filter(|id| {
+        registry.is_station_in_service(*id) && !list_station_cells(registry, *id).is_empty()
+    });
+    let responses = join_all(members.map(|id| environment.send_request(id, request)));
+    select(
+        pin!(responses),
+        pin!(environment.sleep(BROADCAST_TIMEOUT_MS)),
+    )
+    .await;
 }
 
 fn get_order(lease: &Record) -> (u64, Hash) {

@@ -22,6 +22,7 @@ use super::{NewStation, OperatorEnvironment, RecoveryOptions, ReplacementOptions
 use crate::Session;
 
 const POLL_INTERVAL_MS: u64 = 1_000;
+const INCOMPLETE_RECOVERY: &str = "the recovery is incomplete until its successors run";
 
 /// The stations that are lost.
 pub enum Loss<'a> {
@@ -38,6 +39,25 @@ pub struct RegionStep {
     pub is_recovery: bool,
     /// Each with the name of the relay whose host runs it, if there is one.
     pub successors: Vec<(NewStation, Option<String>)>,
+    /// Set, instead of `successors`, for a silent successor of an earlier run. Nothing shows whether it awaits its
+    /// installation or is lost again, so the command fails unless it answers in the end.
+    silent_successor: Option<StationId>,
+}
+
+/// Fails if one of the `successors` of an earlier run is not among `answering`.
+fn require_running_successors(
+    registry: &Registry,
+    successors: &[StationId],
+    answering: &BTreeSet<StationId>,
+) -> Result<()> {
+    let silent = successors.iter().filter(|id| !answering.contains(id));
+    let names = Vec::from_iter(silent.filter_map(|id| Some(&*registry.get_station(*id)?.name)));
+    ensure!(
+        names.is_empty(),
+        "the stations {names:?} do not answer, and are successors of a replacement with this reason; start them, or if \
+         they are lost too, run this command with another --reason"
+    );
+    Ok(())
 }
 
 /// Returns whether `station` was revoked for `reason`.
@@ -63,6 +83,7 @@ fn create_step(cell: Option<CellId>, is_recovery: bool, lost: &[&Station]) -> Re
         cell,
         is_recovery,
         successors: lost.iter().map(create_successor).collect(),
+        silent_successor: None,
     }
 }
 
@@ -136,9 +157,12 @@ impl Session {
     ) -> Result<Vec<RegionStep>> {
         self.try_refresh_all_cells();
         let (registry, answering) = (self.get_registry(), self.list_answering_stations());
-        let lost = select_lost_stations(&registry, loss, &answering, reason)?;
+        let (lost, silent_successors) = select_lost_stations(&registry, loss, &answering, reason)?;
         let has_queued_changes = !self.deployment.list_unpublished_changes()?.is_empty();
         let mut steps = list_steps(&registry, &lost, has_queued_changes);
+        if steps.is_empty() {
+            require_running_successors(&registry, &silent_successors, &answering)?;
+        }
         let successors = Vec::from_iter(
             lost.iter()
                 .filter_map(|it| find_successor(&registry, it.id)),
@@ -193,6 +217,10 @@ impl Session {
                 (successor.location, *host_name) = (Some(host.into()), Some(host.name.clone()));
             }
         }
+        steps.extend(silent_successors.into_iter().map(|id| RegionStep {
+            silent_successor: Some(id),
+            ..create_step(None, false, &[])
+        }));
         Ok(steps)
     }
 
@@ -207,14 +235,21 @@ impl Session {
         mut report: impl FnMut(&str, &str),
     ) -> Result<()> {
         let (mut failures, mut progress_at) = (Vec::new(), Instant::now());
-        let mut logged_obstacles = Vec::new();
+        let (mut logged_obstacles, mut reported_names) = (Vec::new(), BTreeSet::new());
+        let silent_successors = Vec::from_iter(steps.iter().filter_map(|it| it.silent_successor));
+        steps.retain(|step| step.silent_successor.is_none());
         loop {
             let mut obstacles = Vec::new();
             steps.retain(|step| {
                 let new_stations = Vec::from_iter(step.successors.iter().map(|(it, _)| it.clone()));
                 let retired_names =
                     Vec::from_iter(new_stations.iter().map(|it| it.retired_name.as_str()));
-                if let Err(error) = self.require_ready_cell(step) {
+                let is_repeated = reported_names.contains(retired_names[0]);
+                let readiness = match is_repeated {
+                    true => self.require_started_successors(step),
+                    false => self.require_ready_cell(step),
+                };
+                if let Err(error) = readiness {
                     obstacles.push(format!("{}: {error:#}", retired_names.join(", ")));
                     return true;
                 }
@@ -236,13 +271,24 @@ impl Session {
                 for retired_name in &retired_names {
                     let retired = self.find_station(retired_name);
                     let registry = self.get_registry();
-                    if let Ok(name) = retired.and_then(|it| find_successor_name(&registry, &it)) {
+                    if let Ok(name) = retired.and_then(|it| find_successor_name(&registry, &it))
+                        && reported_names.insert(retired_name.to_string())
+                    {
                         report(retired_name, &name);
                     }
                 }
+                progress_at = Instant::now();
+                let is_queued = reported_names.contains(retired_names[0])
+                    && (self.deployment.list_unpublished_changes()).is_ok_and(|it| !it.is_empty());
+                if error.is_some() && step.is_recovery && is_queued && !is_repeated {
+                    obstacles.push(format!(
+                        "{}: {INCOMPLETE_RECOVERY}",
+                        retired_names.join(", ")
+                    ));
+                    return true;
+                }
                 failures
                     .extend(error.map(|error| format!("{}: {error:#}", retired_names.join(", "))));
-                progress_at = Instant::now();
                 false
             });
             if obstacles.is_empty() || progress_at.elapsed() >= timeout {
@@ -262,6 +308,28 @@ impl Session {
             failures.len(),
             failures.join("\n")
         );
+        match silent_successors.is_empty() {
+            true => Ok(()),
+            false => require_running_successors(
+                &self.get_registry(),
+                &silent_successors,
+                &self.list_answering_stations(),
+            ),
+        }
+    }
+
+    /// Fails unless the successors that `step` has signed answer. Other commands can run meanwhile.
+    fn require_started_successors(&self, step: &RegionStep) -> Result<()> {
+        let registry = self.get_registry();
+        let successors = step.successors.iter().filter_map(|(it, _)| {
+            find_successor(&registry, registry.find_station(&it.retired_name)?)
+        });
+        let probes = successors.map(|id| send_short_request(self, id, &Request::Status));
+        let responses = self.block_on(self.run_unlocked(join_all(probes)))?;
+        ensure!(
+            responses.into_iter().flatten().all(|it| it.is_ok()),
+            INCOMPLETE_RECOVERY
+        );
         Ok(())
     }
 
@@ -273,20 +341,22 @@ impl Session {
             .filter(|_| !step.is_recovery && !self.get_registry().is_station_revoked(retired))
         {
             Some(cell) => {
-                self.block_on(wait_until_replaceable(self, cell, retired, Duration::ZERO))
+                let probe = wait_until_replaceable(self, cell, retired, Duration::ZERO);
+                self.block_on(self.run_unlocked(probe))?
             }
             None => Ok(()),
         }
     }
 }
 
-/// Returns the stations of `loss`, including those that an earlier run has revoked for `reason`.
+/// Returns the stations of `loss`, including those that an earlier run has revoked for `reason`, and the silent
+/// successors of those.
 fn select_lost_stations<'a>(
     registry: &'a Registry,
     loss: Loss,
     answering: &BTreeSet<StationId>,
     reason: &str,
-) -> Result<Vec<&'a Station>> {
+) -> Result<(Vec<&'a Station>, Vec<StationId>)> {
     match loss {
         Loss::Named(names) => {
             for name in names {
@@ -296,14 +366,11 @@ fn select_lost_stations<'a>(
                     "station {name:?} answers, so it is not lost; use `pastnet replace-station`"
                 );
             }
-            Ok(registry
-                .list_stations()
-                .filter(|it| {
-                    names.contains(&it.name)
-                        && (registry.is_station_in_service(it.id)
-                            || registry.is_station_revoked(it.id))
-                })
-                .collect())
+            let lost = registry.list_stations().filter(|it| {
+                names.contains(&it.name)
+                    && (registry.is_station_in_service(it.id) || registry.is_station_revoked(it.id))
+            });
+            Ok((lost.collect(), Vec::new()))
         }
         Loss::Area(is_inside) => {
             let revoked = Vec::from_iter(
@@ -319,14 +386,13 @@ fn select_lost_stations<'a>(
             let is_lost = |station: &&Station| {
                 let is_current = registry.is_station_in_service(station.id)
                     || !list_station_cells(registry, station.id).is_empty();
-                revoked.contains(&station.id)
-                    || is_current
-                        && !answering.contains(&station.id)
-                        && !successors.contains(&station.id)
+                revoked.contains(&station.id) || is_current && !answering.contains(&station.id)
             };
             let inside = Vec::from_iter(registry.list_stations().filter(|it| is_inside(it)));
             ensure!(!inside.is_empty(), "no station is in that area");
-            Ok(inside.into_iter().filter(is_lost).collect())
+            let (silent, lost): (Vec<_>, _) = (inside.into_iter().filter(is_lost))
+                .partition(|it| successors.contains(&it.id) && !revoked.contains(&it.id));
+            Ok((lost, silent.iter().map(|it| it.id).collect()))
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use pastnet_deployment::time::{TypedTime, get_wall_time_ms};
-use pastnet_deployment::{Change, ChangeBuilder};
+use pastnet_deployment::{Change, ChangeBuilder, is_topology_record, list_station_cells};
 use pastnet_evidence::read::{Request, Response, SummaryExcerpt, SummarySignatures};
 use pastnet_evidence::{Hash, Record, RecordBody, Registry, Station};
 use pastnet_exhibit::ExhibitList;
@@ -18,8 +18,12 @@ use super::erasure::warn_about_unerased_disks;
 use super::last_running::{
     apply_last_running_time, require_independent_time, require_time_after_signatures,
 };
+use super::lease::{ReplacementLease, broadcast_records};
 use super::{NewStation, OperatorEnvironment, Procedure, ReplacementOptions};
 use crate::Session;
+
+/// How long a recovery yields to another machine's replacement.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(900);
 
 /// What the operator knows about a cell's loss.
 #[derive(Clone, Copy, Debug, Default)]
@@ -85,30 +89,61 @@ impl Session {
             let is_typed = !matches!(options.last_running, Some(TypedTime::Now(_)));
             require_independent_time(last_running_ms.filter(|_| is_typed), get_wall_time_ms())?;
         }
-        let (cell, mut successions) = self.block_on(procedure.prepare_recovery(new_stations))?;
-        let mut survivor_roots = SurvivorRoots::new();
-        if let Some(archive) = &archive {
-            survivor_roots = self.collect_archived_statements(archive, cell, &mut successions)?;
-            // Another machine may have used a station id meanwhile.
-            self.try_refresh_all_cells();
-        }
-        let (registry, now_ms) = (self.get_registry(), get_wall_time_ms());
-        if !self.trusts_local_clock() {
-            require_time_after_signatures(&registry, &successions, now_ms)?;
-        }
-        apply_last_running_time(&registry, &mut successions, last_running_ms, now_ms)?;
-        let mut builder = procedure.build_recovery(cell, &successions)?;
-        for (survivor, roots) in survivor_roots {
-            builder.add_survivor_roots(cell, survivor, roots)?;
-        }
-        if let Some(archive) = &archive {
-            self.close_archived_indices(&mut builder, archive, cell)?;
-        }
-        let change = builder.finish();
-        match &archive {
-            Some(archive) => self.commit_with_catalogs(change, archive, cell)?,
-            None => self.commit_change(change)?,
-        }
+        let lost = self.find_station(
+            &new_stations
+                .first()
+                .context("no lost station was named")?
+                .retired_name,
+        )?;
+        let cells = list_station_cells(&self.get_registry(), lost.id);
+        let mut lease = ReplacementLease::for_recovery(lost.id, &cells);
+        let (cell, successions) = loop {
+            let station_count = self.get_registry().list_stations().count();
+            let (cell, mut successions) =
+                self.block_on(procedure.prepare_recovery(new_stations))?;
+            let mut survivor_roots = SurvivorRoots::new();
+            if let Some(archive) = &archive {
+                survivor_roots =
+                    self.collect_archived_statements(archive, cell, &mut successions)?;
+                // Another machine may have added a sensor to rekey meanwhile.
+                self.try_refresh_all_cells();
+            }
+            let (registry, now_ms) = (self.get_registry(), get_wall_time_ms());
+            if registry.list_stations().count() != station_count {
+                continue;
+            }
+            if !self.trusts_local_clock() {
+                require_time_after_signatures(&registry, &successions, now_ms)?;
+            }
+            apply_last_running_time(&registry, &mut successions, last_running_ms, now_ms)?;
+            let mut builder = procedure.build_recovery(cell, &successions)?;
+            for (survivor, roots) in survivor_roots {
+                builder.add_survivor_roots(cell, survivor, roots)?;
+            }
+            if let Some(archive) = &archive {
+                self.close_archived_indices(&mut builder, archive, cell)?;
+            }
+            let write_catalog = archive
+                .as_ref()
+                .map(|it| self.prepare_catalog(it, cell))
+                .transpose()?;
+            // The successors' ids are free only if no other machine has used one since the loop's start.
+            let has_waited = self.block_on(lease.acquire(self, LEASE_TIMEOUT))?;
+            if has_waited || self.get_registry().list_stations().count() != station_count {
+                continue;
+            }
+            let change = builder.finish();
+            let definitions = change.records.iter().filter(|it| is_topology_record(it));
+            let definitions = Vec::from_iter(definitions.cloned());
+            self.commit_prepared_change(change, |station| {
+                write_catalog
+                    .as_ref()
+                    .map_or(Ok(()), |write| write(station))
+            })?;
+            // The publication waits for the successors, and so can outlast the lease.
+            self.block_on(broadcast_records(self, &registry, definitions));
+            break (cell, successions);
+        };
         warn_about_unerased_disks(&self.get_registry(), &[cell]);
         let names: Vec<String> = (successions.into_iter())
             .map(|succession| succession.successor.name)

@@ -41,7 +41,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let deployment = Deployment::open(&arguments.deployment.directory)?;
-    let editor = DeploymentEditor::open(&deployment)?;
+    // `replace-region` needs its successors installed while it runs.
+    let editor = DeploymentEditor::open_or_wait(&deployment, true)?;
     let station = deployment.open_station(&arguments.id)?;
     let pid = Service::for_station(&deployment, &station, None).find_pid()?;
     ensure!(
