@@ -79,7 +79,7 @@ archive=deployment/gateway/archive/v1/$root
 snapshot_count=$({ compgen -G "$archive/history/snapshots/*" || true; } | wc -l)
 if [ -f policy.txt ]; then
     run_pastnet verify exhibit-cosigned --root "$root" --policy policy.txt > /dev/null
-    python3 "$REPOSITORY/tests/upgrade/serve_cosigner.py" "$clock_offset" "$(sed -n 2p "$archive/log/checkpoint")" > deployment/gateway/gateway.toml &
+    python3 "$REPOSITORY/tests/known_bugs/helpers/serve_cosigner.py" "$clock_offset" "$(sed -n 2p "$archive/log/checkpoint")" > deployment/gateway/gateway.toml &
     wait_until test -s deployment/gateway/gateway.toml
 fi
 

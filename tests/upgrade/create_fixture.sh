@@ -35,7 +35,7 @@ signal.pause()' > authority_url.txt &
         "$(< authority_url.txt)" "$PWD/authority/root.pem" > deployment/gateway/gateway.toml
 fi
 if is_release_at_least 0.6.0; then
-    python3 -B "$script_directory/serve_cosigner.py" 0 0 > cosigner.toml &
+    python3 -B "$script_directory/../known_bugs/helpers/serve_cosigner.py" 0 0 > cosigner.toml &
     until [ -s cosigner.toml ]; do sleep 1; done
     cat cosigner.toml >> deployment/gateway/gateway.toml
 fi

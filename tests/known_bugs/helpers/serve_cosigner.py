@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Serves a cosigner whose key is public, and prints its settings for gateway.toml.
+"""Serves a cosigner whose key is public, and prints its settings for gateway.toml. The upgrade fixtures use it.
 
 Usage: serve_cosigner.py CLOCK_OFFSET_S COSIGNED_SIZE
 """
@@ -7,11 +7,8 @@ Usage: serve_cosigner.py CLOCK_OFFSET_S COSIGNED_SIZE
 import signal
 import sys
 import time
-from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "known_bugs/helpers"))
 from http_mocks import MockCosigner
 
 private_key = Ed25519PrivateKey.from_private_bytes(bytes(32))
