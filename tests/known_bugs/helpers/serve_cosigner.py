@@ -9,6 +9,7 @@ import sys
 import time
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
 from http_mocks import MockCosigner
 
 private_key = Ed25519PrivateKey.from_private_bytes(bytes(32))

@@ -128,8 +128,8 @@ impl Session {
                 .map(|it| self.prepare_catalog(it, cell))
                 .transpose()?;
             // The successors' ids are free only if no other machine has used one since the loop's start.
-            let has_waited = self.block_on(lease.acquire(self, LEASE_TIMEOUT))?;
-            if has_waited || self.get_registry().list_stations().count() != station_count {
+            self.block_on(lease.acquire(self, LEASE_TIMEOUT))?;
+            if self.get_registry().list_stations().count() != station_count {
                 continue;
             }
             let change = builder.finish();
