@@ -3,6 +3,11 @@
 use std::collections::HashMap;
 use std::hash::Hash;
 
+/// Returns the most entries that a hash table holds in `bucket_count` buckets. One more doubles its memory.
+pub const fn get_table_capacity(bucket_count: usize) -> usize {
+    bucket_count / 8 * 7
+}
+
 /// Keeps an entry for one to two generations of at most `CAPACITY` entries.
 pub struct RecentMap<K, V, const CAPACITY: usize> {
     /// The present generation and the previous one.

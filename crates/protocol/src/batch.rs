@@ -1,5 +1,7 @@
 //! Multi-buffer versions of a notary's hashing. The results equal those of the single versions.
 
+use core::borrow::Borrow;
+
 use crate::chain::Walk;
 use crate::frame::{SHORT_FRAME_KEY, pad_short_frame};
 use crate::hash::{Block, WIDE_LANE_COUNT, copy_prefix, hash_blocks, hash_blocks_with_key};
@@ -186,7 +188,7 @@ pub fn compute_tags(slot: u8, jobs: &mut [TagJob<'_>]) -> Result<()> {
 ///
 /// # Panics
 /// If the slices differ in length.
-pub fn compute_digests(frames: &[Frame<'_>], digests: &mut [FrameDigest]) {
+pub fn compute_digests<'a>(frames: &[impl Borrow<Frame<'a>>], digests: &mut [FrameDigest]) {
     assert_eq!(frames.len(), digests.len());
     let mut blocks = [[0; 64]; WIDE_LANE_COUNT];
     let mut outputs = [[0; 32]; WIDE_LANE_COUNT];
@@ -195,7 +197,7 @@ pub fn compute_digests(frames: &[Frame<'_>], digests: &mut [FrameDigest]) {
         .zip(digests.chunks_mut(WIDE_LANE_COUNT))
     {
         let (mut frame_indices, mut short_count) = ([0; WIDE_LANE_COUNT], 0);
-        for (frame_index, frame) in frames.iter().enumerate() {
+        for (frame_index, frame) in frames.iter().map(Borrow::borrow).enumerate() {
             if let Some(block) = pad_short_frame(frame.authenticated_bytes()) {
                 (blocks[short_count], frame_indices[short_count]) = (block, frame_index);
                 short_count += 1;

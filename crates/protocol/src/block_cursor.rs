@@ -61,7 +61,7 @@ impl BlockCursor {
     }
 
     /// Moves to the index and the timestamp of a general frame's next block, and returns its payload length.
-    #[inline]
+    #[inline(always)]
     fn read_descriptor(&mut self, reader: &mut ByteReader<'_>) -> Result<usize> {
         if self.offset == 0 {
             (self.index, self.timestamp_ms) = (reader.read_varint()?, reader.read_varint()?);

@@ -88,19 +88,45 @@ impl<'a> ByteReader<'a> {
     /// Reads a varint, rejecting padded encodings and values that do not fit `T`.
     #[inline]
     pub fn read_varint<T: TryFrom<u64>>(&mut self) -> Result<T> {
-        let mut value = 0;
-        for shift in (0..u64::BITS).step_by(7) {
-            let byte = self.read_u8()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                if (byte == 0 && shift > 0) || (shift == 63 && byte > 1) {
-                    break;
-                }
-                return T::try_from(value).map_err(|_| Error::Malformed);
-            }
-        }
-        Err(Error::Malformed)
+        let (value, length) = match *self.bytes {
+            [byte @ ..0x80, ..] => (byte.into(), 1),
+            _ => decode_long_varint(self.bytes)?,
+        };
+        self.bytes = &self.bytes[length..];
+        T::try_from(value).map_err(|_| Error::Malformed)
     }
+}
+
+/// Returns the varint at the start of `bytes`, whose first byte is not its last, and its length.
+#[inline]
+fn decode_long_varint(bytes: &[u8]) -> Result<(u64, usize)> {
+    const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
+    // A timestamp has six bytes, which one word decodes without a loop.
+    if let Some(word) = bytes.first_chunk().copied().map(u64::from_le_bytes)
+        && let end_bits @ 1.. = !word & CONTINUATION_BITS
+    {
+        let length = end_bits.trailing_zeros() as usize / 8 + 1;
+        let mut value = word & (end_bits ^ (end_bits - 1)) & !CONTINUATION_BITS;
+        value = value & 0x007f_007f_007f_007f | (value & 0x7f00_7f00_7f00_7f00) >> 1;
+        value = value & 0x0000_3fff_0000_3fff | (value & 0x3fff_0000_3fff_0000) >> 2;
+        value = value & 0x0fff_ffff | (value >> 32) << 28;
+        return (value >> (7 * (length - 1)) != 0)
+            .then_some((value, length))
+            .ok_or(Error::Malformed);
+    }
+    let mut reader = ByteReader::new(bytes);
+    let mut value = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = reader.read_u8()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            if (byte == 0 && shift > 0) || (shift == 63 && byte > 1) {
+                break;
+            }
+            return Ok((value, bytes.len() - reader.bytes.len()));
+        }
+    }
+    Err(Error::Malformed)
 }
 
 /// Appends to a byte slice. Every write panics if the slice is too short, so callers size it first.
@@ -141,5 +167,29 @@ impl<'a> ByteWriter<'a> {
     #[inline]
     pub fn write_varint(&mut self, value: u64) {
         encode_varint(value, |byte| self.write_u8(byte));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// With further bytes a varint is decoded as one word, and without them byte by byte.
+    #[test]
+    fn varint_of_every_length_is_read_alike_with_and_without_further_bytes() {
+        let patterns = [u64::MAX, 1 << 63, 0xd1b5_4a32_d192_ed03];
+        for value in (0..u64::BITS).flat_map(|shift| patterns.map(|bits| bits >> shift)) {
+            let length = get_varint_length(value);
+            for (filler, further_count) in [(0, 0), (0, 9), (0xff, 9)] {
+                let mut buffer = [filler; 20];
+                ByteWriter::new(&mut buffer).write_varint(value);
+                let mut reader = ByteReader::new(&buffer[..length + further_count]);
+                assert_eq!(reader.read_varint(), Ok(value));
+                assert_eq!(reader.remaining().len(), further_count);
+                (buffer[length - 1], buffer[length]) = (buffer[length - 1] | 0x80, 0);
+                let mut padded = ByteReader::new(&buffer[..length + 1 + further_count]);
+                assert_eq!(padded.read_varint::<u64>(), Err(Error::Malformed));
+            }
+        }
     }
 }

@@ -246,6 +246,7 @@ impl<'a> Frame<'a> {
     }
 
     /// The index of the first block, which needs no [`WindowLayout`].
+    #[inline]
     pub fn first_index(&self) -> Option<u32> {
         match self.compact_block {
             Some((index, _)) => Some(index),
@@ -344,6 +345,7 @@ impl<'a> Frame<'a> {
     }
 }
 
+#[inline(always)]
 fn read_optional_fields(
     reader: &mut ByteReader<'_>,
     kind: Kind,

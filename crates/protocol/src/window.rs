@@ -41,6 +41,7 @@ pub struct WindowLayout {
 
 impl WindowLayout {
     /// Checks each field against its limits.
+    #[inline]
     pub fn validate(&self) -> Result<()> {
         let is_valid = (1..=MAX_SLOTS).contains(&self.slot_count.into())
             && (1..=MAX_WINDOW_LENGTH).contains(&self.window_length.into())
@@ -60,11 +61,13 @@ impl WindowLayout {
 
     /// Whether the layout has double windows. They multiply the combinations that forged blocks can
     /// make a notary try, which a witness below 8 bytes does not allow.
+    #[inline]
     pub fn has_double_windows(&self) -> bool {
         (2..=MAX_WINDOW_LENGTH / 2).contains(&self.window_length.into()) && self.witness_length >= 8
     }
 
     /// The most readings that one witness covers.
+    #[inline]
     pub fn get_max_window_length(&self) -> u8 {
         self.window_length << u8::from(self.has_double_windows())
     }

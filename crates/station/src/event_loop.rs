@@ -11,7 +11,7 @@ use pastnet_evidence::read::LoraStatus;
 use pastnet_evidence::{RecordBody, Registry, Scope, TransportPeer};
 use pastnet_notary::message::get_traffic_class;
 use pastnet_notary::{FatalError, Input, Output, StationLogic};
-use pastnet_protocol::StationId;
+use pastnet_protocol::{StationId, TrafficClass};
 use pastnet_storage::LoraSettings;
 use pastnet_transport::{Backhaul, Directory, Endpoint, FIRST_BACKHAUL_TOKEN, TransportKey};
 
@@ -54,6 +54,8 @@ pub struct Runtime<L, C> {
     backhaul: Backhaul,
     http: HttpServer,
     huge_pages: HugePageSwitch,
+    /// The bytes of all received messages of [`TrafficClass::Save`].
+    save_class_bytes: u64,
     /// Whether deferrable peers are read only before a timeout of the logic.
     is_deferring: bool,
     /// The registry's size when the backhaul's directory was built.
@@ -99,6 +101,7 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
             backhaul,
             http,
             huge_pages: HugePageSwitch::default(),
+            save_class_bytes: 0,
             is_deferring: false,
             directory_record_count: None,
             readers_resume_at: Instant::now(),
@@ -125,7 +128,8 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
             self.radio
                 .update_polling(self.poll.registry(), now)
                 .context("cannot configure the event queue")?;
-            (self.huge_pages).check_load(now, self.radio.counters.received_bytes);
+            let frame_bytes = self.radio.counters.received_bytes + self.save_class_bytes;
+            self.huge_pages.check_load(now, frame_bytes);
             let mut timeout = self.get_poll_timeout(now);
             if is_stopping.load(Ordering::Relaxed) {
                 let deadline = *stop_deadline.get_or_insert(now + DRAIN_TIME);
@@ -198,16 +202,25 @@ impl<L: StationLogic, C: Clock> Runtime<L, C> {
 
     fn process_messages(&mut self) -> Result<(), FatalError> {
         let (mut result, mut senders) = (Ok(()), Vec::new());
+        let mut latest_read = None;
         self.backhaul.receive_messages(|peer, message| {
-            if self.is_deferring && senders.last() != Some(&peer) {
-                senders.push(peer);
+            // All messages of one peer in a round are read from its socket before the first is passed on.
+            let now = match latest_read {
+                Some((sender, now)) if sender == peer => now,
+                _ => {
+                    senders.extend(self.is_deferring.then_some(peer));
+                    latest_read.insert((peer, self.clock.get_now())).1
+                }
+            };
+            if get_traffic_class(message) == TrafficClass::Save {
+                self.save_class_bytes += message.len() as u64;
             }
             if result.is_ok() {
                 let input = Input::Peer {
                     station: StationId(peer),
                     message,
                 };
-                result = self.logic.handle_input(self.clock.get_now(), input);
+                result = self.logic.handle_input(now, input);
             }
         });
         for peer in senders {

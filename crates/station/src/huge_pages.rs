@@ -10,20 +10,20 @@ use crate::allocator::{delay_purging, use_system_allocator};
 use crate::report::{read_cpu_seconds, read_memory_bytes};
 
 const MIN_RESIDENT_BYTES: u64 = 64_000_000;
-/// Radio input per [`CHECK_INTERVAL`] at which the heap reaches that size within seconds: 150 times the
+/// Fresh frames per [`CHECK_INTERVAL`] at which the heap reaches that size within seconds: 40 times the
 /// normal load. The pages that were touched before the switch stay small.
-const MIN_RADIO_BYTES: u64 = 256 << 10;
+const MIN_FRAME_BYTES: u64 = 256 << 10;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The CPU time between two reads of the resident size, which would be 1% of an idle station's work.
 const CHECK_CPU_SECONDS: f64 = 0.2;
 
-/// Switches to both at [`MIN_RESIDENT_BYTES`] or [`MIN_RADIO_BYTES`].
+/// Switches to both at [`MIN_RESIDENT_BYTES`] or [`MIN_FRAME_BYTES`].
 pub(crate) struct HugePageSwitch {
     /// `None` once they are allowed.
     next_check_at: Option<Instant>,
     next_check_cpu_seconds: f64,
-    /// The radio's byte counter at the last check.
-    checked_radio_bytes: u64,
+    /// The counter of frame bytes at the last check.
+    checked_frame_bytes: u64,
 }
 
 impl Default for HugePageSwitch {
@@ -31,15 +31,16 @@ impl Default for HugePageSwitch {
         Self {
             next_check_at: Some(Instant::now()),
             next_check_cpu_seconds: 0.0,
-            checked_radio_bytes: 0,
+            checked_frame_bytes: 0,
         }
     }
 }
 
 impl HugePageSwitch {
-    /// `radio_bytes` counts all bytes that the radio has received.
-    pub fn check_load(&mut self, now: Instant, radio_bytes: u64) {
-        if self.next_check_at.is_some() && self.poll_high_load(now, radio_bytes) {
+    /// `frame_bytes` counts all bytes from the radio and of fresh saves. A member that hears few sensors
+    /// still stores the frames of its whole cell.
+    pub fn check_load(&mut self, now: Instant, frame_bytes: u64) {
+        if self.next_check_at.is_some() && self.poll_high_load(now, frame_bytes) {
             self.next_check_at = None;
             allow_huge_pages(true);
             use_system_allocator(false);
@@ -47,11 +48,11 @@ impl HugePageSwitch {
         }
     }
 
-    fn poll_high_load(&mut self, now: Instant, radio_bytes: u64) -> bool {
+    fn poll_high_load(&mut self, now: Instant, frame_bytes: u64) -> bool {
         if self.next_check_at > Some(now) {
-            return radio_bytes - self.checked_radio_bytes >= MIN_RADIO_BYTES;
+            return frame_bytes - self.checked_frame_bytes >= MIN_FRAME_BYTES;
         }
-        (self.next_check_at, self.checked_radio_bytes) = (Some(now + CHECK_INTERVAL), radio_bytes);
+        (self.next_check_at, self.checked_frame_bytes) = (Some(now + CHECK_INTERVAL), frame_bytes);
         let cpu_seconds = read_cpu_seconds();
         if cpu_seconds < self.next_check_cpu_seconds {
             return false;
@@ -74,18 +75,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn radio_input_counts_only_within_one_interval() {
+    fn frame_input_counts_only_within_one_interval() {
         let mut switch = HugePageSwitch {
             next_check_cpu_seconds: f64::INFINITY,
             ..HugePageSwitch::default()
         };
-        let (mut now, mut radio_bytes) = (Instant::now(), 0);
+        let (mut now, mut frame_bytes) = (Instant::now(), 0);
         for _ in 0..3 {
             now += CHECK_INTERVAL;
-            assert!(!switch.poll_high_load(now, radio_bytes));
-            radio_bytes += MIN_RADIO_BYTES - 1;
-            assert!(!switch.poll_high_load(now, radio_bytes));
+            assert!(!switch.poll_high_load(now, frame_bytes));
+            frame_bytes += MIN_FRAME_BYTES - 1;
+            assert!(!switch.poll_high_load(now, frame_bytes));
         }
-        assert!(switch.poll_high_load(now, radio_bytes + 1));
+        assert!(switch.poll_high_load(now, frame_bytes + 1));
     }
 }

@@ -7,6 +7,7 @@
 use pastnet_evidence::read::{
     Change, ChangeCursor, ChangeKind, MAX_REPORTED_CHANGES, SensorRange, merge_changes,
 };
+use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 
 /// With the polls of ten years, a merged batch then spans about four times its age.
@@ -46,6 +47,19 @@ pub struct ChangeLog {
 impl ChangeLog {
     fn get_max_batch_length(&self) -> usize {
         BASE_BATCH_CHANGES + SENSOR_BATCH_CHANGES * self.open_indices.len()
+    }
+
+    #[inline]
+    pub(super) fn prefetch_open_index(&self, number: usize) {
+        prefetch_index(&self.open_indices, number);
+    }
+
+    /// Prefetches the change that [`Self::add_change`] would extend for the sensor `number`.
+    #[inline]
+    pub(super) fn prefetch_open_change(&self, number: usize) {
+        if let Some(index) = self.open_indices.get(number) {
+            prefetch_index(&self.open_changes, *index as usize);
+        }
     }
 
     #[inline]

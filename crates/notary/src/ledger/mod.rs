@@ -14,8 +14,6 @@ mod search;
 mod series;
 mod value_keys;
 
-use std::collections::HashSet;
-
 use pastnet_evidence::{Registry, SlotId, SlotSet};
 use pastnet_protocol::{
     CellId, Quorum, SensorId, SlotSecret, ValueSecret, WindowLayout, get_clock_error_ms,
@@ -155,8 +153,6 @@ pub(crate) struct Ledger {
     state: CellState,
     /// Indexed by key epoch.
     value_secrets: Vec<ValueSecret>,
-    /// The sensors with a saved frame of version 3, which may have been encrypted on the air.
-    version_3_sensors: HashSet<SensorId>,
 }
 
 impl Ledger {
@@ -196,7 +192,6 @@ impl Ledger {
             },
             state,
             value_secrets: Vec::new(),
-            version_3_sensors: HashSet::new(),
         };
         ledger.update_sensors(registry);
         ledger

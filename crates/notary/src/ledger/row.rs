@@ -320,8 +320,8 @@ impl Bytes {
             return Self::Heap(payload.len() as u32, [payload, witnesses].concat().into());
         }
         let mut bytes = [0; INLINE_BYTES];
-        bytes[..payload.len()].copy_from_slice(payload);
-        bytes[payload.len()..length].copy_from_slice(witnesses);
+        copy_short_bytes(&mut bytes[..payload.len()], payload);
+        copy_short_bytes(&mut bytes[payload.len()..length], witnesses);
         Self::Inline(payload.len() as u8, length as u8, bytes)
     }
 
@@ -331,6 +331,22 @@ impl Bytes {
             Self::Inline(middle, end, bytes) => bytes[..*end as usize].split_at(*middle as usize),
             Self::Heap(middle, bytes) => bytes.split_at(*middle as usize),
         }
+    }
+}
+
+/// Like `copy_from_slice`, with two overlapping moves instead of a call for the usual lengths.
+#[inline(always)]
+fn copy_short_bytes(destination: &mut [u8], source: &[u8]) {
+    #[inline(always)]
+    fn copy_ends<const N: usize>(destination: &mut [u8], source: &[u8]) {
+        let offset = source.len() - N;
+        destination[..N].copy_from_slice(&source[..N]);
+        destination[offset..][..N].copy_from_slice(&source[offset..][..N]);
+    }
+    match source.len() {
+        2..=4 => copy_ends::<2>(destination, source),
+        8..=16 => copy_ends::<8>(destination, source),
+        _ => destination.copy_from_slice(source),
     }
 }
 

@@ -14,12 +14,14 @@ impl Ledger {
 
     /// Notes the version of a saved `frame`, whose sensor is known.
     pub fn record_frame_version(&mut self, frame: &Frame<'_>) {
-        (self.version_3_sensors).extend(frame.is_version_3().then(|| frame.sensor()));
+        self.update_series(frame.sensor(), |series, _| {
+            series.has_version_3_frame |= frame.is_version_3()
+        });
     }
 
     /// Returns true if the values of `sensor` may be secret from its relays.
     pub fn may_encrypt(&self, sensor: SensorId) -> bool {
-        self.version_3_sensors.contains(&sensor)
+        (self.get_series(sensor)).is_some_and(|series| series.has_version_3_frame)
     }
 
     /// Returns false if `frame` must wait for a record.

@@ -14,13 +14,13 @@ use crate::FORWARDER_IP;
 use crate::frame_list::compress_frames;
 use crate::message::{PeerMessage, RelayHint};
 use crate::packed::{iterate_items, push_item};
-use crate::recent::RecentMap;
+use crate::recent::{RecentMap, get_table_capacity};
 use crate::save::is_hedged;
 
 /// The least time for which a frame is held for a pull or a reply, and recognized if it is repeated.
 const HOLD_MS: u64 = 15_000;
 /// The frames that are held per `HOLD_MS`. A frame counts once per started [`FRAME_UNIT_BYTES`].
-const MAX_HELD_FRAMES: usize = 16_384;
+const MAX_HELD_FRAMES: usize = get_table_capacity(16_384);
 const FRAME_UNIT_BYTES: usize = 128;
 /// A sensor's turn is forgotten after frames of one to two times this many other sensors.
 const MAX_SENSORS: usize = 1 << 17;

@@ -51,6 +51,11 @@ impl FastSensors {
         };
         let overdue_age_ms = OVERDUE_AGES_MS[usize::from(frame.ack_request().is_retry)];
         let is_overdue = wall_ms.saturating_sub(timestamp_ms) >= overdue_age_ms;
+        // The usual request reads no definition, which would miss the processor's cache.
+        if !is_overdue && frame.sensor().number() < registry.get_sensor_count(frame.sensor().cell())
+        {
+            return false;
+        }
         if let Some(sensor) = registry.get_sensor(frame.sensor()) {
             return is_overdue && sensor.sample_period_ms < FAST_PERIOD_MS;
         }

@@ -8,7 +8,7 @@ use pastnet_protocol::{Frame, LinkTag, SensorId, StationId, encode_gap_report};
 use super::{OriginIo, Route};
 use crate::context::{Actions, Context};
 use crate::message::{PeerMessage, RelayHint};
-use crate::recent::RecentMap;
+use crate::recent::{RecentMap, get_table_capacity};
 
 /// How long an announced frame may take to arrive from another relay, which batches for a window.
 const PULL_DELAY_MS: u64 = 1_500;
@@ -16,7 +16,7 @@ const PULL_DELAY_MS: u64 = 1_500;
 const SLOW_RELAY_DELAY_MS: u64 = 400;
 /// A frame is remembered for one to two generations, which end at either limit.
 const GENERATION_MS: u64 = 20_000;
-const MAX_GENERATION_FRAMES: usize = 16_384;
+const MAX_GENERATION_FRAMES: usize = get_table_capacity(16_384);
 /// The announcements of one relay that may wait, and of all. Further ones are dropped.
 const MAX_RELAY_ANNOUNCEMENTS: usize = 8_192;
 const MAX_ANNOUNCEMENTS: usize = 65_536;

@@ -7,6 +7,10 @@ use pastnet_evidence::SlotId;
 const SOLE_ORIGIN_BATCH_COUNT: u32 = 3;
 /// Frame bytes after which windows are evaluated without waiting for the next maintenance.
 const VOUCHING_FRAME_BYTES: usize = 8 << 10;
+/// A busy cell's frames of up to this mean length count only in part towards that. Each has one block, so an
+/// early pass would fetch a sensor's state for one window. Such frames cannot fill a sensor's quota meanwhile.
+const MAX_SHORT_FRAME_BYTES: usize = 64;
+const SHORT_FRAME_DIVISOR: usize = 32;
 /// Frame bytes per second from which commits follow each other closely, and CPU time is the limit.
 const BUSY_BYTES_PER_SECOND: usize = 512 << 10;
 
@@ -23,12 +27,14 @@ pub struct Pacing {
 }
 
 impl Pacing {
-    pub fn record_batch(&mut self, origin: SlotId, frame_bytes: usize) {
+    pub fn record_batch(&mut self, origin: SlotId, frame_count: usize, frame_bytes: usize) {
         if std::mem::replace(&mut self.last_origin, origin) != origin {
             self.batch_count = 0;
         }
         self.batch_count = self.batch_count.saturating_add(1);
-        self.frame_bytes = self.frame_bytes.saturating_add(frame_bytes);
+        let is_short = self.is_busy() && frame_bytes <= frame_count * MAX_SHORT_FRAME_BYTES;
+        let divisor = if is_short { SHORT_FRAME_DIVISOR } else { 1 };
+        self.frame_bytes = self.frame_bytes.saturating_add(frame_bytes / divisor);
         self.second_bytes[0] = self.second_bytes[0].saturating_add(frame_bytes);
     }
 
@@ -65,17 +71,35 @@ mod tests {
         let mut pacing = Pacing::default();
         let states = [100_000, 600_000, 0, 0].map(|frame_bytes| {
             pacing.start_second();
-            pacing.record_batch(SlotId(0), frame_bytes);
+            pacing.record_batch(SlotId(0), 1, frame_bytes);
             pacing.is_busy()
         });
         assert_eq!(states, [false, true, true, false]);
     }
 
     #[test]
+    fn only_short_frames_of_a_busy_cell_postpone_vouching() {
+        let count_passes = |second_bytes, frame_count| {
+            let mut pacing = Pacing {
+                second_bytes: [0, second_bytes],
+                ..Pacing::default()
+            };
+            let is_due = |_: &u32| {
+                pacing.record_batch(SlotId(0), frame_count, VOUCHING_FRAME_BYTES);
+                pacing.poll_vouching()
+            };
+            (0..32).filter(is_due).count()
+        };
+        assert_eq!(count_passes(0, 256), 32);
+        assert_eq!(count_passes(BUSY_BYTES_PER_SECOND, 8), 32);
+        assert_eq!(count_passes(BUSY_BYTES_PER_SECOND, 256), 1);
+    }
+
+    #[test]
     fn commits_wait_only_while_origins_alternate() {
         let mut pacing = Pacing::default();
         let waits = [2, 2, 2, 2, 5, 2, 5, 5, 5].map(|origin| {
-            pacing.record_batch(SlotId(origin), 400);
+            pacing.record_batch(SlotId(origin), 1, 400);
             u8::from(pacing.expects_other_origins())
         });
         assert_eq!(waits, [1, 1, 0, 0, 1, 1, 1, 1, 0]);

@@ -40,6 +40,8 @@ const MIN_LOOKUP_BYTES: usize = 512;
 const MAX_LATENESS_MS: u64 = 30_000;
 /// The batches of one origin that may wait for their stated times.
 const MAX_EARLY_BATCHES: usize = 128;
+/// The rows that are prefetched for a frame that later ones have overtaken, because its insertion moves them.
+const OVERTAKING_ROW_COUNT: usize = 8;
 /// Uncommitted log bytes at which a commit no longer waits.
 const MAX_UNCOMMITTED_BYTES: usize = 4 << 20;
 
@@ -100,37 +102,38 @@ impl Saver {
             };
             may_share && wall_ms.saturating_sub(stated_time_ms) <= max_lateness_ms
         };
-        let is_allowed = |frame: &Frame<'_>| {
+        let is_allowed = |frame: &&Frame<'_>| {
             frame.origin() == origin.0 || (batch.is_backlog() && !frame.requests_ack())
         };
-        let parse_frame = |bytes| Frame::parse(bytes).ok().filter(is_allowed);
-        let parsed: Vec<Option<Frame<'_>>> = iterate_items(frames).map(parse_frame).collect();
+        let mut parsed = Vec::with_capacity(iterate_items(frames).count());
+        parsed.extend(iterate_items(frames).map(Frame::parse));
         let get_access = |frame_index: usize| {
-            let frame = parsed.get(frame_index)?.as_ref()?;
+            let frame = parsed.get(frame_index)?.as_ref().ok()?;
             Some(RowAccess {
                 series_number: frame.sensor().number() as usize,
                 first_index: frame.first_index(),
-                row_count: 1,
+                row_count: OVERTAKING_ROW_COUNT,
             })
         };
         let (mut confirmed, mut refused) = (Vec::with_capacity(parsed.len()), Vec::<u16>::new());
-        let mut stored_frames = Vec::with_capacity(frames.len());
+        let mut stored_frames = Vec::with_capacity(parsed.len());
         let mut window_lengths = Vec::with_capacity(parsed.len());
         let (mut request_count, mut ranges, mut has_refused_spooled) = (0, Vec::new(), false);
-        for (frame_index, frame) in parsed.iter().copied().enumerate() {
+        for (frame_index, frame) in parsed.iter().enumerate() {
+            let frame = frame.as_ref().ok().filter(is_allowed);
             store.ledger().prefetch_ahead(frame_index, get_access);
             let is_request = frame.is_none_or(|frame| frame.requests_ack());
             let request_index = is_request.then_some(request_count);
             request_count += u16::from(is_request);
             let is_spooled = batch.is_backlog() && !is_request;
             if let Some(frame) = frame.filter(|frame| frame.origin() != origin.0) {
-                has_refused_spooled |= !self.store_orphaned_frame(store, &frame, origin, arrival);
+                has_refused_spooled |= !self.store_orphaned_frame(store, frame, origin, arrival);
                 continue;
             }
             let frame = frame.filter(|it| {
                 !is_spooled || has_spooled_capacity(store.ledger(), it, REFUSAL_QUARTERS)
             });
-            let admission = frame.as_ref().map_or(Admission::Refused, |frame| {
+            let admission = frame.map_or(Admission::Refused, |frame| {
                 self.admit_frame(store, frame, arrival)
             });
             let accepted = frame
@@ -143,24 +146,23 @@ impl Saver {
                 continue;
             };
             if admission == Admission::Stored {
-                push_item(&mut stored_frames, frame.as_bytes());
+                stored_frames.push(frame);
                 window_lengths.push(series.layout().window_length);
             }
             if is_spooled {
                 continue;
             }
-            (self.streamed_blocks)
-                .record_frame(&frame, (&series.layout(), context.membership.slot));
+            (self.streamed_blocks).record_frame(frame, (&series.layout(), context.membership.slot));
             if !frame.requests_ack() {
                 continue;
             }
             let range = (frame.ack_request().range)
-                .map(|range| self.streamed_blocks.find_range(&frame, range))
+                .map(|range| self.streamed_blocks.find_range(frame, range))
                 .map(|found| found.filter(|found| found.is_provable(store.ledger(), series)));
-            if gives_share(&frame)
-                && self.rekeys.has_own_keys(&frame)
+            if gives_share(frame)
+                && self.rekeys.has_own_keys(frame)
                 && range != Some(None)
-                && store.ledger_mut().check_frame_run(&frame, wall_ms)
+                && store.ledger_mut().check_frame_run(frame, wall_ms)
             {
                 ranges.extend(range.flatten().map(|found| (confirmed.len(), found.digest)));
                 confirmed.push(frame);
@@ -170,10 +172,14 @@ impl Saver {
         }
         store.set_log_compression(!self.pacing.is_busy());
         if !window_lengths.is_empty() {
+            let mut list = Vec::new();
+            if stored_frames.len() < parsed.len() {
+                (stored_frames.iter()).for_each(|frame| push_item(&mut list, frame.as_bytes()));
+            }
             store.append_record(&LogRecord::Frames {
                 stored_s: arrival.stored_s,
                 window_lengths: &window_lengths,
-                frames: &stored_frames,
+                frames: if list.is_empty() { frames } else { &list },
             });
         }
         refused.extend(has_refused_spooled.then_some(SPOOL_REFUSAL));
@@ -183,7 +189,7 @@ impl Saver {
             refused,
             shares: shares.as_flattened(),
         });
-        self.pacing.record_batch(origin, frames.len());
+        self.pacing.record_batch(origin, parsed.len(), frames.len());
         if store.log().uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES {
             store.commit()?;
         }
@@ -232,7 +238,7 @@ impl Saver {
     /// each range, with the index of its frame.
     fn create_shares(
         ledger: &Ledger,
-        frames: &[Frame<'_>],
+        frames: &[&Frame<'_>],
         ranges: &[(usize, RangeDigest)],
         stated_time_ms: u64,
     ) -> Vec<Share> {

@@ -1,5 +1,7 @@
 //! Derives the entries of the change log from what happens to a sensor's rows.
 
+use std::ops::Range;
+
 use pastnet_evidence::UNCERTIFIED;
 use pastnet_evidence::read::{ChangeCursor, ChangeKind, SensorRange};
 use smallvec::SmallVec;
@@ -113,21 +115,6 @@ impl Ledger {
             (self.series[number as usize].changes.certified_indices).clear();
         }
     }
-
-    /// Logs the uncertified readings that have expired since the previous call, also those that stay.
-    pub(super) fn log_expired_rows(&mut self, expiry_ms: u64) {
-        let state = &mut self.state;
-        let expired_ms = std::mem::replace(&mut state.logged_expiry_ms, expiry_ms)..expiry_ms;
-        for series in &self.series {
-            for row in &series.rows {
-                if expired_ms.contains(&row.timestamp_ms)
-                    && is_listed_uncertified(row, &state.rules)
-                {
-                    series.log_reading(state, ChangeKind::Added, row.timestamp_ms);
-                }
-            }
-        }
-    }
 }
 
 impl Series {
@@ -219,6 +206,15 @@ impl Series {
         let status = (index, timestamp_ms, self.get_marker(), true);
         if self.changes.statuses.binary_search(&status).is_err() {
             self.log_status(state, status);
+        }
+    }
+
+    /// Logs the uncertified readings with timestamps in `expired_ms`, also those that stay.
+    pub(super) fn log_expired_rows(&self, state: &mut CellState, expired_ms: &Range<u64>) {
+        for row in &self.rows {
+            if expired_ms.contains(&row.timestamp_ms) && is_listed_uncertified(row, &state.rules) {
+                self.log_reading(state, ChangeKind::Added, row.timestamp_ms);
+            }
         }
     }
 

@@ -186,7 +186,8 @@ impl Ledger {
                 let received_s = compute_received_s(rows[row_offset].reading(), delay_s)?;
                 Some(ResolvedReading::new(row_offset, received_s))
             };
-            (leaves.push_leaf(series, std::iter::from_fn(find_entry)) == access.row_count)
+            (leaves.push_leaf(series, std::iter::from_fn(find_entry), access.row_count)
+                == access.row_count)
                 .then_some(())?;
         }
         Some(())

@@ -74,6 +74,8 @@ pub struct Series {
     packed_end: u32,
     /// True while the sensor is in [`CellState::changed_series`].
     is_queued: bool,
+    /// True after a saved frame of version 3, which may have been encrypted on the air.
+    pub(super) has_version_3_frame: bool,
     /// This slot's windows that have rows but no vouch, in ascending order.
     open_windows: SmallVec<[OpenWindow; 2]>,
     runs: Vec<runs::StoredRun>,

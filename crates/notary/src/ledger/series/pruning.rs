@@ -40,9 +40,8 @@ impl Ledger {
     }
 
     pub fn prune_sealed(&mut self) {
-        (self.series.iter_mut()).for_each(|series| series.prune_sealed(&mut self.state));
+        self.update_and_check_series(Series::prune_sealed);
         self.state.packed_edge_count = self.series.iter().map(Series::count_packed_edges).sum();
-        self.assert_totals();
     }
 
     pub fn bind_expired_testimony(&mut self, expiry_ms: u64) {
@@ -53,16 +52,20 @@ impl Ledger {
     }
 
     pub fn remove_expired(&mut self, expiry_ms: u64) {
-        self.log_expired_rows(expiry_ms);
-        (self.series.iter_mut())
-            .for_each(|series| series.remove_expired(&mut self.state, expiry_ms));
-        self.assert_totals();
+        let expired_ms = std::mem::replace(&mut self.state.logged_expiry_ms, expiry_ms)..expiry_ms;
+        self.update_and_check_series(|series, state| {
+            series.log_expired_rows(state, &expired_ms);
+            series.remove_expired(state, expiry_ms);
+        });
     }
 
-    /// Stops the station if the order of rows or a total is wrong. A restart rebuilds both from the log.
-    fn assert_totals(&self) {
+    /// Calls `update` for each series, and checks its rows while they are in the processor's cache. Stops the
+    /// station if their order or a total is wrong. A restart rebuilds both from the log.
+    fn update_and_check_series(&mut self, update: impl Fn(&mut Series, &mut CellState)) {
         let (quorum, mut row_count, mut uncertified_count) = (self.rules().quorum, 0, 0);
-        for series @ Series { sensor, rows, .. } in &self.series {
+        for series in &mut self.series {
+            update(series, &mut self.state);
+            let Series { sensor, rows, .. } = &*series;
             let is_ordered =
                 |row: &Row, next: &Row| row.index < next.index || row.reading() <= next.reading();
             assert!(rows.is_sorted_by(is_ordered), "order of {sensor:?}");

@@ -57,11 +57,13 @@ impl ResolvedLeaves {
     }
 
     /// Appends a leaf with the longest prefix of `entries` that the limits allow, and returns its
-    /// length. Leaves must be appended in ascending order of sensor, and entries of index.
+    /// length. Leaves must be appended in ascending order of sensor, and entries of index. The rows of
+    /// the first `uncached_count` entries are prefetched.
     pub(super) fn push_leaf(
         &mut self,
         series: &Series,
         entries: impl Iterator<Item = ResolvedReading>,
+        uncached_count: usize,
     ) -> usize {
         let has_capacity = self.packed.len() + MAX_TESTIMONY_LEAF_BYTES + 4 <= MAX_TESTIMONY_BYTES;
         let mut leaf =
@@ -71,7 +73,8 @@ impl ResolvedLeaves {
             if leaf.as_bytes().len() + MAX_ENTRY_BYTES > MAX_TESTIMONY_LEAF_BYTES {
                 break;
             }
-            prefetch_later_row(rows, entry.row_offset as usize);
+            let remaining_count = (start + uncached_count).saturating_sub(self.entries.len());
+            prefetch_later_row(rows, entry.row_offset as usize, remaining_count);
             let reading = rows[entry.row_offset as usize].reading();
             let lead_ms = (reading.timestamp_ms).saturating_sub(u64::from(entry.received_s) * 1000);
             self.max_lead_ms = self.max_lead_ms.max(lead_ms);

@@ -69,10 +69,11 @@ impl Ledger {
         self.state.unsigned.oldest_ms = None;
         (self.state.unsigned.series).sort_unstable_by_key(|number| Reverse(*number));
         let (mut entries, mut reading_count, mut kept_numbers) = (Vec::new(), 0, Vec::new());
-        for _ in 0..SIGNED_TESTIMONY_LEAVES {
-            self.prefetch_ahead(0, |distance| {
+        for leaf_index in 0..SIGNED_TESTIMONY_LEAVES {
+            self.prefetch_ahead(leaf_index, |index| {
+                let mut numbers = self.state.unsigned.series.iter();
                 Some(RowAccess {
-                    series_number: *self.state.unsigned.series.iter().nth_back(distance)? as usize,
+                    series_number: *numbers.nth_back(index - leaf_index)? as usize,
                     first_index: None,
                     row_count: 0,
                 })
@@ -87,7 +88,7 @@ impl Ledger {
             let start = entries.partition_point(|entry| {
                 series.rows[entry.row_offset as usize].timestamp_ms < from_ms
             });
-            let end = start + leaves.push_leaf(series, entries[start..].iter().copied());
+            let end = start + leaves.push_leaf(series, entries[start..].iter().copied(), 0);
             series.unsigned_vouches.drain(start..end);
             unsigned.count += series.unsigned_vouches.len();
             kept_numbers.extend((!series.unsigned_vouches.is_empty()).then_some(number));
@@ -157,7 +158,7 @@ impl Ledger {
         let leaves = Vec::from_iter(resolved.starts.iter().copied().rev().map_while(get_leaf));
         let mut repeated_count = resolved.entries.len() + resolved.skipped_count;
         for (leaf_index, &(series_number, entries)) in leaves.iter().enumerate() {
-            self.prefetch_resolved(&leaves[leaf_index..]);
+            self.prefetch_resolved(leaf_index, &leaves);
             let (series, state) = (&mut self.series[series_number], &mut self.state);
             // This runs `n` times per reading, and only one of them needs the code for the own slot.
             let changes = match scope.is_own || scope.slot == state.rules.slot {
@@ -239,8 +240,8 @@ impl Series {
         let (rows, mut earliest_ms) = (self.rows.as_mut_slice(), u64::MAX);
         let mut tamper_reading = None;
         let mut changed_rows = SmallVec::<[(u32, u64, bool); 16]>::new();
-        for entry in entries {
-            prefetch_later_row(rows, entry.row_offset as usize);
+        for (entry_index, entry) in entries.iter().enumerate() {
+            prefetch_later_row(rows, entry.row_offset as usize, entries.len() - entry_index);
             let row = &mut rows[entry.row_offset as usize];
             let times_s @ [_, received_s] = scope.get_times_s(entry.received_s);
             let is_trusted = scope.is_trusted_for(row.timestamp_ms, times_s);
@@ -328,14 +329,14 @@ impl Series {
         vouches.sort_unstable_by_key(|(index, _)| *index);
         vouches.dedup_by_key(|(index, _)| *index);
         entries.clear();
-        let mut hint = usize::MAX;
+        let (mut hint, vouch_count) = (usize::MAX, vouches.len());
         let is_vouched = |row: &Row| {
             row.timestamp_ms >= expiry_ms
                 && row.flags & (flag::VOUCHED | flag::SEALED) == flag::VOUCHED
         };
         vouches.retain(|&(index, received_s)| {
             let start = self.find_row_offset_near(index, hint);
-            prefetch_later_row(&self.rows, start);
+            prefetch_later_row(&self.rows, start, vouch_count - entries.len());
             let mut rows = (self.rows[start..].iter()).take_while(|row| row.index == index);
             let row_offset = rows.position(is_vouched).map(|distance| start + distance);
             entries

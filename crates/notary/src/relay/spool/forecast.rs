@@ -25,6 +25,8 @@ pub struct Forecast {
     counters: Vec<[Counter; 2]>,
     /// The monotonic times at which those periods started.
     starts_ms: [u64; 2],
+    /// The counter and the bytes of the latest frame, which is added once that counter is in the cache.
+    latest_frame: Option<(usize, u32)>,
 }
 
 impl Forecast {
@@ -32,19 +34,30 @@ impl Forecast {
         Self {
             counters: vec![Default::default(); 1 << COUNTER_BITS],
             starts_ms: [now_ms; 2],
+            latest_frame: None,
         }
     }
 
     #[inline]
     pub fn record_frame(&mut self, frame: &Frame<'_>) {
         let offset = frame.sensor().0.wrapping_mul(0x9E37_79B9) >> (32 - COUNTER_BITS);
-        let counter = &mut self.counters[offset as usize][0];
         let byte_count = frame.as_bytes().len() + RECORD_HEADER_BYTES + REQUEST_BYTES;
-        counter.frame_count = counter.frame_count.saturating_add(1);
-        counter.byte_count = counter.byte_count.saturating_add(byte_count as u32);
+        prefetch_index::prefetch_index(&self.counters, offset as usize);
+        self.count_latest_frame();
+        self.latest_frame = Some((offset as usize, byte_count as u32));
+    }
+
+    #[inline]
+    fn count_latest_frame(&mut self) {
+        if let Some((offset, byte_count)) = self.latest_frame.take() {
+            let counter = &mut self.counters[offset][0];
+            counter.frame_count = counter.frame_count.saturating_add(1);
+            counter.byte_count = counter.byte_count.saturating_add(byte_count);
+        }
     }
 
     pub fn expire_counters(&mut self, now_ms: u64) {
+        self.count_latest_frame();
         if now_ms >= self.starts_ms[0] + PERIOD_MS {
             self.starts_ms = [now_ms, self.starts_ms[0]];
             (self.counters.iter_mut()).for_each(|pair| *pair = [Counter::default(), pair[0]]);
