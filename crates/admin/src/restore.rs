@@ -32,6 +32,8 @@ type Members = RefCell<BTreeMap<StationId, Vec<SegmentId>>>;
 /// What the restores of all cells share.
 struct Progress<'a> {
     report: RefCell<RestoreReport>,
+    /// The seal of each of [`RestoreReport::failures`].
+    failed_seals: RefCell<Vec<(CellId, SegmentId)>>,
     on_seals: &'a dyn Fn(usize),
 }
 
@@ -74,6 +76,7 @@ impl Session {
         cells.retain(|cell| !queued_cells.contains(cell));
         let progress = Progress {
             report: RefCell::default(),
+            failed_seals: RefCell::default(),
             on_seals: &on_seals,
         };
         let restored_ids = RefCell::new(HashSet::new());
@@ -91,6 +94,19 @@ impl Session {
         for (cell, result) in cells.iter().zip(results) {
             (report.cell_failures)
                 .extend(result.err().map(|error| format!("cell {cell}: {error:#}")));
+        }
+        for ((cell, id), failure) in (progress.failed_seals.take().iter()).zip(&mut report.failures)
+        {
+            let message = (self.close_damaged_seal(&archive, (*cell, id))).unwrap_or_else(|error| {
+                Some(format!(
+                    "no sensor of the cell without a later sealed reading gets new proofs: {error:#}"
+                ))
+            });
+            if let Some(message) = message {
+                *failure += &format!(
+                    "; {message}; restore another copy of it, or give it up on every member"
+                );
+            }
         }
         report.record_count = restored_ids.take().len();
         Ok(report)
@@ -215,6 +231,7 @@ impl Session {
                 report.seal_count += 1;
                 report.restored_count += usize::from(is_needed);
             } else {
+                progress.failed_seals.borrow_mut().push((cell, id));
                 report.failures.push(format!("the archived seal {} of cell {cell} is unreadable, corrupt or lacks valid signatures{remedy}", hex::encode(id.root)));
             }
             (progress.on_seals)(1);

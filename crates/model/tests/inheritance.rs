@@ -94,7 +94,7 @@ fn valid_testimony_that_the_successor_lacks_breaks_order() {
 
 #[test]
 fn disks_that_are_not_recorded_as_erased_forge_only_without_their_limit() {
-    let mut model = InheritanceModel::new(2, 1, Author::Forger);
+    let mut model = InheritanceModel::new(3, 2, Author::Forger);
     model.are_disks_recorded_as_erased = false;
     assert_keeps_properties(model);
     model.limits_unerased_disks = false;

@@ -149,6 +149,23 @@ proptest! {
 }
 
 #[test]
+fn damaged_group_hides_only_the_sensors_of_its_range() {
+    let get_id = |number| SensorId::new(CELL, number);
+    for (leaf_count, expected_last) in [(5, get_id(8)), (6, SensorId(u32::MAX))] {
+        let leaves = Vec::from_iter((0..leaf_count).map(|it| create_leaf(2 * it, 0..90)));
+        let mut bytes = create_signed_segment(&leaves).to_bytes();
+        *bytes.last_mut().unwrap() ^= 1;
+        let reader = SegmentReader::from_bytes(&bytes).unwrap();
+        let (intact, lost_sensors) = reader.read_intact_leaves().unwrap();
+        assert_eq!(
+            Vec::from_iter(intact.into_iter().map(|it| it.bytes)),
+            leaves[..4]
+        );
+        assert_eq!(lost_sensors, [get_id(8)..=expected_last]);
+    }
+}
+
+#[test]
 fn every_corrupt_byte_and_truncation_is_rejected() {
     let bytes = create_sample_segment().to_bytes();
     for offset in 0..bytes.len() {

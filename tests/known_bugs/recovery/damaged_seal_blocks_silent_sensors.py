@@ -2,6 +2,7 @@
 
 sensor-0 reports throughout, sensor-1 only at first, and sensor-2 is a spare that first reports after the recovery.
 The archive has over 48 seals. All members are lost; a numeric argument sets another count.
+header: the damage is in the header, so nothing tells which sensors the seal has.
 remedy: the operator deletes the damaged file, repeats both commands and restarts the stations.
 control: no seal is damaged.
 """
@@ -59,7 +60,7 @@ def main():
     if not IS_CONTROL:
         with open(list_seals()[12], "r+b") as seal_file:
             content = bytearray(seal_file.read())
-            content[-20] ^= 1
+            content[20 if "header" in sys.argv[1:] else -20] ^= 1
             seal_file.seek(0)
             seal_file.write(content)
     for survivor in STATIONS[LOST_COUNT:]:

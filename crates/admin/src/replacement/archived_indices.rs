@@ -1,16 +1,17 @@
 //! Closes the indices of a lost cell's archived readings, so that its new members know them before any restore.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use pastnet_archive::Archive;
 use pastnet_deployment::ChangeBuilder;
 use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{
-    IndexSpan, Registry, SignatureVerifier, SlotSet, StatementKind, verify_excerpts,
+    ClosedIndices, DamagedSeal, IndexSpan, Registry, SignatureVerifier, SlotSet, StatementKind,
+    verify_excerpts,
 };
 use pastnet_protocol::CellId;
-use pastnet_storage::Segment;
+use pastnet_storage::SegmentReader;
 
 use crate::Session;
 use crate::restore::list_certified_checkpoints;
@@ -18,25 +19,73 @@ use crate::restore::list_certified_checkpoints;
 /// Two days of hourly seals. A sensor without a reading in these waits for the restore of its last one.
 const MAX_READ_SEALS: usize = 48;
 
-/// Returns the spans of the file `bytes`, if it is the valid seal `id` of `cell`.
+/// Returns the spans of the intact leaves of the file `bytes`, and which others it lacks, if it has the
+/// header of the valid seal `id` of `cell`.
 fn list_sealed_spans(
     registry: &Registry,
     (cell, id): (CellId, &SegmentId),
     bytes: &[u8],
-) -> Option<Vec<IndexSpan>> {
-    let (segment, leaves) = Segment::parse(bytes).ok()?;
-    let (statement, mut verifier) = (segment.statement(), SignatureVerifier::default());
+) -> Option<(Vec<IndexSpan>, DamagedSeal)> {
+    let reader = SegmentReader::from_bytes(bytes).ok()?;
+    let (statement, mut verifier) = (reader.statement(), SignatureVerifier::default());
     let digest = statement.digest(&registry.fingerprint());
-    let mut signatures = segment.signatures().to_vec();
+    let mut signatures = reader.signatures().to_vec();
     signatures.retain(|signature| verifier.verify(registry, &digest, signature).is_ok());
-    let is_valid = (statement.cell, segment.id()) == (cell, *id)
+    let is_valid = (statement.cell, reader.id()) == (cell, *id)
         && registry.count_signer_slots(&statement, &signatures)
             >= registry.parameters().quorum.size();
-    let spans = leaves.iter().flat_map(|it| IndexSpan::list_leaf_spans(it));
-    is_valid.then(|| spans.collect())
+    let (leaves, lost_sensors) = is_valid.then(|| reader.read_intact_leaves().ok())??;
+    let spans = (leaves.iter()).flat_map(|leaf| IndexSpan::list_leaf_spans(&leaf.bytes));
+    let seal = DamagedSeal {
+        root: id.root,
+        last_ms: id.last_ms,
+        lost_sensors,
+    };
+    Some((spans.collect(), seal))
+}
+
+/// Returns the names of the sensors of `cell` that `seal` may hide, and that have no later closed index.
+fn list_hidden_sensors(registry: &Registry, cell: CellId, seal: &DamagedSeal) -> Vec<String> {
+    let spans = (registry.list_closed_indices(cell)).flat_map(|closed| &closed.spans);
+    let later_spans = spans.filter(|span| span.last_ms > seal.last_ms);
+    let later_sensors = BTreeSet::from_iter(later_spans.map(|span| span.sensor));
+    (registry.list_cell_sensors(cell))
+        .filter(|(id, _)| seal.may_hide_sensor(*id) && !later_sensors.contains(id))
+        .map(|(_, sensor)| sensor.name.clone())
+        .collect()
 }
 
 impl Session {
+    /// Ends the wait of a recovered `cell` for the seal `id`, which cannot be restored, with the indices of its
+    /// intact leaves. Returns a message about the sensors that still wait. Needs the root key if the cell waits.
+    pub(crate) fn close_damaged_seal(
+        &self,
+        archive: &Archive,
+        (cell, id): (CellId, &SegmentId),
+    ) -> Result<Option<String>> {
+        let registry = self.get_registry();
+        let is_awaited = |closed: &ClosedIndices| id.last_ms <= closed.unread_until_ms;
+        if !id.is_signed || !registry.list_closed_indices(cell).any(is_awaited) {
+            return Ok(None);
+        }
+        let bytes = self.runtime.block_on(archive.read_segment(cell, id))?;
+        let (spans, seal) = list_sealed_spans(&registry, (cell, id), &bytes)
+            .context("its header is damaged, or its signatures are invalid")?;
+        let names = list_hidden_sensors(&registry, cell, &seal);
+        if !(registry.list_closed_indices(cell)).any(|it| it.damaged_seal.as_ref() == Some(&seal)) {
+            let mut builder = self.start_change(self.deployment.load_root_key()?)?;
+            builder.close_damaged_seal(cell, seal, spans)?;
+            self.commit_change(builder.finish())?;
+            self.publish_changes()?;
+        }
+        Ok((!names.is_empty()).then(|| {
+            format!(
+                "it may have readings of {}, which get no new proofs unless they have a later sealed reading",
+                names.join(", ")
+            )
+        }))
+    }
+
     /// Adds to `builder`, which has a recovery of `cell`, what `archive` has certified before the latest one.
     pub(super) fn close_archived_indices(
         &self,
@@ -57,7 +106,7 @@ impl Session {
             let bytes = (self.runtime.block_on(archive.read_segment(cell, &id)))
                 .context("cannot read an archived seal")?;
             // No station accepts an invalid seal, and `restore` reports it.
-            if let Some(sealed) = list_sealed_spans(registry, (cell, &id), &bytes) {
+            if let Some((sealed, _)) = list_sealed_spans(registry, (cell, &id), &bytes) {
                 spans.extend(sealed);
                 (spans, read_count) = (IndexSpan::merge_spans(spans, 0), read_count + 1);
             }

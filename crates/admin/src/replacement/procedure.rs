@@ -10,7 +10,7 @@ use pastnet_deployment::{
     Change, ChangeBuilder, Location, SensorIssuer, SigningHistory, StationAddresses, Succession,
     find_revocation, find_successor, list_station_cells,
 };
-use pastnet_evidence::read::{Request, Response};
+use pastnet_evidence::read::{Request, Response, SlotStatus};
 use pastnet_evidence::{Record, Registry, Station};
 use pastnet_protocol::{CellId, StationId};
 use rand::CryptoRng;
@@ -390,10 +390,18 @@ async fn list_survivors(
         survivor_count < quorum_size,
         "the {survivor_count} other members of cell {cell} are a quorum; use `pastnet replace-station`, which keeps completeness proven"
     );
-    let answer_count = statuses.iter().filter(|(id, _)| !is_waiting(id)).count();
+    let has_declared_member = (lost.iter()).any(|id| registry.get_capture_period(*id).is_some());
+    // Captured members can answer and serve nothing, and then keep a stale disk from ever catching up.
+    let is_serving = |(id, status): &&(StationId, SlotStatus)| {
+        let is_declared = registry.get_capture_period(*id).is_some();
+        !is_waiting(id)
+            && !(lost.contains(id)
+                && (is_declared || has_declared_member && !status.is_disk_intact))
+    };
+    let answer_count = statuses.iter().filter(is_serving).count();
     ensure!(
         answer_count < quorum_size,
-        "{answer_count} members of cell {cell} answer, which is a quorum; use `pastnet replace-station`"
+        "{answer_count} members of cell {cell} answer, which is a quorum; use `pastnet replace-station`, or declare those that answer and do not serve"
     );
     for survivor in survivors.iter().filter_map(|id| registry.get_station(*id)) {
         ensure!(

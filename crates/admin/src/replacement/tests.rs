@@ -177,6 +177,7 @@ impl OperatorEnvironment for Machine<'_> {
         let create_slot = |cell: &CellId| SlotStatus {
             cell: cell.0,
             is_caught_up: true,
+            is_disk_intact: !self.network.refilling_stations.borrow().contains(&station),
             is_clock_confirmed: true,
             horizon_ms: u64::from(self.network.refilling_stations.borrow().contains(&station)),
             ..SlotStatus::default()
@@ -203,6 +204,7 @@ impl OperatorEnvironment for Machine<'_> {
                 has_more: false,
                 is_final: true,
             },
+            Request::PutRecords { .. } => Response::Stored,
             Request::ListRecords { .. } => Response::RecordIds(Vec::new()),
             Request::DigestSegments { .. } => {
                 match self.network.previous_release_stations.contains(&station) {
@@ -486,5 +488,49 @@ async fn relays_of_release_0_5_can_read_a_replacement_in_an_upgraded_cell() {
         let published = network.published.borrow();
         let versions = (published.list_scope_records(Scope::Global)).map(Record::get_version);
         assert_eq!(versions.max(), Some(expected_version));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn declared_members_that_answer_do_not_prevent_a_recovery_with_the_successor_that_they_block()
+{
+    for declared_ids in [&[1, 5][..], &[]] {
+        let network = Network::new(7, None);
+        let machine = Machine {
+            network: &network,
+            number: 0,
+            registry: RefCell::new(network.provisioned.registry.clone()),
+        };
+        let mut builder = machine.start_change().unwrap();
+        for id in declared_ids {
+            let subject = pastnet_evidence::Subject::Station {
+                station: StationId(*id),
+                last_proven_period: None,
+            };
+            let declaration = pastnet_evidence::Declaration {
+                subject,
+                at_ms: START_MS,
+                reason: "test".to_owned(),
+            };
+            builder
+                .add_record(RecordBody::Declaration(declaration))
+                .unwrap();
+        }
+        machine.commit_change(builder.finish()).unwrap();
+        network.refilling_stations.replace(vec![StationId(6)]);
+        let mut procedure = Procedure {
+            environment: &machine,
+            issuer: &network.provisioned.issuer,
+            rng: StdRng::seed_from_u64(1),
+            reason: "test",
+        };
+        let lost = ["station-1", "station-5", "station-6"].map(NewStation::in_place);
+        match procedure.prepare_recovery(&lost).await {
+            Ok((_, successions)) => assert_eq!((declared_ids.len(), successions.len()), (2, 3)),
+            Err(error) => assert!(
+                declared_ids.is_empty() && error.to_string().contains("which is a quorum"),
+                "{error:#}"
+            ),
+        }
     }
 }

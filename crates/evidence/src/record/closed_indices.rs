@@ -1,9 +1,11 @@
 //! The record that tells a cell's new members which indices their predecessors have used.
 
+use std::ops::RangeInclusive;
+
 use pastnet_protocol::{CellId, ReadingRef, SensorId, StationId};
 use serde::{Deserialize, Serialize};
 
-use crate::{get_leaf_sensor, list_leaf_entries};
+use crate::{Hash, get_leaf_sensor, list_leaf_entries};
 
 /// Indices at which a member vouches for no further reading. It affects no verdict.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +18,28 @@ pub struct ClosedIndices {
     /// Seals with timestamps up to this one may have further indices of the first `sensor_count` sensors.
     pub unread_until_ms: u64,
     pub sensor_count: u32,
+    /// The seal that cannot be restored, if `spans` are those of its intact leaves.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub damaged_seal: Option<DamagedSeal>,
+}
+
+/// An archived seal of which only some leaves are left.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DamagedSeal {
+    #[serde(with = "hex")]
+    pub root: Hash,
+    /// Its greatest timestamp.
+    pub last_ms: u64,
+    /// The sensors that its lost leaves can have.
+    pub lost_sensors: Vec<RangeInclusive<SensorId>>,
+}
+
+impl DamagedSeal {
+    pub fn may_hide_sensor(&self, sensor: SensorId) -> bool {
+        self.lost_sensors
+            .iter()
+            .any(|range| range.contains(&sensor))
+    }
 }
 
 /// Consecutive indices of one sensor, with the least and greatest timestamp of their readings.

@@ -38,7 +38,7 @@ pub use attributes::{
 };
 pub use body::*;
 pub use cell_declaration::{CompromiseCause, CompromiseClaim, CompromiseProof, Finding};
-pub use closed_indices::{ClosedIndices, IndexSpan};
+pub use closed_indices::{ClosedIndices, DamagedSeal, IndexSpan};
 pub use counter::{CounterEffect, Quantity, ResetDays, ResetSchedule};
 pub(crate) use endorsed::CELL_SIGNER;
 pub use endorsed::{Claim, compute_endorsement_digest};

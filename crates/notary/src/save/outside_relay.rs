@@ -19,10 +19,18 @@ pub fn is_member(context: &Context<'_>, relay: StationId) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum FrameUse {
     Compare,
+    /// Like `Compare`, and its link tag is valid for an earlier holder of this slot. It is stored beside a forgery.
+    Prefer,
     /// It stores at most one block for an index, and compares none.
     Store,
     /// The frame is plain, and its sensor apparently encrypts.
     Refuse,
+}
+
+impl FrameUse {
+    pub fn is_comparable(self) -> bool {
+        matches!(self, Self::Compare | Self::Prefer)
+    }
 }
 
 /// The sensors that a saved or replayed frame has shown not to encrypt. A restart can forget some.
@@ -68,6 +76,7 @@ impl PlainSensors {
         }
         let key_epoch = frame.is_encrypted().then(|| frame.key_epoch());
         match self.may_compare_readings(context, (relay, sensor), (key_epoch, last_ms)) {
+            true if ledger.has_inherited_link_tag(frame) => FrameUse::Prefer,
             true => FrameUse::Compare,
             false if key_epoch.is_none() && ledger.may_encrypt(sensor) => FrameUse::Refuse,
             false => FrameUse::Store,

@@ -67,8 +67,7 @@ pub fn classify_rechecked_frame(
         return Some(OrphanOutcome::Contested);
     }
     let blocks = decode_blocks(ledger, plain).map_or(Vec::new(), |(_, blocks)| blocks);
-    if (blocks.iter())
-        .all(|block| frame_use == FrameUse::Compare && ledger.offers_block(sensor, *block))
+    if (blocks.iter()).all(|block| frame_use.is_comparable() && ledger.offers_block(sensor, *block))
     {
         return Some(OrphanOutcome::Confirmed);
     }
@@ -101,7 +100,11 @@ pub fn convert_orphaned_frame(
         block.reading = row.as_ref().map_or(block.reading, |row| row.reading());
     }
     blocks.retain(|block| {
-        let candidate = (*block, frame_use == FrameUse::Compare);
+        let candidate = (
+            *block,
+            frame_use.is_comparable(),
+            frame_use == FrameUse::Prefer,
+        );
         let action = match ledger.classify_orphan(frame.sensor(), candidate, context.now.wall_ms) {
             OrphanAction::Store if frame_use == FrameUse::Refuse => OrphanAction::Refuse,
             action => action,

@@ -29,6 +29,17 @@ pub fn find_missing_seals(io: &mut SlotIo<'_>) -> Result<()> {
         io.store.ledger().get_missing_until_ms(),
         io.store.get_horizon_ms(),
     );
+    let damaged_seals = io.store.ledger().list_damaged_seals().to_vec();
+    for seal in damaged_seals
+        .iter()
+        .filter(|seal| seal.last_ms > horizon_ms)
+    {
+        let end_ms = seal.last_ms.saturating_add(1);
+        let ids = (io.store.segments()).list_intact(seal.last_ms, end_ms, None, usize::MAX)?;
+        if ids.iter().any(|id| id.is_signed && id.root == seal.root) {
+            io.store.ledger_mut().remove_damaged_seal(&seal.root);
+        }
+    }
     if until_ms <= horizon_ms {
         return Ok(());
     }
@@ -45,9 +56,12 @@ pub fn find_missing_seals(io: &mut SlotIo<'_>) -> Result<()> {
     let ids = segments
         .list(from_ms, end_ms, None, usize::MAX)?
         .into_iter();
-    // The record has the indices of the later seals.
+    // The records have the indices of the later seals, and what is left of the damaged ones.
     let missing_ids = ids.filter(|id| {
-        id.is_signed && id.last_ms <= until_ms && intact_ids.binary_search(id).is_err()
+        id.is_signed
+            && id.last_ms <= until_ms
+            && intact_ids.binary_search(id).is_err()
+            && damaged_seals.iter().all(|seal| seal.root != id.root)
     });
     let missing_until_ms = missing_ids.fold(from_ms.max(horizon_ms), |ms, id| ms.max(id.last_ms));
     (io.store.ledger_mut()).lower_missing_until_ms(missing_until_ms);

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use pastnet_deployment::{DeploymentSpec, Provisioned, SensorClass, provision};
+use pastnet_evidence::Subject;
 use pastnet_notary::message::{CellMessage, PeerMessage, compress_backlog};
 use pastnet_notary::packed::push_item;
 use pastnet_notary::{Input, Node, NodeConfig, Now, Output, StationLogic, Tuning};
@@ -13,13 +14,14 @@ use pastnet_protocol::{
     ReadingRef, Reply, ReplyBody, SensorId, StationId, split_datagram,
 };
 use pastnet_sensor_0_5::{MAX_STATE_BYTES, ReplyOutcome, Sensor};
-use pastnet_storage::{Log, MemoryFileSystem};
+use pastnet_storage::{FileSystem, Log, MemoryFileSystem};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::captured::{MISSING_VALUE, SENSOR};
 use crate::cell::{CELL, STATION_COUNT, Station, TestCell};
 use crate::replacement::{put_records, revoke_retiring_station};
+use crate::verdicts::create_declaration;
 use crate::{create_replacement, start_cell};
 
 /// Returns the `issued` state in the firmware of release 0.5, which alone needs custody keys.
@@ -33,6 +35,8 @@ fn load_released_firmware(mut issued: pastnet_sensor::Sensor) -> Sensor {
 /// The sensors of a test cell use the first live station.
 const RELAY: usize = 0;
 const DEAD_STATION: usize = STATION_COUNT - 1;
+/// After the replacement of [`DEAD_STATION`].
+const ALL_MEMBERS: [usize; STATION_COUNT] = [0, 1, 2, 3, 4, 5, STATION_COUNT];
 
 /// Stops the stations from 4 on until the sensors have evicted blocks that have only custody receipts.
 fn start_cell_in_outage() -> TestCell {
@@ -120,18 +124,17 @@ fn spooled_readings_verify_while_two_origins_stay_dead() {
     assert_every_reading_sealed(&mut cell);
 }
 
-#[test]
-fn spooled_readings_verify_after_their_origin_is_replaced_and_incriminate_nobody() {
-    let mut cell = start_cell_in_outage();
+/// Ends an outage, and replaces [`DEAD_STATION`].
+fn replace_dead_station(cell: &mut TestCell) {
     // The spool must not drain before the successor serves.
     cell.filter = Box::new(
         |_, _, message| !matches!(message, CellMessage::Save(batch) if batch.is_backlog()),
     );
     (4..DEAD_STATION).for_each(|index| cell.restart(index));
     cell.run_for(5000);
-    revoke_retiring_station(&mut cell);
-    let change = create_replacement(&mut cell, StationId(DEAD_STATION as u16), 0..5);
-    put_records(&mut cell, 0..DEAD_STATION, &change.records);
+    revoke_retiring_station(cell);
+    let change = create_replacement(cell, StationId(DEAD_STATION as u16), 0..5);
+    put_records(cell, 0..DEAD_STATION, &change.records);
     let keys = MemoryFileSystem::new(0);
     (change.stations[0].write_files(&change.registry, &cell.provisioned.issuer, &keys)).unwrap();
     cell.stations.push(Station {
@@ -144,6 +147,90 @@ fn spooled_readings_verify_after_their_origin_is_replaced_and_incriminate_nobody
     cell.run_for(20_000);
     assert!(cell.get_status(STATION_COUNT).is_caught_up);
     cell.filter = Box::new(|_, _, _| true);
+}
+
+/// Replaces an origin of a spool that is too short for stretches, gives each of `members` its own forgery
+/// of every spooled index, and then drains the spool.
+fn assert_spool_drains_beside_forgeries(is_declared: bool, members: &[usize]) {
+    let mut cell = start_cell();
+    cell.sampled_sensors = 0..1;
+    cell.run_for(10_000);
+    (4..STATION_COUNT).for_each(|index| cell.stations[index].node = None);
+    cell.run_for(400_000);
+    let (sensors, end_ms) = (std::mem::take(&mut cell.sensors), cell.now_ms);
+    // The relay's own member must be able to take forgeries, so its spool is put aside.
+    cell.stations[RELAY].node = None;
+    let (data, mut spool_files) = (cell.stations[RELAY].data.clone(), Vec::new());
+    for (name, _) in data.list_all_files() {
+        if name.starts_with("spool/") {
+            spool_files.push((data.read_file(&name).unwrap().unwrap(), name.clone()));
+            data.remove(&name).unwrap();
+        }
+    }
+    cell.restart(RELAY);
+    replace_dead_station(&mut cell);
+    if is_declared {
+        let subject = Subject::Station {
+            station: StationId(DEAD_STATION as u16),
+            last_proven_period: None,
+        };
+        let request = create_declaration(&cell, subject, cell.now_ms);
+        for index in ALL_MEMBERS {
+            cell.send_request(index, &request);
+        }
+    }
+    cell.run_for(80_000);
+    let (next_index, stored_count) = (sensors[0].next_index(), cell.get_status(2).stored_blocks);
+    for (&member, index) in (members.iter()).flat_map(|it| (50..150).map(move |index| (it, index)))
+    {
+        let timestamp_ms = end_ms - u64::from(next_index - index) * 1000 + member as u64;
+        let mut frames = Vec::new();
+        push_item(
+            &mut frames,
+            &forge_frame(&cell, DEAD_STATION, index, timestamp_ms),
+        );
+        let message = PeerMessage::Recheck {
+            cell: CELL,
+            token: 0,
+            frames: &compress_backlog(&frames),
+        };
+        let (station, message) = (StationId(1 + u16::from(member == 1)), &message.encode());
+        cell.handle_input(member, Input::Peer { station, message });
+    }
+    cell.run_for(5000);
+    let forgery_count = cell.get_status(2).stored_blocks - stored_count;
+    assert_eq!(forgery_count, 100 * members.len() as u64);
+    cell.stations[RELAY].node = None;
+    for (bytes, name) in spool_files {
+        data.replace_file(&name, &bytes).unwrap();
+    }
+    cell.restart(RELAY);
+    cell.run_for(240_000);
+    let sealed = cell.read_segments(RELAY, true);
+    let missing_indices = (50..150).filter(|index| !sealed.contains_key(&(SENSOR, *index)));
+    assert_eq!(missing_indices.count(), 0, "readings are not sealed");
+}
+
+#[test]
+fn spool_of_a_replaced_origin_drains_although_every_member_has_taken_a_forgery() {
+    assert_spool_drains_beside_forgeries(false, &ALL_MEMBERS);
+}
+
+#[test]
+fn spool_of_a_declared_origin_drains_without_forgeries() {
+    assert_spool_drains_beside_forgeries(true, &[]);
+}
+
+#[test]
+#[should_panic(expected = "readings are not sealed")]
+fn spool_of_a_declared_origin_drains_although_every_member_has_taken_a_forgery() {
+    assert_spool_drains_beside_forgeries(true, &ALL_MEMBERS);
+}
+
+#[test]
+fn spooled_readings_verify_after_their_origin_is_replaced_and_incriminate_nobody() {
+    let mut cell = start_cell_in_outage();
+    replace_dead_station(&mut cell);
     for _ in 0..600 {
         cell.run_for(100);
         let peers = cell.get_status(STATION_COUNT).peers;

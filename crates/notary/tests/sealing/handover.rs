@@ -342,12 +342,48 @@ fn recovered_cell_vouches_only_above_the_archived_indices_before_a_restore() {
 }
 
 #[test]
+fn damaged_seal_stops_only_the_sensors_that_it_may_hide_and_only_until_it_is_restored() {
+    for lost_sensor in [SENSOR, SensorId(SENSOR.0 + 1)] {
+        let (mut cell, seals) = recover_whole_cell(true);
+        let mut builder = start_change(&cell);
+        for (id, bytes) in &seals {
+            let leaves = Segment::parse(bytes).unwrap().1;
+            let mut spans =
+                Vec::from_iter(leaves.iter().flat_map(|it| IndexSpan::list_leaf_spans(it)));
+            spans.retain(|span| span.sensor != lost_sensor);
+            let seal = pastnet_evidence::DamagedSeal {
+                root: id.root,
+                last_ms: id.last_ms,
+                lost_sensors: vec![lost_sensor..=lost_sensor],
+            };
+            builder.close_damaged_seal(CELL, seal, spans).unwrap();
+        }
+        publish_change(
+            &mut cell,
+            builder.finish(),
+            STATION_COUNT..2 * STATION_COUNT,
+        );
+        send_fork_and_continuation(&mut cell);
+        if lost_sensor == SENSOR {
+            assert_eq!(list_new_indices(&cell, &seals), [0_u32; 0]);
+            restore_seals(&mut cell, &seals);
+        }
+        assert_eq!(list_new_indices(&cell, &seals), [5, 6]);
+    }
+}
+
+#[test]
 fn sensor_of_an_unread_seal_waits_for_the_restore_also_after_a_restart() {
     let (mut cell, seals) = recover_whole_cell(true);
     (STATION_COUNT..2 * STATION_COUNT).for_each(|index| cell.restart(index));
     cell.run_for(INTERVAL_MS);
     send_fork_and_continuation(&mut cell);
     assert_eq!(list_new_indices(&cell, &seals), [0_u32; 0]);
+    restore_seals(&mut cell, &seals);
+    assert_eq!(list_new_indices(&cell, &seals), [5, 6]);
+}
+
+fn restore_seals(cell: &mut TestCell, seals: &[(SegmentId, Vec<u8>)]) {
     for (id, bytes) in seals.iter().rev().cloned() {
         let request = Request::PutSegment {
             cell: CELL,
@@ -359,5 +395,4 @@ fn sensor_of_an_unread_seal_waits_for_the_restore_also_after_a_restart() {
         }
     }
     cell.run_for(6 * INTERVAL_MS);
-    assert_eq!(list_new_indices(&cell, &seals), [5, 6]);
 }

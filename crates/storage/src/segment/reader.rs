@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::io;
+use std::ops::RangeInclusive;
 
 use pastnet_evidence::read::SegmentId;
 use pastnet_evidence::{Excerpt, MerkleTree, Signature, Statement};
@@ -217,6 +218,35 @@ impl<'a> SegmentReader<'a> {
             }
         }
         Ok(leaves)
+    }
+
+    /// Returns the leaves of a damaged segment that its root still proves, and the ranges of sensors that the
+    /// other leaves can have, as the header states them. Fails if the header's groups do not have that root.
+    pub fn read_intact_leaves(&self) -> io::Result<(Vec<Leaf>, Vec<RangeInclusive<SensorId>>)> {
+        let groups = &self.header.groups;
+        if create_group_tree(groups).root() != self.header.root {
+            return Err(create_data_error("segment root does not match its groups"));
+        }
+        let (mut intact_leaves, mut lost_sensors, mut total_bytes) = (Vec::new(), Vec::new(), 0);
+        for (index, group) in groups.iter().enumerate() {
+            match self.read_group(index).and_then(|it| it.decode_leaves(None)) {
+                Ok(leaves) if create_tree(&leaves).root() == group.root => {
+                    total_bytes += leaves.iter().map(|leaf| leaf.bytes.len()).sum::<usize>();
+                    check_limit("total leaf size", total_bytes, MAX_SEGMENT_LEAF_BYTES)?;
+                    intact_leaves.extend(leaves);
+                }
+                _ => {
+                    let last_sensor =
+                        match (self.header.locate_group(index).1, groups.get(index + 1)) {
+                            (1, _) => group.first_sensor,
+                            (_, Some(next)) => SensorId(next.first_sensor.0.saturating_sub(1)),
+                            (_, None) => SensorId(u32::MAX),
+                        };
+                    lost_sensors.push(group.first_sensor..=last_sensor);
+                }
+            }
+        }
+        Ok((intact_leaves, lost_sensors))
     }
 
     /// Returns whether the seal keeps testimony.

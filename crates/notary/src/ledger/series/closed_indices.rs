@@ -1,7 +1,7 @@
 //! What a notary may vouch for under its cell's [`ClosedIndices`] records, which cover the vouches of
 //! earlier members that it may never receive. See `docs/internals/protocol.md`.
 
-use pastnet_evidence::{ClosedIndices, IndexSpan, Registry};
+use pastnet_evidence::{ClosedIndices, DamagedSeal, Hash, IndexSpan, Registry};
 
 use super::Series;
 use crate::ledger::row::Row;
@@ -17,6 +17,8 @@ pub struct RecordedIndices {
     missing_until_ms: u64,
     /// The number of sensors that such a seal can have.
     sensor_count: u32,
+    /// The seals that are not restored, and of which `spans` cover the intact leaves.
+    damaged_seals: Vec<DamagedSeal>,
 }
 
 impl Ledger {
@@ -35,6 +37,7 @@ impl Ledger {
         }
         let mut recorded = RecordedIndices {
             record_count: records.len(),
+            damaged_seals: Vec::from_iter(records.iter().filter_map(|it| it.damaged_seal.clone())),
             ..RecordedIndices::default()
         };
         let spans = records.iter().flat_map(|record| &record.spans);
@@ -55,7 +58,17 @@ impl Ledger {
         self.state.recorded_indices.missing_until_ms
     }
 
-    /// Records that the ledger has applied every seal with a timestamp after `until_ms`.
+    pub fn list_damaged_seals(&self) -> &[DamagedSeal] {
+        &self.state.recorded_indices.damaged_seals
+    }
+
+    /// Records that the ledger has applied an intact copy of the damaged seal with `root`.
+    pub fn remove_damaged_seal(&mut self, root: &Hash) {
+        (self.state.recorded_indices.damaged_seals).retain(|seal| seal.root != *root);
+        self.resume_all_windows();
+    }
+
+    /// Records that the ledger has applied every seal with a timestamp after `until_ms`, other than the damaged ones.
     pub fn lower_missing_until_ms(&mut self, until_ms: u64) {
         if until_ms < self.get_missing_until_ms() {
             self.state.recorded_indices.missing_until_ms = until_ms;
@@ -74,16 +87,17 @@ impl Series {
         }
         let number = self.sensor.number();
         let spans = (recorded.spans.get(number as usize)).map_or(&[][..], Vec::as_slice);
+        let damaged_seals = recorded.damaged_seals.iter();
+        let missing_until_ms = (damaged_seals.filter(|seal| seal.may_hide_sensor(self.sensor)))
+            .fold(recorded.missing_until_ms, |ms, seal| ms.max(seal.last_ms));
         // Certified timestamps ascend with the index, so no missing seal has an index above a later reading's.
         let follows_missing_seals = || {
             let recorded_ends = spans.iter().map(|it| (it.last_index, it.last_ms));
             let closed_ends = (self.closed_ranges().iter()).map(|it| (it.last_index, it.last_ms));
             (recorded_ends.chain(closed_ends))
-                .any(|(index, time_ms)| index < row.index && time_ms > recorded.missing_until_ms)
+                .any(|(index, time_ms)| index < row.index && time_ms > missing_until_ms)
         };
         (spans.iter()).all(|span| span.allows_reading(row.index, row.timestamp_ms))
-            && (recorded.missing_until_ms == 0
-                || number >= recorded.sensor_count
-                || follows_missing_seals())
+            && (missing_until_ms == 0 || number >= recorded.sensor_count || follows_missing_seals())
     }
 }

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use pastnet_evidence::{Inheritance, SlotId};
-use pastnet_protocol::{SensorId, SlotSecret, WitnessCursor};
+use pastnet_protocol::{Frame, SensorId, SlotSecret, WitnessCursor};
 
 use super::key_proof::KeyProof;
 use super::vouch::VouchOutcome;
@@ -113,6 +113,14 @@ impl Ledger {
     pub fn erase_inherited_secrets(&mut self) {
         self.state.inherited.secrets.clear();
         (self.series.iter_mut()).for_each(|series| series.inherited_keys.clear());
+    }
+
+    /// Returns true if `frame` names this slot as its origin, and has the link tag of an inherited secret.
+    pub fn has_inherited_link_tag(&self, frame: &Frame<'_>) -> bool {
+        let is_valid = |earlier: &EarlierSecret| {
+            frame.verify_link_tag(&earlier.secret.derive_link_key(frame.sensor()))
+        };
+        frame.origin() == self.rules().slot.0 && self.state.inherited.secrets.iter().any(is_valid)
     }
 
     pub fn list_inherited_generations(&self) -> Vec<u16> {

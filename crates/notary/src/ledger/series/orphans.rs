@@ -164,11 +164,12 @@ impl Ledger {
     /// adds nothing to a series that arrives whole. `wall_ms` must be confirmed.
     ///
     /// If its index has a binding row, `block` must have that reading. Otherwise the result depends on its
-    /// payload only together with its witnesses, and only if it `is_comparable`.
+    /// payload only together with its witnesses, and only if it `is_comparable`. One that `is_preferred` has a link
+    /// tag that no sender without keys can make, so a block of such a sender does not exclude it.
     pub fn classify_orphan(
         &self,
         sensor: SensorId,
-        (block, is_comparable): (BlockRef<'_>, bool),
+        (block, is_comparable, is_preferred): (BlockRef<'_>, bool, bool),
         wall_ms: u64,
     ) -> OrphanAction {
         let (reading, rules) = (block.reading, self.rules());
@@ -199,7 +200,7 @@ impl Ledger {
                 OrphanAction::Discard
             }
             None if is_last && reading.timestamp_ms + silence_ms > wall_ms => OrphanAction::Defer,
-            None if other_count > 0 => OrphanAction::Refuse,
+            None if other_count > usize::from(is_preferred) => OrphanAction::Refuse,
             None if !self.has_spare_repair_capacity(rules.slot, sensor) => OrphanAction::Defer,
             None => OrphanAction::Store,
         }
