@@ -3,13 +3,50 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use pastnet_evidence::{Hash, Record, RecordBody, RecordList, Revocation, SensorBatch};
+use pastnet_evidence::{Hash, Record, RecordBody, RecordList, Registry, Revocation, SensorBatch};
 use pastnet_protocol::{CellId, StationId};
 
 use crate::ChangeBuilder;
 
 /// About 2.2 MB, which leaves room in a record for a reason.
 const MAX_RECORD_IDS: usize = 32_768;
+/// The void records of one key that the stations keep. Their ids fit into a revocation beside [`MAX_RECORD_IDS`].
+const MAX_KEPT_VOID_RECORDS: usize = 8192;
+
+/// Returns the ascending ids of the records of the operator `key` that the stations keep although they are
+/// not among `retained_ids`. Those include every sensor definition, because its device can have the keys of
+/// its number. Returns `None`, which keeps all records, if such a definition may be unknown or does not fit.
+fn list_kept_void_records(
+    registry: &Registry,
+    (key, retained_ids): (&[u8; 32], &BTreeSet<Hash>),
+    unreachable_cells: &[CellId],
+) -> Option<RecordList> {
+    let previous = registry.get_revocation_body(key);
+    let previous_list = previous.and_then(|it| it.kept_void_records.as_ref());
+    let may_lack_records =
+        previous.is_some() && previous_list.is_none() && !unreachable_cells.is_empty();
+    if !registry.is_operator_key(key) || may_lack_records {
+        return None;
+    }
+    let void_records = registry.list_records().filter(|record| {
+        record.get_signer() == key
+            && !retained_ids.contains(&record.id())
+            && !registry.is_record_discarded(record)
+    });
+    let (definitions, others): (Vec<_>, Vec<_>) =
+        void_records.partition(|record| matches!(record.get_body(), RecordBody::Sensors(_)));
+    let previous_ids = previous_list.into_iter().flat_map(|list| &list.records);
+    let unknown_ids = previous_ids.filter(|id| registry.get_record(id).is_none());
+    let mut records = Vec::from_iter(
+        unknown_ids
+            .copied()
+            .chain(definitions.into_iter().map(Record::id)),
+    );
+    let free_count = MAX_KEPT_VOID_RECORDS.checked_sub(records.len())?;
+    records.extend(others.into_iter().take(free_count).map(Record::id));
+    records.sort_unstable();
+    Some(RecordList { records })
+}
 
 impl ChangeBuilder {
     /// Revokes an operator, reader or transport key. Its known records for which
@@ -39,6 +76,7 @@ impl ChangeBuilder {
         let unknown_ids =
             (registry.list_retained_ids(&key)).filter(|id| registry.get_record(id).is_none());
         let ids = BTreeSet::from_iter(known.map(Record::id).chain(unknown_ids.copied()));
+        let kept_void_records = list_kept_void_records(registry, (&key, &ids), unreachable_cells);
         let mut retained_records: Vec<Hash> = ids.into_iter().collect();
         let previous = registry.get_revocation_body(&key);
         let mut exempt_cells = unreachable_cells.to_vec();
@@ -63,6 +101,7 @@ impl ChangeBuilder {
             record_list_ids,
             exempt_cells,
             exempt_stations,
+            kept_void_records,
         })])
     }
 

@@ -48,6 +48,7 @@ impl RegistryStore {
         records.extend(saved_records);
         let mut registry = Registry::new(config.root);
         let (_, error) = registry.insert_valid(records);
+        registry.remove_discarded_records();
         if registry.list_cells().is_empty() {
             let reason = error.map_or("it defines no cell".to_owned(), |error| error.to_string());
             return Err(create_key_file_error(REGISTRY_FILE, reason));
@@ -79,14 +80,19 @@ impl RegistryStore {
     }
 
     /// Returns whether `record` is refused, because a final list of this station would omit it.
-    pub fn is_fenced(&self, record: &Record) -> bool {
+    fn is_fenced(&self, record: &Record) -> bool {
         self.registry.needs_retiring_endorser(record)
             && (record.get_claim()).is_none_or(|it| !self.unfenced_cells.contains(&it.get_cell()))
     }
 
+    /// Returns whether this station stores `record`, if that is valid.
+    pub fn is_storable(&self, record: &Record) -> bool {
+        !self.is_fenced(record) && !self.registry.is_record_discarded(record)
+    }
+
     /// Makes the valid ones of `records` durable, and returns the reason if any was rejected.
     pub fn store_records(&mut self, mut records: Vec<Record>) -> Result<Option<String>> {
-        records.retain(|record| !self.is_fenced(record));
+        records.retain(|record| self.is_storable(record));
         // Only stored records use up the limit, so that invalid ones cannot displace a later declaration.
         let (mut limit, offered_count) = (self.space_limit, records.len());
         records.retain(|it| self.registry.get_record(&it.id()).is_some() || limit.admit_record(it));
@@ -99,6 +105,9 @@ impl RegistryStore {
             self.log.append(&encode_records(&new_records));
             self.log.commit()?;
             self.marks.record_commit(None, self.log.sequence())?;
+            if (new_records.iter()).any(|it| matches!(it.get_body(), RecordBody::Revocation(_))) {
+                self.registry.remove_discarded_records();
+            }
             self.digests = compute_digests(&self.registry);
             if (new_records.iter()).any(|record| record.scope() == Scope::Global) {
                 self.membership_file.save_records(&self.registry)?;

@@ -233,6 +233,9 @@ pub struct Revocation {
     /// The stations that have served only in `exempt_cells`. Their declarations stay effective.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub exempt_stations: Vec<StationId>,
+    /// If present, the stations discard the key's other void records. Release 0.6.0 ignores it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_void_records: Option<RecordList>,
 }
 
 impl Revocation {

@@ -80,4 +80,38 @@ impl Registry {
     pub fn is_record_retained(&self, record: &Record) -> bool {
         (self.retained_ids.get(record.get_signer())).is_some_and(|ids| ids.contains(&record.id()))
     }
+
+    /// Returns whether no station is to hold `record`: it is void, its signer's revocation lists the void
+    /// records to keep and omits it, and no cell has attested it. Otherwise a revoked key could fill every disk.
+    pub fn is_record_discarded(&self, record: &Record) -> bool {
+        let revocation = self.get_revocation_body(record.get_signer());
+        let is_attestation =
+            |other: &Record| other.get_claim().is_some() && self.is_record_effective(other);
+        (revocation.and_then(|it| it.kept_void_records.as_ref())).is_some_and(|kept| {
+            !self.is_record_effective(record)
+                && kept.records.binary_search(&record.id()).is_err()
+                && !(self
+                    .index
+                    .list_records(Topic::StoredTime(record.id()))
+                    .iter())
+                .any(is_attestation)
+        })
+    }
+
+    /// Removes the records that are [discarded](Self::is_record_discarded), and their withdrawals and
+    /// activations. The result then does not depend on whether they arrived before the revocation.
+    pub fn remove_discarded_records(&mut self) {
+        let is_kept = |record: &&Record| {
+            !self.is_record_discarded(record)
+                && (self.get_parent(record)).is_none_or(|parent| !self.is_record_discarded(parent))
+        };
+        let ids = self.scope_ids.values().flatten();
+        let records = Vec::from_iter(ids.map(|id| &self.records[id]).filter(is_kept).cloned());
+        if records.len() < self.records.len() {
+            *self = Self {
+                insertion_count: self.insertion_count + 1,
+                ..Self::from_authorized_records(self.fingerprint, records)
+            };
+        }
+    }
 }

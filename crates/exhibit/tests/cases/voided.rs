@@ -35,6 +35,7 @@ fn add_list_and_revocation(cell: &mut TestCell, device: SensorId, is_list_retain
         record_list_ids: Vec::new(),
         exempt_cells: Vec::new(),
         exempt_stations: Vec::new(),
+        kept_void_records: None,
     }));
 }
 

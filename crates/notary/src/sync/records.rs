@@ -10,12 +10,14 @@ use pastnet_protocol::{CellId, StationId};
 use super::reconciler::*;
 use crate::Result;
 use crate::message::{PeerMessage, RegistryMessage, decode_value};
+use crate::recent::RecentMap;
 use crate::registry_store::RegistryStore;
 use crate::station::Outbox;
 
 /// The least time between the starts of two passes with one peer.
 const PASS_INTERVAL_MS: u64 = 2000;
 const MAX_FILTER_SCOPES: usize = 16;
+const MAX_DISCARDED_IDS: usize = 16_384;
 
 /// The passes with one peer.
 #[derive(Default)]
@@ -55,6 +57,8 @@ pub(crate) struct RecordSet {
     synchronized: BTreeSet<(Peer, Scope)>,
     /// The records of one answer, which are stored together.
     received: Vec<Record>,
+    /// Records that were fetched and discarded, each with the registry's length then. A later record can change that.
+    discarded_ids: RecentMap<(Hash, usize), (), MAX_DISCARDED_IDS>,
 }
 
 pub(crate) type RecordSync = Reconciler<RecordSet>;
@@ -147,7 +151,9 @@ impl ItemSet for RecordSet {
     }
 
     fn is_needed(&self, io: &RecordIo<'_>, id: Hash) -> Result<bool> {
-        Ok(io.store.registry().get_record(&id).is_none())
+        let registry = io.store.registry();
+        Ok(registry.get_record(&id).is_none()
+            && !self.discarded_ids.contains_key(&(id, registry.len())))
     }
 
     fn read_item(io: &mut RecordIo<'_>, id: Hash, _: &[u8]) -> Result<Vec<u8>> {
@@ -157,9 +163,16 @@ impl ItemSet for RecordSet {
 
     fn store_item(&mut self, io: &mut RecordIo<'_>, reply: Reply<'_, Self>) -> Result<Outcome> {
         let record = decode_records(reply.item).unwrap_or_default().pop();
-        // A replacement waits for this member's list, so a record that `is_fenced` is skipped.
-        let is_storable = |record: &Record| !io.store.is_fenced(record);
-        self.received.extend(record.filter(is_storable));
+        // A replacement waits for this member's list, so the pass completes without a record that is refused.
+        let registry = io.store.registry();
+        if let Some(record) = record
+            .as_ref()
+            .filter(|it| registry.is_record_discarded(it))
+        {
+            self.discarded_ids
+                .insert((record.id(), registry.len()), (), 0);
+        }
+        (self.received).extend(record.filter(|record| io.store.is_storable(record)));
         Ok(Outcome::Finished)
     }
 }

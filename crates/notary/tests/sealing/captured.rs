@@ -8,7 +8,7 @@ use pastnet_notary::StationLogic;
 use pastnet_notary::message::{Evidence, FetchedEvidence, SetKind, encode_value};
 use pastnet_protocol::{ReadingRef, SensorId};
 
-use crate::cell::{CELL, TestCell};
+use crate::cell::{CELL, STATION_COUNT, TestCell};
 use crate::start_cell;
 
 pub const SENSOR: SensorId = SensorId::new(CELL, 0);
@@ -146,6 +146,53 @@ fn records_beyond_the_quota_of_an_operator_key_are_refused_and_its_revocation_is
     });
     let revocation = root_key.sign_record(&fingerprint, now_ms, body).unwrap();
     assert_eq!(put_records(&[revocation]), Response::Stored);
+}
+
+#[test]
+fn stations_keep_only_the_void_records_that_the_revocation_lists() {
+    let mut cell = start_cell();
+    let (fingerprint, key) = (
+        cell.provisioned.registry.fingerprint(),
+        cell.provisioned.operator_key.clone(),
+    );
+    let [retained, listed, unknown] = [0, 1, 2].map(|offset_ms| {
+        let body = RecordBody::TimeZone("UTC".to_owned());
+        (key.sign_record(&fingerprint, cell.now_ms + offset_ms, body)).unwrap()
+    });
+    let known = vec![retained.clone(), listed.clone()];
+    cell.provisioned.registry.insert_all(known.clone()).unwrap();
+    let mut builder = crate::start_change(&cell);
+    (builder.revoke_key(key.get_public_key(), |it| *it != listed, "stolen")).unwrap();
+    let revocation = builder.finish().records;
+    // Station 0 passes on the three records before it hears of the revocation.
+    let records = [known, vec![unknown.clone()]].concat();
+    assert_eq!(
+        cell.send_request(0, &Request::PutRecords { records }),
+        Response::Stored
+    );
+    crate::replacement::put_records(&mut cell, 1..STATION_COUNT, &revocation);
+    for _ in 0..2 {
+        cell.run_for(10_000);
+        for index in 0..STATION_COUNT {
+            let registry = cell.stations[index].node.as_ref().unwrap().get_registry();
+            let is_held = |record: &&Record| registry.get_record(&record.id()).is_some();
+            let held = Vec::from_iter([&retained, &listed, &unknown].into_iter().filter(is_held));
+            assert_eq!(held, [&retained, &listed], "station {index}");
+            assert!(cell.get_status(index).is_caught_up);
+        }
+        (0..STATION_COUNT).for_each(|index| cell.restart(index));
+    }
+    let data = &cell.stations[1].data;
+    let content = unknown.get_content().as_bytes();
+    for (name, _) in data.list_all_files() {
+        let bytes = pastnet_storage::FileSystem::read_file(data, &name)
+            .unwrap()
+            .unwrap();
+        assert!(
+            bytes.windows(content.len()).all(|it| it != content),
+            "{name}"
+        );
+    }
 }
 
 #[test]
