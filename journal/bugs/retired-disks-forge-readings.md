@@ -19,8 +19,8 @@ For a dead station the operator states it, also later: the readings wait, and th
 | Only the first `f - 1` successors inherit | A sensor that misses the third to fifth replacement loses its proofs, and nothing can be stated later |
 | Secrets are shared among the peers, and not on the disk | A start after a power loss of the whole cell would need a quorum before any member has a secret |
 
-**Tests.** `disks_that_are_not_recorded_as_erased_forge_only_without_their_limit` in the model for `f = 2`, `disks_that_are_not_erased_forge_nothing_also_with_the_secrets_of_two_members`,
-`outage_is_certified_once_a_later_record_states_that_the_disks_are_erased`, `revoked_station_erases_its_slot_secrets_and_keeps_its_data`, and `retired_keys_set_sensor_clock.py found`.
+**Tests.** `disks_that_are_not_recorded_as_erased_forge_only_without_their_limit` in the model for `f = 3` and `k = 2`, `disks_that_are_not_erased_forge_nothing_also_with_the_secrets_of_two_members`,
+`outage_is_certified_once_a_later_record_states_that_the_disks_are_erased`, `revoked_station_erases_its_slot_secrets_and_keeps_its_data`, `retired_keys_set_sensor_clock.py found` and `outage_waits_for_destroyed_disks.py`.
 The simulator's schedules have no finder of disks, and record each as erased.
 
 **Cost.** Without `--disks-destroyed`, the outage before a recovery gets no proofs, as before release 0.6.0.

@@ -4,6 +4,7 @@ The old station is on another host, and runs for OUTAGE_S longer. The sensor hea
 control: it is switched off at its revocation.
 """
 
+import glob
 import random
 import time
 
@@ -61,6 +62,12 @@ def main():
     # The successor binds the next port too, so it gets a loopback address of its own.
     host = f"127.200.{random.randrange(256)}.{random.randrange(1, 255)}:10000"
     cluster.run_command(*replacement, "--host", host)
+    secrets = glob.glob(cluster.get_path("host") + "/keys/slot-*")
+    check_condition(not secrets, f"the old station has the slot secrets {secrets}")
+    check_condition(
+        '"is_disk_erased":true' in read_text(cluster.deployment + "/registry"),
+        "the replacement must record the disk as erased",
+    )
     if IS_CONTROL:
         old_station.terminate()
     time.sleep(OUTAGE_S)

@@ -63,8 +63,8 @@ pub(super) fn warn_about_unerased_disks(registry: &Registry, cells: &[CellId]) {
         if !names.is_empty() {
             tracing::warn!(
                 "the disks of {} could forge readings, so those that a sensor of cell {cell} takes before it \
-                 gets the new keys can stay pending; once the disks are erased or destroyed, repeat the command \
-                 that retired them with --disks-destroyed, within the delivery limit",
+                 gets the new keys can stay pending; once a disk is erased or destroyed, run `pastnet \
+                 replace-station --id ID --reason TEXT --disks-destroyed` for it, within the delivery limit",
                 names.join(", ")
             );
         }
