@@ -231,6 +231,7 @@ fn create_revocation(machine: &Cluster) -> RecordBody {
         record_list_ids: Vec::new(),
         exempt_cells: Vec::new(),
         exempt_stations: Vec::new(),
+        kept_void_records: None,
     })
 }
 
