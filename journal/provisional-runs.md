@@ -35,9 +35,11 @@ Neither holds for [a restart in a long jam](bugs/bug-060-L2.md), so the rule is 
 | Simulated scenario | Before | After |
 |---|---|---|
 | `lora-withheld-acks`, readings without a proof | Up to 9, on four of five seeds | 0 on ten seeds |
-| `jam-during-rekeying-of-five`, the same | Up to its bound of 44 | 0 |
+| `jam-during-rekeying-of-five`, the same | 48 of 343 | 0 |
 | `jam-after-five-replacements`, the same | 11 on the reported seed | 0 on twenty seeds |
 | `pause-after-four-lost`, lost samples | 2 to 10 | 0 on five seeds |
+
+On real processes with the C library, `jam_before_time_proof.py` left 16 of 54 readings `pending` after three replacements, and 17 of 21 of a new sensor. Now all 53 and all 21 verify. Each ran once.
 
 ## What stays
 

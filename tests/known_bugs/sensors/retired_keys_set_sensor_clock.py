@@ -22,7 +22,7 @@ from scripted_sensor import compute_hash
 
 SENSOR = bytes(4)
 CLOCK_SHIFT_S = 20
-REKEY_MESSAGE = 0x73
+REKEY_MESSAGE_TYPES = (0x73, 0x76)
 ARE_DISKS_FOUND = "found" in sys.argv[1:]
 
 
@@ -64,7 +64,7 @@ class AttackedDevice(Device):
         super().receive_replies()
 
     def handle_reply(self, reply):
-        if not self.drops_acks or reply[0] == REKEY_MESSAGE:
+        if not self.drops_acks or reply[0] in REKEY_MESSAGE_TYPES:
             super().handle_reply(reply)
 
 
