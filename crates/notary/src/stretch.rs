@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use pastnet_evidence::push_varint;
+use pastnet_evidence::{SlotId, push_varint};
 use pastnet_protocol::bytes::{ByteReader, decode_zigzag, encode_zigzag};
 use pastnet_protocol::{MAX_PAYLOAD_BYTES, ReadingRef, WindowLayout};
 use serde::de::DeserializeOwned;
@@ -20,6 +20,17 @@ pub const MAX_STRETCH_READINGS: usize = 1 << 15;
 const MAX_PLAIN_BYTES: usize = 256 << 10;
 /// Any station can send a stretch, and each is a guess at a witness.
 pub const MIN_STRETCH_WITNESS_BYTES: u8 = 8;
+
+/// Says that another relay has just asked about the same readings, and is probably sending them. Only one slot, the
+/// sensor's *arbiter*, sets it. A relay of release 0.6.0 thus still gets the window length from `k + 1` others.
+pub const CLAIMED_FLAG: u8 = 0x80;
+/// The time in which the claiming relay's stretches usually have their certificates.
+pub const CLAIM_MS: u64 = 20_000;
+
+/// Returns the arbiter of the sensor with `sensor_number`.
+pub fn get_arbiter(sensor_number: u32, slot_count: usize) -> SlotId {
+    SlotId((sensor_number as usize % slot_count) as u8)
+}
 
 /// Ascending indices: for each run of them, its distance from the previous run's end, and its length.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -64,7 +75,7 @@ pub struct CoverageQuery {
     pub sensor_number: u32,
     /// That of their value key, if the relay holds the readings encrypted.
     pub key_epoch: Option<u16>,
-    /// The readings that the relay holds. Empty while it lacks the sensor's window length.
+    /// The readings that the relay holds, by a guessed window length while it lacks the sensor's.
     pub held: IndexRuns,
     /// Their least timestamp, and its distance to the greatest.
     pub first_ms: u64,
@@ -74,7 +85,7 @@ pub struct CoverageQuery {
 /// The answer to one [`CoverageQuery`], from a committed log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Coverage {
-    /// 0 if the sensor is unknown.
+    /// 0 if the sensor is unknown. The sensor's arbiter may add [`CLAIMED_FLAG`].
     pub window_length: u8,
     /// The certified or sealed indices, from the first that a held witness can cover to the last held one.
     pub settled: IndexRuns,

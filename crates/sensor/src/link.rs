@@ -15,6 +15,8 @@ pub(crate) const MAX_IN_FLIGHT: usize = 4;
 const MAX_BACKLOG_IN_FLIGHT: usize = 2;
 /// The timeout of a backlog frame doubles within this range.
 const BACKLOG_TIMEOUTS_MS: Range<u32> = 6_000..48_000;
+/// The same for a run or a few blocks. Their copies cost little, and a long timeout would outlast the congestion.
+const MAX_SHORT_BACKLOG_TIMEOUT_MS: u32 = 12_000;
 /// A backlog frame that is acked within this time has met no congestion.
 const MAX_PROMPT_ROUND_TRIP_MS: u64 = 3_000;
 /// An origin waits this much longer for individual shares.
@@ -26,6 +28,8 @@ const RANDOM_LOSS_FAILURES: u8 = 3;
 const MAX_RANDOM_LOSS_MS: u32 = 6_000;
 /// After this many consecutive timeouts the link is considered down.
 const OUTAGE_FAILURES: u8 = 8;
+/// At a sample period of 10 s, this many consecutive timeouts take at least four minutes.
+const LONG_OUTAGE_FAILURES: u8 = 42;
 const MAX_BACKOFF_TIMEOUT_MS: u32 = 17_400;
 /// The backoff of blocks ends at two sample periods, within this range, because the buffer of a fast
 /// sensor fills within minutes.
@@ -166,6 +170,10 @@ impl Link {
         self.failure_count >= OUTAGE_FAILURES
     }
 
+    pub fn is_outage_short(&self) -> bool {
+        self.failure_count < LONG_OUTAGE_FAILURES
+    }
+
     pub fn has_synchronization_failed(&self, config: &SensorConfig) -> bool {
         let timeout_ms = match config.spreading_factor {
             0 => MAX_SYNCHRONIZATION_TIMEOUT_MS,
@@ -212,6 +220,19 @@ impl Link {
 
     pub fn has_active_attempt(&self) -> bool {
         self.attempts.iter().any(Attempt::is_active)
+    }
+
+    /// While the link is down, times out the frames without a receipt that were sent by `sent_at`.
+    pub fn expire_probes(&mut self, sent_at: u64) {
+        for attempt_index in 0..MAX_IN_FLIGHT {
+            let attempt = self.attempts[attempt_index];
+            if self.is_down()
+                && attempt.state == AttemptState::InFlight
+                && attempt.sent_at <= sent_at
+            {
+                self.fail_attempt(attempt_index);
+            }
+        }
     }
 
     /// Whether a request for a time proof may precede the blocks. One is in flight at a time. While the
@@ -333,7 +354,13 @@ impl Link {
             AttemptKind::Backlog | AttemptKind::Run => {
                 let backoff_ms =
                     BACKLOG_TIMEOUTS_MS.start << (self.backlog_failure_count.min(8) / 2);
-                timeout_ms.max(backoff_ms.min(BACKLOG_TIMEOUTS_MS.end))
+                let is_short = !config.has_small_radio()
+                    && (attempt.kind == AttemptKind::Run
+                        || attempt.block_count <= config.window_length);
+                match is_short {
+                    true => timeout_ms.max(backoff_ms).min(MAX_SHORT_BACKLOG_TIMEOUT_MS),
+                    false => timeout_ms.max(backoff_ms.min(BACKLOG_TIMEOUTS_MS.end)),
+                }
             }
             _ => timeout_ms,
         };

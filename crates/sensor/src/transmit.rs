@@ -13,7 +13,7 @@ use pastnet_protocol::{
 
 use crate::Sensor;
 use crate::buffer::{BufferEntry, FLAG_ACKED, FLAG_IN_CUSTODY, U48};
-use crate::link::{Attempt, AttemptKind};
+use crate::link::{Attempt, AttemptKind, AttemptState};
 use crate::route::ORIGIN_TURN_MS;
 use crate::runs::StoredRun;
 use crate::stream::{HAS_ACKED_BLOCK, HAS_RECENT_ACK, MIN_FRAME_INTERVAL_MS, NewestFrame};
@@ -129,6 +129,16 @@ impl Sensor {
     /// Times requests out, and makes streamed blocks due that need an ack now.
     pub(crate) fn advance_link(&mut self, now: u64) {
         self.link.advance(now);
+        // A new sample probes for the end of an outage, at the rate of normal service. In a long jam it backs off.
+        if self.link.is_down()
+            && self.config.spreading_factor == 0
+            && (self.link.is_outage_short() || self.stream.has_recent_receipt())
+        {
+            let sampled_at = self
+                .clock
+                .to_local_time(self.buffer.back.timestamp_ms.get());
+            (self.link).expire_probes(sampled_at.min(now).saturating_sub(MIN_FRAME_INTERVAL_MS));
+        }
         self.clock.advance_wait(now);
         if self.link.is_failing() {
             self.stream.set_flag(HAS_RECENT_ACK, false);
@@ -139,7 +149,9 @@ impl Sensor {
             }
         } else if self.link.is_failing() {
             // The notaries may have restarted, and custody needs the blocks themselves.
-            self.stream.truncate(0);
+            if self.stream.end_index > 0 {
+                self.stream.truncate(0);
+            }
         } else if self.get_stream_timeout() <= now {
             self.stream
                 .truncate(self.get_request_start(self.next_index() - 1));
@@ -321,6 +333,7 @@ impl Sensor {
                 // A range whose blocks a later ack has released would be empty, which is malformed.
                 let mut attempts = self.link.attempts.iter().filter(|attempt| {
                     attempt.is_active()
+                        && !(self.link.is_down() && attempt.state == AttemptState::InCustody)
                         && (!attempt.has_range()
                             || attempt.first_index > self.buffer.front.next_index)
                 });
@@ -456,9 +469,10 @@ impl Sensor {
         // A timeout can take a quarter of the 60 s in which a reading should verify.
         let may_repeat = self.config.spreading_factor == 0
             && frame.length <= MAX_REPEATED_REQUEST_BYTES
-            && !(selection.is_backlog || self.link.is_failing());
-        let repeat_at = match may_repeat {
-            true => now + u64::from(REPEAT_DELAY_MS + 2 * u32::from(frame.link_tag[0])),
+            && !selection.is_backlog;
+        let copy_at = now + u64::from(REPEAT_DELAY_MS + 2 * u32::from(frame.link_tag[0]));
+        let repeat_at = match may_repeat && !self.link.is_failing() {
+            true => copy_at,
             false => u64::MAX,
         };
         (self.stream).schedule_repetition(
@@ -468,6 +482,10 @@ impl Sensor {
             },
             repeat_at,
         );
+        // Relays that spool answer at once, so without a receipt by then the frame is probably lost.
+        if may_repeat && self.link.is_down() && self.stream.has_recent_receipt() {
+            self.stream.repeat_at = copy_at;
+        }
         Transmission {
             length: frame.length,
             is_retransmission,

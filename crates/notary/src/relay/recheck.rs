@@ -159,7 +159,8 @@ impl CellRechecks {
         (self.batches.len() < MAX_BATCHES).then_some(self.resume_ms.max(due_ms + BATCH_DELAY_MS))
     }
 
-    /// A frame whose certificates this station's notary holds needs no confirmation.
+    /// A frame whose certificates this station's notary holds needs no confirmation. Nor does a run: its sensor keeps
+    /// it until an ack, so every member would confirm it without saving it.
     fn start_batch(
         &mut self,
         spool: &mut Spool,
@@ -173,7 +174,7 @@ impl CellRechecks {
                 break;
             };
             let bytes = spool.read_frame(entry);
-            let frame = Frame::parse(&bytes).ok();
+            let frame = (Frame::parse(&bytes).ok()).filter(|frame| frame.run_bytes().is_none());
             match frame.map_or(Some(BlockState::Certified), |frame| find_state(&frame)) {
                 None => break,
                 Some(BlockState::Certified) => spool.remove_frame(entry),

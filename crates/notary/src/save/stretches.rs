@@ -1,6 +1,7 @@
 //! A slot's side of a bulk drain: takes stretches, and answers which readings have certificates.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 use pastnet_evidence::is_certified;
 use pastnet_evidence::read::SensorRange;
@@ -12,8 +13,9 @@ use crate::ledger::{Series, StretchOutcome};
 use crate::message::PeerMessage;
 use crate::store::Store;
 use crate::stretch::{
-    Coverage, CoverageQuery, MAX_STRETCH_READINGS, MIN_STRETCH_WITNESS_BYTES, Stretch, StretchList,
-    contains_index, decode_list, encode_list, hash_readings, hash_witnesses, transform_payloads,
+    CLAIM_MS, CLAIMED_FLAG, Coverage, CoverageQuery, MAX_STRETCH_READINGS,
+    MIN_STRETCH_WITNESS_BYTES, Stretch, StretchList, contains_index, decode_list, encode_list,
+    get_arbiter, hash_readings, hash_witnesses, transform_payloads,
 };
 
 /// The work per second and relay that leads to no vouch. A unit is a chain step, or about the same time.
@@ -30,8 +32,17 @@ const LOOKUP_BYTES_PER_WORK: usize = 16;
 /// How long an answer waits for others to share its commit.
 const COMMIT_DELAY_MS: u64 = 250;
 
+/// The relay that has first asked about `indices` of a sensor.
+struct Claim {
+    relay: StationId,
+    indices: Range<u32>,
+    expiry_ms: u64,
+}
+
 #[derive(Default)]
 pub struct StretchReceiver {
+    /// By the numbers of the sensors whose arbiter this slot is.
+    claims: HashMap<u32, Claim>,
     /// The work of each relay in the present second.
     work: HashMap<StationId, u64>,
     /// Encoded answers that wait for the commit.
@@ -130,7 +141,11 @@ impl StretchReceiver {
             *work += QUERY_WORK;
             let series = (io.store.ledger().list_series()).get(query.sensor_number as usize);
             let series = series.filter(|series| series.is_defined());
-            coverages.push(series.map_or_else(Coverage::default, |series| {
+            let (membership, number) = (io.context.membership, query.sensor_number);
+            let is_claimed = series.is_some()
+                && get_arbiter(number, membership.slot_count()) == membership.slot
+                && !claim_readings(&mut self.claims, relay, &query, io.context.now.monotonic_ms);
+            let mut coverage = series.map_or_else(Coverage::default, |series| {
                 let key = (query.key_epoch)
                     .and_then(|epoch| io.store.ledger().find_value_key(series.sensor(), epoch));
                 let (query, digest) = match (key, query.key_epoch) {
@@ -139,7 +154,9 @@ impl StretchReceiver {
                     (key, _) => (query, Digest::Readings(key)),
                 };
                 compute_coverage(io.store, series, &query, digest, work)
-            }));
+            });
+            coverage.window_length |= CLAIMED_FLAG * u8::from(is_claimed);
+            coverages.push(coverage);
         }
         let message = PeerMessage::Coverage {
             token,
@@ -154,6 +171,34 @@ impl StretchReceiver {
     pub fn release_answers(&mut self, actions: &mut Actions) {
         actions.messages.append(&mut self.held);
     }
+}
+
+/// Records that `relay` holds the readings of `query`. Returns false if another relay has a claim to some of them.
+fn claim_readings(
+    claims: &mut HashMap<u32, Claim>,
+    relay: StationId,
+    query: &CoverageQuery,
+    now_ms: u64,
+) -> bool {
+    let held = query.held.to_ranges();
+    let Some((first, last)) = held.first().zip(held.last()) else {
+        return true;
+    };
+    let is_overlapping = |claim: &&Claim| {
+        now_ms < claim.expiry_ms
+            && claim.indices.start < last.end
+            && first.start < claim.indices.end
+    };
+    if let Some(claim) = claims.get(&query.sensor_number).filter(is_overlapping) {
+        return claim.relay == relay;
+    }
+    let claim = Claim {
+        relay,
+        indices: first.start..last.end,
+        expiry_ms: now_ms + CLAIM_MS,
+    };
+    claims.insert(query.sensor_number, claim);
+    true
 }
 
 /// What [`Coverage::digest`] is computed from.

@@ -9,11 +9,14 @@ use std::sync::Arc;
 
 use pastnet_deployment::SensorClass;
 use pastnet_evidence::{Parameters, SlotId};
-use pastnet_notary::message::{CellMessage, FetchedEvidence, SetKind, decode_value};
-use pastnet_notary::packed::iterate_items;
+use pastnet_notary::Input;
+use pastnet_notary::message::{
+    CellMessage, FetchedEvidence, PeerMessage, SetKind, decode_value, encode_value,
+};
+use pastnet_notary::packed::{compress, iterate_items};
 use pastnet_protocol::{
     AckRequest, BlockRef, FrameHeader, FrameMode, FrameWriter, MAX_FRAME_BYTES, ReadingRef,
-    SlotSecret, WindowLayout,
+    SlotSecret, StationId, WindowLayout,
 };
 use pastnet_storage::Log;
 
@@ -327,5 +330,48 @@ fn certificates_of_a_fork_do_not_remove_the_other_branch_from_a_spool() {
     assert!(
         registry.len() > outage.cell.provisioned.registry.len(),
         "no declaration"
+    );
+}
+
+#[test]
+fn stretches_get_certificates_that_need_the_inherited_secrets_of_three_successors() {
+    let mut outage = Outage::new(2000, false);
+    outage.restart_stations();
+    outage.cell.run_for(10_000);
+    for retired in 0..3 {
+        crate::rekey::replace_oldest_member(&mut outage.cell, retired);
+        outage.cell.run_for(20_000);
+    }
+    outage.cell.filter = Box::new(|_, _, message| !matches!(message, CellMessage::Save(_)));
+    outage.spool_frames(3, |_| true);
+    outage.cell.run_for(120_000);
+    let certified_count = outage.cell.get_status(4).certified_readings;
+    assert!(certified_count > 1990, "{certified_count}");
+}
+
+#[test]
+fn relay_leaves_claimed_readings_to_the_first_relay_and_sends_them_if_that_fails() {
+    let mut outage = Outage::new(600, false);
+    outage.restart_stations();
+    outage.cell.run_for(10_000);
+    // The holder of slot 0 is the sensor's arbiter. The first relay claims all readings, and sends none.
+    let [arbiter, claimant, relay] = [0, 1, 2].map(|slot| outage.cell.find_holder(slot));
+    let query = (0_u32, None::<u16>, vec![(0_u32, 600_u32)], 0_u64, 0_u64);
+    let message = PeerMessage::CoverageQueries {
+        cell: CELL,
+        token: 1,
+        queries: &compress(&encode_value(&vec![query])),
+    };
+    let (station, message) = (StationId(claimant as u16), &message.encode());
+    (outage.cell).handle_input(arbiter, Input::Peer { station, message });
+    outage.cell.filter = Box::new(|_, _, message| !matches!(message, CellMessage::Save(_)));
+    outage.spool_frames(relay, |_| true);
+    let vouched_counts = [15_000, 25_000].map(|duration_ms| {
+        outage.cell.run_for(duration_ms);
+        outage.cell.get_status(arbiter).vouched_readings
+    });
+    assert!(
+        vouched_counts[0] == 0 && vouched_counts[1] > 590,
+        "{vouched_counts:?}"
     );
 }

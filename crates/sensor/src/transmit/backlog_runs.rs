@@ -18,7 +18,7 @@ impl Sensor {
         let is_enabled = self.has_value_key
             && !self.config.has_small_radio()
             && self.get_streamed_count() == 0
-            && !self.is_tampered();
+            && !(self.is_tampered() || stored.is_provisional());
         let (layout, first_index) = (
             is_enabled.then(|| self.config.layout())?,
             stored.first_index(),
@@ -28,7 +28,9 @@ impl Sensor {
         let start = first_index.checked_add(kept_count.into())?;
         let end = stored.run.find_last_reading().0.checked_add(1)?;
         let is_consecutive = (first_index..end).len() == stored.run.reading_count();
-        (is_consecutive && start < end)
+        let has_witnesses =
+            (0..layout.slot_count).all(|slot| stored.run.get_witness(slot, &layout) != 0);
+        (is_consecutive && has_witnesses && start < end)
             .then(|| start..end.min(start.saturating_add(u8::MAX.into())))
     }
 

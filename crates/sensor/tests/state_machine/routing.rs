@@ -120,3 +120,35 @@ fn three_consecutive_negative_acks_cause_immediate_retransmissions_through_other
     harness.loss = 0.0;
     harness.assert_all_verified();
 }
+
+#[test]
+fn the_first_sample_after_a_short_jam_is_sent_at_once() {
+    for outage_ms in (180_000..220_000).step_by(1_000) {
+        let mut harness = Harness::new();
+        harness.run_for(60_000);
+        harness.loss = 1.0;
+        harness.run_for(outage_ms);
+        let acked_count = harness.acked.len();
+        harness.loss = 0.0;
+        // One sample period, and at most 5 s for a frame that was sent just before that sample.
+        harness.run_for(15_500);
+        assert!(harness.acked.len() > acked_count, "{outage_ms} ms");
+    }
+}
+
+#[test]
+fn a_frame_without_a_receipt_is_repeated_while_relays_spool() {
+    let mut harness = Harness::new();
+    harness.run_for(60_000);
+    harness.cell.is_spooling = true;
+    harness.run_for(600_000);
+    let count_copies = |harness: &mut Harness| {
+        harness.frames.clear();
+        harness.run_for(30_000);
+        let pairs = harness.frames.windows(2);
+        pairs.filter(|pair| pair[0] == pair[1]).count()
+    };
+    assert_eq!(count_copies(&mut harness), 0);
+    harness.loss = 1.0;
+    assert!(count_copies(&mut harness) >= 2);
+}

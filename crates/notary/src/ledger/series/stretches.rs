@@ -55,20 +55,26 @@ impl Ledger {
         };
         let witnessed = &stretch.readings[stretch.witnessed.clone()];
         let step_count = count_steps(witnessed);
-        let is_valid = step_count <= MAX_STRETCH_STEPS
+        let is_well_formed = step_count <= MAX_STRETCH_STEPS
             && stretch.readings.iter().copied().all(is_valid_reading)
-            && (stretch.readings).is_sorted_by_key(|reading| reading.timestamp_ms)
-            && series.check_stretch(state, witnessed, stretch.witness, cursor);
-        let vouched_count = state.counters.vouched_readings;
-        if is_valid {
-            state.arrival = arrival;
+            && (stretch.readings).is_sorted_by_key(|reading| reading.timestamp_ms);
+        let (vouched_count, mut check_count) = (state.counters.vouched_readings, 1);
+        state.arrival = arrival;
+        if is_well_formed && series.check_stretch(state, witnessed, stretch.witness, cursor) {
             series.insert_open_readings(state, &stretch.readings[stretch.certifiable.clone()]);
             series.insert_displaced_readings(state, get_vouchable(stretch));
-            series.vouch_open_readings(state, get_vouchable(stretch), wall_ms);
+            series.vouch_open_readings(state, (get_vouchable(stretch), 0), wall_ms);
+        } else if is_well_formed && series.has_attested_reading(get_vouchable(stretch)) {
+            // Whoever finds a retired disk can make such a witness, so it adds no row. The readings come with the
+            // other slots' testimony, which the vouch needs anyway, and the relay then repeats the stretch.
+            check_count += state.inherited.secrets.len() as u64;
+            if let Some(number) = series.find_inherited_secret(state, witnessed, stretch.witness) {
+                series.vouch_open_readings(state, (get_vouchable(stretch), number), wall_ms);
+            }
         }
         match state.counters.vouched_readings > vouched_count {
             true => StretchOutcome::Vouched,
-            false => StretchOutcome::Failed(step_count.min(MAX_STRETCH_STEPS)),
+            false => StretchOutcome::Failed(check_count * step_count.min(MAX_STRETCH_STEPS)),
         }
     }
 
@@ -157,12 +163,42 @@ impl Series {
                 self.cursors.find_nearest(first, &state.secret, sensor),
             )
         });
-        let sum = readings.iter().try_fold(0, |sum, reading| {
-            Some(sum ^ cursor.compute_tag(state.rules.slot.0, sensor, reading)?)
-        });
-        let is_valid = sum.map(|sum| self.layout.truncate_tag(sum)) == Some(witness);
+        let is_valid = self.sum_tags(state, cursor, readings) == Some(witness);
         self.guesses.record_search(1, is_valid);
         is_valid
+    }
+
+    fn sum_tags(
+        &self,
+        state: &CellState,
+        cursor: &mut WitnessCursor,
+        readings: &[ReadingRef<'_>],
+    ) -> Option<u128> {
+        let sum = readings.iter().try_fold(0, |sum, reading| {
+            Some(sum ^ cursor.compute_tag(state.rules.slot.0, self.sensor, reading)?)
+        });
+        sum.map(|sum| self.layout.truncate_tag(sum))
+    }
+
+    /// Returns true if some slot has testified for one of `readings`, and this slot has not vouched for it.
+    fn has_attested_reading(&self, readings: &[ReadingRef<'_>]) -> bool {
+        let rows = (readings.iter()).filter_map(|reading| self.find_reading(*reading).ok());
+        (rows.map(|offset| &self.rows[offset]))
+            .any(|row| !row.attested.is_empty() && !row.has(flag::VOUCHED))
+    }
+
+    /// Returns the number of the inherited secret under which the tags of `readings` XOR to `witness`.
+    fn find_inherited_secret(
+        &self,
+        state: &CellState,
+        readings: &[ReadingRef<'_>],
+        witness: u128,
+    ) -> Option<usize> {
+        let index = state.inherited.secrets.iter().position(|earlier| {
+            let cursor = &mut earlier.secret.derive_cursor(self.sensor);
+            self.sum_tags(state, cursor, readings) == Some(witness)
+        });
+        index.map(|index| index + 1)
     }
 
     /// Gives a row to each of `readings` whose index has none. Until a vouch or the testimony of `k + 1`
@@ -201,12 +237,12 @@ impl Series {
         }
     }
 
-    /// Vouches for the authenticated `readings`. One that another reading precedes at its index is left
-    /// to the relay's frames, which can prove a fork.
+    /// Vouches for the `readings` that the secret with `secret_number` authenticates. One that another reading
+    /// precedes at its index is left to the relay's frames, which can prove a fork.
     fn vouch_open_readings(
         &mut self,
         state: &mut CellState,
-        readings: &[ReadingRef<'_>],
+        (readings, secret_number): (&[ReadingRef<'_>], usize),
         wall_ms: u64,
     ) {
         let (mut row_offsets, mut hint) = (Vec::with_capacity(readings.len()), usize::MAX);
@@ -231,7 +267,10 @@ impl Series {
             // The rows may be older than the witness, whose arrival is their receive time.
             self.rows[last_offset].stored_s = state.arrival.stored_s;
             let vouched_count = state.counters.vouched_readings + run.len() as u64;
-            let window = ValidWindow::new(row_offsets.into(), last_offset);
+            let window = ValidWindow {
+                secret_numbers: vec![secret_number; run.len() * usize::from(secret_number > 0)],
+                ..ValidWindow::new(row_offsets.into(), last_offset)
+            };
             self.vouch_readings(state, &window, wall_ms);
             if state.counters.vouched_readings == vouched_count {
                 (self.open_windows)

@@ -5,28 +5,33 @@
 //! beside a hole, returns to the spool and goes through its origin.
 
 mod plan;
+mod postponed;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pastnet_evidence::{SlotId, SlotSet};
-use pastnet_protocol::{CellId, MAX_SLOTS, StationId, WindowLayout};
+use pastnet_protocol::{
+    CellId, Frame, MAX_SLOTS, StationId, WindowLayout, get_default_window_length,
+};
 
 use self::plan::{Blocks, PlannedStretch};
+use self::postponed::PostponedJobs;
 use super::RelayIo;
 use super::spool::{Spool, TakenFrame};
 use crate::Result;
 use crate::message::PeerMessage;
 use crate::stretch::{
-    Coverage, CoverageQuery, MAX_STRETCH_READINGS, MIN_STRETCH_WITNESS_BYTES, StretchList,
-    decode_list, encode_list,
+    CLAIM_MS, CLAIMED_FLAG, Coverage, MAX_STRETCH_READINGS, MIN_STRETCH_WITNESS_BYTES, StretchList,
+    decode_list, encode_list, get_arbiter,
 };
 
 /// A shorter spool goes through the origins, which is quicker.
 const MIN_BULK_FRAMES: usize = 512;
 /// A sensor with fewer frame bytes in its group is not worth the queries.
 const MIN_JOB_BYTES: usize = 192;
-/// A batch takes no further sensor once it has this many frame bytes. So does a sensor's job.
+/// A batch takes no further sensor once it has this many frame bytes, and a job no further frame.
 const BATCH_BYTES: usize = 64 << 10;
+const MAX_JOB_BYTES: usize = 96 << 10;
 /// The batches of one cell, and those of them whose stretches the slots have not taken yet.
 const MAX_BATCHES: usize = 96;
 const MAX_UNSENT_BATCHES: usize = 2;
@@ -35,6 +40,11 @@ const ANSWER_TIMEOUT_MS: u64 = 15_000;
 const STRAGGLER_WAIT_MS: u64 = 2000;
 /// The frames wait this long for the answers to a probe, before they go through their origins.
 const PROBE_WAIT_MS: u64 = 4000;
+/// A probe without `q` answers is repeated at this interval, because an outage may have dropped it.
+const PROBE_INTERVAL_MS: u64 = 2000;
+/// Jobs with fewer frame bytes wait for the larger ones. Their sensors still hold those readings, and deliver
+/// many of them meanwhile.
+const MIN_URGENT_JOB_BYTES: usize = 6 << 10;
 /// The pause before a query is repeated that a busy or silent cell has answered in vain.
 const RETRY_DELAY_MS: u64 = 2000;
 /// A slot gets stretches for this long after its last answer.
@@ -49,8 +59,11 @@ const MAX_BUSY_MS: u64 = 120_000;
 /// One sensor's frames.
 struct Job {
     frames: Vec<TakenFrame>,
-    /// What `k + 1` slots have reported.
-    layout: Option<WindowLayout>,
+    layout: WindowLayout,
+    /// Whether `k + 1` slots have reported `layout`. Until then it is a guess, which saves a round trip.
+    is_layout_known: bool,
+    /// Whether it has waited for another relay's claim. It does so only once, because that relay may be captured.
+    has_yielded: bool,
     /// Whether stretches have left for which only some live slots have a witness.
     has_sent_edges: bool,
 }
@@ -60,14 +73,34 @@ impl Job {
         self.frames[0].entry.sensor.number()
     }
 
-    fn decode_blocks(&self) -> Option<Blocks<'_>> {
-        let frames = self.frames.iter().map(|frame| frame.bytes.as_slice());
-        Some(Blocks::decode(
-            self.get_sensor_number(),
-            self.layout?,
-            frames,
-        ))
+    fn count_bytes(&self) -> usize {
+        self.frames.iter().map(|frame| frame.bytes.len()).sum()
     }
+
+    /// Counts the frames without their repetitions.
+    fn count_distinct_frames(&self) -> usize {
+        let frames = self.frames.iter().flat_map(|it| Frame::parse(&it.bytes));
+        BTreeSet::from_iter(frames.map(|frame| frame.first_index())).len()
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.count_bytes() >= MIN_URGENT_JOB_BYTES
+    }
+
+    fn decode_blocks(&self) -> Blocks<'_> {
+        let frames = self.frames.iter().map(|frame| frame.bytes.as_slice());
+        Blocks::decode(self.get_sensor_number(), self.layout, frames)
+    }
+}
+
+/// Returns the default window length for the mean interval between the readings of one sensor's `frames`.
+fn estimate_window_length(frames: &[TakenFrame]) -> u8 {
+    let frames = frames.iter().flat_map(|frame| Frame::parse(&frame.bytes));
+    let starts = frames.filter_map(|frame| frame.first_index().zip(frame.first_timestamp_ms()));
+    let period_ms = (starts.clone().min().zip(starts.max())).and_then(|(first, last)| {
+        (last.1.checked_sub(first.1)?).checked_div((last.0 - first.0).into())
+    });
+    get_default_window_length(period_ms.unwrap_or(10_000))
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -82,6 +115,8 @@ enum Phase {
 struct Batch {
     /// Empty in a probe, which finds out whether the cell takes stretches.
     jobs: Vec<Job>,
+    /// Whether it has started with a large job that had not yielded.
+    has_urgent_job: bool,
     phase: Phase,
     token: u16,
     started_ms: u64,
@@ -97,6 +132,9 @@ struct Batch {
 #[derive(Default)]
 struct CellDrain {
     batches: Vec<Batch>,
+    postponed: PostponedJobs,
+    /// Whether the spool had further frames for jobs when the last one was taken.
+    has_untried_frames: bool,
     /// When each slot last answered a query.
     answer_ms: [Option<u64>; MAX_SLOTS],
     /// By sensor number, for the sensors that the cell knows.
@@ -124,6 +162,22 @@ impl DrainIo<'_, '_> {
         self.relay.registry.parameters().quorum.size()
     }
 
+    fn create_layout(&self, window_length: u8) -> WindowLayout {
+        let parameters = self.relay.registry.parameters();
+        WindowLayout {
+            slot_count: parameters.quorum.slot_count() as u8,
+            window_length,
+            witness_length: parameters.witness_length,
+        }
+    }
+
+    /// Gives the frames of `jobs` their positions back.
+    fn restore_frames(&mut self, jobs: impl Iterator<Item = Job>) {
+        for frame in jobs.flat_map(|job| job.frames) {
+            self.spool.restore_frame(frame.origin, frame.entry);
+        }
+    }
+
     fn send(&mut self, slot: SlotId, message: &PeerMessage<'_>) {
         let members = self.relay.registry.get_members(self.cell);
         if let Some(member) = members.and_then(|members| members.get(usize::from(slot))) {
@@ -145,12 +199,16 @@ impl BulkDrain {
         batches.fold(u64::MAX, |next_ms, batch| batch.due_ms.min(next_ms))
     }
 
-    /// Returns true while frames of `cell` are on their way in stretches, or a probe has just left.
+    /// Returns true while the spool of `cell` has frames for stretches, large jobs are on their way, or a probe has
+    /// just left. The frames that those jobs leave then need not wait for the small jobs.
     pub fn is_draining(&self, cell: CellId, now_ms: u64) -> bool {
-        let is_active =
-            |batch: &Batch| !batch.jobs.is_empty() || now_ms < batch.started_ms + PROBE_WAIT_MS;
-        (self.cells.get(&cell))
-            .is_some_and(|drain| !drain.is_blocked(now_ms) && drain.batches.iter().any(is_active))
+        self.cells.get(&cell).is_some_and(|drain| {
+            let is_active = |batch: &Batch| match batch.jobs.is_empty() {
+                true => now_ms < batch.started_ms + PROBE_WAIT_MS,
+                false => drain.has_untried_frames || batch.has_urgent_job,
+            };
+            !drain.is_blocked(now_ms) && drain.batches.iter().any(is_active)
+        })
     }
 
     /// Records a [`PeerMessage::Coverage`] or a [`PeerMessage::StretchesTaken`] from `station`.
@@ -225,12 +283,13 @@ impl BulkDrain {
                 next_token: &mut self.next_token,
             };
             drain.advance_batches(io)?;
-            if due_cells.contains(&cell) {
+            if due_cells.contains(&cell) || !drain.postponed.is_empty() {
                 drain.start_batches(io);
             }
         }
         (self.cells).retain(|cell, drain| {
-            !drain.batches.is_empty() || spool.count_untried_frames(*cell) >= MIN_BULK_FRAMES
+            !(drain.batches.is_empty() && drain.postponed.is_empty())
+                || spool.count_untried_frames(*cell) >= MIN_BULK_FRAMES
         });
         Ok(())
     }
@@ -251,9 +310,11 @@ impl CellDrain {
         let now_ms = io.relay.now.monotonic_ms;
         // A cell of release 0.5.0 answers no probe.
         if self.get_live_slots(now_ms).len() < io.get_quorum_size() || self.is_blocked(now_ms) {
+            io.restore_frames(std::mem::take(&mut self.postponed).into_jobs());
             if self.batches.is_empty() {
                 self.batches.push(Batch::default());
                 self.batches[0].send_queries(io);
+                self.batches[0].due_ms = now_ms + PROBE_INTERVAL_MS;
             }
             return;
         }
@@ -262,27 +323,74 @@ impl CellDrain {
             && self.batches.iter().filter(is_unsent).count() < MAX_UNSENT_BATCHES
         {
             let (mut batch, mut batch_bytes) = (Batch::default(), 0);
+            // The frame bytes also bound the readings, of which one message has a limit.
+            let mut frame_bytes = 0;
             while batch_bytes < BATCH_BYTES
-                && let frames = io.spool.take_sensor_frames(io.cell, BATCH_BYTES)
-                && let Some(first) = frames.first()
+                && frame_bytes < 2 * BATCH_BYTES
+                && let Some(job) = self.take_job(io)
             {
-                let layout = self.layouts.get(&first.entry.sensor.number()).copied();
-                let job_bytes: usize = frames.iter().map(|frame| frame.bytes.len()).sum();
-                batch_bytes += job_bytes.max(MIN_JOB_BYTES);
+                let job_bytes = job.count_bytes();
+                frame_bytes += job_bytes;
+                // Repetitions add nothing to the stretches.
+                batch_bytes +=
+                    (job_bytes * job.count_distinct_frames() / job.frames.len()).max(MIN_JOB_BYTES);
                 match job_bytes < MIN_JOB_BYTES {
-                    true => io.spool.return_frames(frames, now_ms),
-                    false => batch.jobs.push(Job {
-                        frames,
-                        layout,
-                        has_sent_edges: false,
-                    }),
+                    true => io.spool.return_frames(job.frames, now_ms),
+                    false => batch.jobs.push(job),
                 }
             }
+            self.has_untried_frames =
+                io.spool.count_untried_frames(io.cell) > 0 || io.spool.has_unloaded_frames(io.cell);
             if batch.jobs.is_empty() {
                 return;
             }
+            batch.has_urgent_job = batch
+                .jobs
+                .iter()
+                .any(|job| job.is_urgent() && !job.has_yielded);
             batch.send_queries(io);
             self.batches.push(batch);
+        }
+    }
+
+    /// Takes the frames of the next sensor. In a spool that is wholly indexed, the large jobs come first.
+    fn take_job(&mut self, io: &mut DrainIo<'_, '_>) -> Option<Job> {
+        while self.postponed.has_capacity()
+            && let frames = io.spool.take_sensor_frames(io.cell, MAX_JOB_BYTES)
+            && let Some(first) = frames.first()
+        {
+            let layout = self.layouts.get(&first.entry.sensor.number()).copied();
+            let job = Job {
+                layout: layout.unwrap_or_else(|| io.create_layout(estimate_window_length(&frames))),
+                is_layout_known: layout.is_some(),
+                frames,
+                has_yielded: false,
+                has_sent_edges: false,
+            };
+            if job.is_urgent() || io.spool.has_unloaded_frames(io.cell) {
+                return Some(job);
+            }
+            self.postponed.push_small_job(job);
+        }
+        self.postponed.pop_job(io.relay.now.monotonic_ms)
+    }
+
+    /// Postpones the unsent jobs of `batch` whose arbiters report a claim, and removes their answers.
+    fn postpone_flagged_jobs(&mut self, io: &DrainIo<'_, '_>, batch: &mut Batch) {
+        let may_yield = batch.send_count == 0 && !io.spool.has_unloaded_frames(io.cell);
+        let slot_count = io.relay.registry.parameters().quorum.slot_count();
+        for job_index in (0..batch.jobs.len()).rev().filter(|_| may_yield) {
+            let job = &mut batch.jobs[job_index];
+            let answer = (batch.answers).get(&get_arbiter(job.get_sensor_number(), slot_count));
+            if answer.is_some_and(|it| it[job_index].window_length & CLAIMED_FLAG != 0)
+                && !job.has_yielded
+                && self.postponed.has_capacity()
+            {
+                job.has_yielded = true;
+                let due_ms = io.relay.now.monotonic_ms + CLAIM_MS;
+                (self.postponed).push_delayed_job(batch.jobs.remove(job_index), due_ms);
+                (batch.answers.values_mut()).for_each(|it| drop(it.remove(job_index)));
+            }
         }
     }
 
@@ -297,21 +405,31 @@ impl CellDrain {
             }
             let has_quorum = live_slots.len() >= io.get_quorum_size();
             match batch.phase {
-                _ if batch.jobs.is_empty() => {}
+                _ if batch.jobs.is_empty() => {
+                    if batch.answers.len() < io.get_quorum_size()
+                        && now_ms < batch.started_ms + ANSWER_TIMEOUT_MS
+                    {
+                        batch.broadcast_queries(io);
+                        batch.due_ms = now_ms + PROBE_INTERVAL_MS;
+                        self.batches.push(batch);
+                    }
+                    continue;
+                }
                 // The frames keep their positions for the end of this outage, or for their origins.
                 _ if (!has_quorum || self.is_blocked(now_ms)) && batch.phase == Phase::Querying => {
-                    for frame in batch.jobs.drain(..).flat_map(|job| job.frames) {
-                        io.spool.restore_frame(frame.origin, frame.entry);
-                    }
+                    io.restore_frames(batch.jobs.drain(..))
                 }
                 Phase::Waiting => batch.send_queries(io),
                 Phase::Querying if batch.answers.len() < io.get_quorum_size() => {
                     batch.send_queries(io)
                 }
-                Phase::Querying => match self.learn_layouts(io, &mut batch) {
-                    true => batch.send_queries(io),
-                    false => batch.evaluate_answers(io, live_slots)?,
-                },
+                Phase::Querying => {
+                    self.postpone_flagged_jobs(io, &mut batch);
+                    match self.learn_layouts(io, &mut batch) {
+                        true => batch.send_queries(io),
+                        false => batch.evaluate_answers(io, live_slots)?,
+                    }
+                }
                 Phase::Sending => {
                     batch.resend_ms = now_ms + CERTIFICATE_WAIT_INTERVALS * interval_ms;
                     batch.wait_until(now_ms + interval_ms + RETRY_DELAY_MS);
@@ -323,35 +441,29 @@ impl CellDrain {
         Ok(())
     }
 
-    /// Gives the jobs the layouts that they lack, or returns their frames. Returns true if any lacked one.
+    /// Replaces the guessed layouts, or returns their jobs' frames. Returns true if a guess was wrong.
     fn learn_layouts(&mut self, io: &mut DrainIo<'_, '_>, batch: &mut Batch) -> bool {
-        let (parameters, mut has_changed) = (io.relay.registry.parameters(), false);
-        for (job_index, job) in batch
-            .jobs
-            .iter_mut()
-            .enumerate()
-            .filter(|it| it.1.layout.is_none())
+        let (k, mut has_changed) = (io.relay.registry.parameters().quorum.k, false);
+        for (job_index, job) in
+            (batch.jobs.iter_mut().enumerate()).filter(|it| !it.1.is_layout_known)
         {
-            let lengths = batch.answers.values().map(|it| it[job_index].window_length);
-            let is_agreed = |length: &u8| {
-                lengths.clone().filter(|it| it == length).count() > parameters.quorum.k.into()
-            };
-            let layout = lengths
-                .clone()
-                .find(is_agreed)
-                .map(|window_length| WindowLayout {
-                    slot_count: parameters.quorum.slot_count() as u8,
-                    window_length,
-                    witness_length: parameters.witness_length,
-                });
-            job.layout = layout.filter(|layout| layout.validate().is_ok());
-            self.layouts
-                .extend(job.layout.map(|layout| (job.get_sensor_number(), layout)));
-            has_changed = true;
+            let lengths = batch
+                .answers
+                .values()
+                .map(|it| it[job_index].window_length & !CLAIMED_FLAG);
+            let is_agreed =
+                |length: &u8| lengths.clone().filter(|it| it == length).count() > k.into();
+            let layout = (lengths.clone().find(is_agreed))
+                .map(|window_length| io.create_layout(window_length))
+                .filter(|layout| layout.validate().is_ok());
+            has_changed |= layout != Some(job.layout);
+            if let Some(layout) = layout {
+                (job.layout, job.is_layout_known) = (layout, true);
+                self.layouts.insert(job.get_sensor_number(), layout);
+            }
         }
-        for job in batch.jobs.extract_if(.., |job| job.layout.is_none()) {
-            io.spool
-                .return_frames(job.frames, io.relay.now.monotonic_ms);
+        for job in batch.jobs.extract_if(.., |job| !job.is_layout_known) {
+            (io.spool).return_frames(job.frames, io.relay.now.monotonic_ms);
         }
         has_changed
     }
@@ -372,13 +484,11 @@ impl Batch {
 
     fn send_queries(&mut self, io: &mut DrainIo<'_, '_>) {
         self.start_phase(io, Phase::Querying);
-        let create_query = |job: &Job| match job.decode_blocks() {
-            Some(blocks) => blocks.create_query(),
-            None => CoverageQuery {
-                sensor_number: job.get_sensor_number(),
-                ..CoverageQuery::default()
-            },
-        };
+        self.broadcast_queries(io);
+    }
+
+    fn broadcast_queries(&self, io: &mut DrainIo<'_, '_>) {
+        let create_query = |job: &Job| job.decode_blocks().create_query();
         let message = PeerMessage::CoverageQueries {
             cell: io.cell,
             token: self.token,
@@ -404,7 +514,7 @@ impl Batch {
         let (mut planned, mut outcomes, mut block_count) = (Vec::new(), Vec::new(), 0);
         let (mut sent_edges, mut is_awaiting) = (Vec::new(), false);
         for (job_index, job) in jobs.iter().enumerate() {
-            let blocks = job.decode_blocks().expect("every job has a layout");
+            let blocks = job.decode_blocks();
             let coverages = (self.answers.iter()).map(|(slot, it)| (*slot, &it[job_index]));
             let reports = blocks.check_coverages(coverages, parameters.quorum.k.into());
             let plan = |witness_count, holder_count| {
@@ -435,8 +545,10 @@ impl Batch {
             outcomes.push(None);
         }
         let is_overdue = is_overdue || !is_awaiting;
-        let may_send =
-            is_overdue && outcomes.contains(&None) && self.idle_slots.len() >= quorum_size;
+        // A repetition can complete the vouches that keep the slots busy: a successor's needs the others' testimony.
+        let has_capacity =
+            self.idle_slots.len() >= quorum_size || (is_awaiting && self.send_count > 0);
+        let may_send = is_overdue && outcomes.contains(&None) && has_capacity;
         match may_send {
             true => self.send_stretches(io, &planned, live_slots),
             false if is_overdue => self.wait_until(now_ms + RETRY_DELAY_MS),

@@ -9,6 +9,9 @@ use crate::stretch::{
     Coverage, CoverageQuery, IndexRuns, Stretch, contains_index, hash_readings, hash_witnesses,
 };
 
+/// One corrupt frame voids its whole stretch, so a stretch certifies at most this many readings.
+const MAX_CERTIFIABLE_READINGS: usize = 512;
+
 /// The blocks of one sensor's frames.
 pub struct Blocks<'a> {
     sensor_number: u32,
@@ -196,7 +199,8 @@ impl<'a> Blocks<'a> {
                     && slots.iter().filter(has_witness).count() >= quorum_size
             };
             let missing = Vec::from_iter((0..blocks.len()).filter(is_missing));
-            for offsets in missing.chunk_by(|left, right| left + 1 == *right) {
+            let runs = missing.chunk_by(|left, right| left + 1 == *right);
+            for offsets in runs.flat_map(|run| run.chunks(MAX_CERTIFIABLE_READINGS)) {
                 let certifiable = offsets[0]..offsets[offsets.len() - 1] + 1;
                 planned.push(self.plan_stretch(blocks, certifiable, &boundaries));
             }

@@ -36,6 +36,8 @@ const MAX_INDEXED_FRAMES: usize = 1 << 19;
 const MAX_EXAMINED_FRAMES: usize = 1024;
 /// How long the frames of a sensor wait for an origin that has deferred a probe with one of them.
 const POSTPONEMENT_S: u32 = 30;
+/// How long the frames beside a hole wait for other relays' stretches, at least.
+const EDGE_WAIT_S: u32 = 5;
 
 /// A cell and the slot that a frame addresses.
 pub type Destination = (CellId, SlotId);
@@ -324,7 +326,7 @@ impl Spool {
             match Frame::parse(&bytes) {
                 Ok(frame) if !is_redundant && may_move => self.store_frame(&frame, 0, now_ms)?,
                 Ok(_) if !is_redundant => {
-                    self.requeue_frame(origin, entry, (now_ms / 1000) as u32 + CERTIFICATE_WAIT_S);
+                    self.requeue_frame(origin, entry, (now_ms / 1000) as u32 + EDGE_WAIT_S);
                     continue;
                 }
                 _ => {}

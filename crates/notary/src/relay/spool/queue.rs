@@ -30,6 +30,10 @@ const ROTATION_INTERVAL_S: u32 = 2 * 3600;
 /// A frame is recognized as a repetition for one to two times this many frames.
 const MAX_REMEMBERED_FRAMES: usize = 1 << 17;
 
+/// The groups from which one sensor's frames leave together in stretches, if the whole spool is indexed, and the most bytes of those frames.
+const MAX_JOINED_GROUPS: u32 = 8;
+const MAX_JOINED_BYTES: u64 = 96 << 10;
+
 /// A repetition follows its group by this many turns.
 const REPETITION_TURNS: u32 = 3;
 
@@ -293,19 +297,32 @@ impl CellQueue {
         self.unloaded.is_some()
     }
 
-    /// Lists the untried frames of the next sensor in its group and their repetitions, in the log's order.
+    /// Lists the untried frames of the next sensor in its group and their repetitions, in the log's order. A short
+    /// spool adds those of the next groups, because no stretch can certify the readings at a group's end.
     pub fn list_next_sensor_frames(&self) -> Vec<(SlotId, SpooledFrame)> {
         let queues = (0..MAX_SLOTS as u8).map(SlotId).zip(&self.index.queues);
         let first = (queues
             .clone()
             .filter_map(|(_, queue)| queue.find_untried_frame()))
         .min();
-        let mut frames = Vec::new();
-        for ((origin, queue), first) in queues.filter_map(|queue| Some((queue, first?))) {
-            let turns = [first.turn, first.turn + REPETITION_TURNS].into_iter();
-            let turns = turns.take(if first.turn.is_multiple_of(2) { 2 } else { 1 });
-            let entries = turns.flat_map(|turn| queue.list_sensor_frames(first, turn));
-            frames.extend(entries.map(|entry| (origin, entry)));
+        let (mut frames, mut byte_count) = (Vec::new(), 0);
+        for offset in 0..MAX_JOINED_GROUPS {
+            let start = frames.len();
+            for ((origin, queue), first) in queues.clone().filter_map(|it| Some((it, first?))) {
+                let turn = first.turn + 2 * offset;
+                let turns = [turn, turn + REPETITION_TURNS].into_iter();
+                let turns = turns.take(if turn.is_multiple_of(2) { 2 } else { 1 });
+                let entries = turns.flat_map(|turn| queue.list_sensor_frames(first, turn));
+                frames.extend(entries.map(|entry| (origin, entry)));
+            }
+            let sizes = frames[start..]
+                .iter()
+                .map(|it| it.1.location.get_disk_bytes());
+            byte_count += sizes.sum::<u64>();
+            if offset > 0 && (byte_count > MAX_JOINED_BYTES || self.has_unloaded_frames()) {
+                frames.truncate(start);
+                break;
+            }
         }
         frames.sort_unstable_by_key(|(_, entry)| entry.location);
         frames

@@ -1,10 +1,9 @@
 //! A relay without a slot drains its spool in stretches, and learns no value from the members' answers.
 
 use pastnet_evidence::hash_leaf;
-use pastnet_notary::Input;
-use pastnet_notary::message::{PeerMessage, compress_backlog, encode_value};
-use pastnet_notary::packed::{compress, push_item};
-use pastnet_protocol::{Frame, StationId};
+use pastnet_notary::message::compress_backlog;
+use pastnet_notary::packed::push_item;
+use pastnet_protocol::Frame;
 
 use super::*;
 
