@@ -176,7 +176,7 @@ class RecordChecker:
 
     def collect_claims(self, verified_times: dict[int, int]) -> dict[str, list[int]]:
         """Returns, by id, the times other than its issue time that each record claims. The
-        times that an omitted correction describes have the key `omitted ID`."""
+        times that a correction describes have the key `corrected ID`."""
         first_times = {item: verified_times.get(item, NEVER) for item in self.devices}
         for device in filter(self.registry.list_versions, self.devices):
             installed_at_ms = self.registry.find_sensor(device).installed_at_ms
@@ -207,9 +207,7 @@ class RecordChecker:
                     is_shown = sensor in self.devices and fields is not WITHHELD
                     if is_shown and any("coordinates" not in item for item in fields):
                         from_ms = value["corrected_from_ms"]
-                        is_omitted = record.id in self.registry.omitted_ids
-                        key = f"omitted {record.id}" if is_omitted else record.id
-                        claims[key].append(max(from_ms, start_times[sensor]))
+                        claims[f"corrected {record.id}"].append(max(from_ms, start_times[sensor]))
             elif kind == "sensor_range":
                 for sensor, entry in enumerate(record.entries, value["first_sensor"]):
                     if sensor in self.devices:
@@ -245,21 +243,29 @@ class RecordChecker:
                 describe_entry(self.entries[record.id]),
                 self.cosigned_times[record.id],
             )
-            claimed_ms = min([record.issued_at_ms, *claims[record.id]])
+            corrected_ms = select_least(claims[f"corrected {record.id}"])
+            is_omitted = record.id in self.registry.omitted_ids
+            is_applied = corrected_ms < NEVER and not is_omitted
+            claimed_ms = min(
+                [record.issued_at_ms, *claims[record.id], *[corrected_ms] * is_applied]
+            )
             is_due = claimed_ms < period_ms.stop or self.interprets_period(
                 record.id, period_ms.stop
             )
             deadline_ms = max(policy.get_deadline_ms(claimed_ms), period_ms.start)
-            corrected_ms = select_least(claims[f"omitted {record.id}"])
             signed_ms = min(record.issued_at_ms, cosigned_ms)
             is_late = signed_ms >= max(policy.get_deadline_ms(corrected_ms) + 1, period_ms.stop)
             if cosigned_ms == NEVER:
                 yield f"the {name} is not cosigned"
-            elif corrected_ms < period_ms.stop and not is_late:
+            elif is_omitted and corrected_ms < period_ms.stop and not is_late:
                 yield f"it does not apply the {name}, which is timely or precedes the exhibit's end"
-            elif is_due and cosigned_ms > deadline_ms:
+            elif (
+                is_due
+                and (time_ms := max(cosigned_ms, record.issued_at_ms * is_applied)) > deadline_ms
+            ):
                 claim = f"the {name} claims to date from {format_time(claimed_ms)}"
-                yield f"{claim}, but was cosigned only by {format_time(cosigned_ms)}"
+                event = "issued only at" if time_ms > cosigned_ms else "cosigned only by"
+                yield f"{claim}, but was {event} {format_time(time_ms)}"
         try:
             self.registry.check_disclosure(self.devices)
         except ValueError as error:

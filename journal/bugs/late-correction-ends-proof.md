@@ -8,4 +8,5 @@
 - **The earlier test was wrong.** It required the policy to accept the corrected rows. That would let the observatory relabel July's cfs as l/s in September, which the case `policy-unit-corrected` forbids. It now requires exit code 3 for those, and 0 for both exhibits as logged. Its control requires the opposite.
 - **Cost.** Exhibit version 7 has the key `omitted_corrections`, and `exhibit` an option. The gateway does not offer it.
 - **Option that lost.** On paper: proving lateness by a tree head that lacks the entry, as for seals. An idle log may have no such head. The record's own issue time admits the lateness instead.
+- **A hole in the first version.** A correction that was cosigned in time and dated ahead passed when applied, and also when omitted if its maker hid the early tree heads. An applied correction's issue time must now be timely too: the case `policy-correction-dated-ahead`.
 - **What remains.** An end of service or a revocation changes verdicts, which stations' summaries and seals also reflect, so omitting one was not attempted. For a seal that no cosigner saw in time no fix exists: nothing outside the observatory tells it from one that was made later.

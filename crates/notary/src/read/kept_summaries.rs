@@ -172,6 +172,20 @@ mod tests {
         assert_eq!(history.count_roots(), further.end);
     }
 
+    /// An expected failure: all readers share one quota.
+    #[test]
+    #[should_panic(expected = "are not kept")]
+    fn signatures_of_an_exhibit_are_kept_after_another_reader_has_filled_the_quota() {
+        let (cell, data) = (TestCell::new(1), MemoryFileSystem::new(0));
+        let count = MAX_KEPT_SUMMARIES;
+        assert!(is_stored(&data, &cell, sign_digests(&cell, 0, 0..count)));
+        let groups = sign_digests(&cell, 0, count..count + 1);
+        assert!(
+            is_stored(&data, &cell, groups),
+            "the exhibit's signatures are not kept"
+        );
+    }
+
     #[test]
     fn invalid_signature_and_revoked_signer_are_refused() {
         let (mut cell, data) = (TestCell::new(1), MemoryFileSystem::new(0));

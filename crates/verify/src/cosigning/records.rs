@@ -261,12 +261,20 @@ impl RecordChecker<'_> {
             let claimed_ms =
                 (claims_ms.min()).filter(|it| *it < end_ms || self.interprets_period(record))?;
             let deadline_ms = self.checker.get_deadline_ms(claimed_ms);
-            (cosigned_ms > deadline_ms.max(self.period_ms.start)).then(|| {
+            // A maker can hide an early tree head, so a correction that is dated ahead could otherwise pass both
+            // as timely and, omitted, as late.
+            let (event, time_ms) = match record.get_issued_at_ms() {
+                issued_ms if is_correction && issued_ms > cosigned_ms => {
+                    ("issued only at", issued_ms)
+                }
+                _ => ("cosigned only by", cosigned_ms),
+            };
+            (time_ms > deadline_ms.max(self.period_ms.start)).then(|| {
                 format!(
-                    "the {} claims to date from {}, but was cosigned only by {}{remedy}",
+                    "the {} claims to date from {}, but was {event} {}{remedy}",
                     describe_record(record),
                     format_timestamp(claimed_ms),
-                    format_timestamp(cosigned_ms)
+                    format_timestamp(time_ms)
                 )
             })
         };

@@ -410,6 +410,22 @@ fn add_omitted_correction_cases(cases: &mut CaseWriter<'_>, honest: &Observatory
         scenario.add_cases(cases, TRUE_TOTAL, [expected; 2]);
     }
 
+    // It is cosigned in time, and dated so that it could later be omitted as late.
+    let mut insider = Observatory::create_empty();
+    insider.run_hours(0..12, true);
+    let now_ms = std::mem::replace(&mut insider.now_ms, ATTACK_MS);
+    let amendment =
+        insider.add_root_record(correct_second_meter(FieldValue::Unit(0, "l/s".to_owned())));
+    insider.now_ms = now_ms;
+    insider.attest_record(&amendment);
+    insider.run_hours(12..HOUR_COUNT, true);
+    let dated = (3, "but was issued only at");
+    Scenario::new("correction-dated-ahead", insider).add_cases(
+        cases,
+        "259718.400000 m3",
+        [dated; 2],
+    );
+
     // The exhibit precedes the correction, which only the newer records and the log have.
     let mut later = honest.clone();
     correct_unit(&mut later);
