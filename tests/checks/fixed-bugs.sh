@@ -2,5 +2,6 @@
 # Runs the cases of those fixed bugs that show only on real processes, and that no other regular test covers.
 set -euo pipefail
 exec bash "$(dirname "$0")/known-bugs.sh" feed-drops-declaration-in-partition former-owner-loses-totals attribute-name-case \
+    tiles-are-not-cached backup-of-guide tainted-row-has-value \
     concurrent-recoveries-share-ids archive-lacks-atomic-create-directory \
     'unanswered-request*' recovery-stops-sampling 'queued-change-is-superseded*'

@@ -333,6 +333,37 @@ def test_download_ends_at_the_shown_time_after_a_field_had_the_focus(url: str) -
         assert name.endswith(f"_{end:%Y-%m-%dT%H%M%S}Z.csv")
 
 
+def test_abandoned_start_does_not_return_with_its_range(url: str) -> None:
+    fragment = "sensor=gauge-2&from=2020-01-07T00:00:00Z&to=2020-01-08T00:00:00Z&zone=UTC"
+    with open_dashboard(url, fragment) as page:
+        field = page.get_by_label("From", exact=True)
+        field.fill("2020-01-01T00:00")
+        page.get_by_text("Zoom out").click()
+        expect(field).to_have_value(re.compile("2020-01-06T12:00"))
+        page.evaluate("new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve)))")
+        page.go_back()
+        expect(field).to_have_value(re.compile("2020-01-07T00:00"))
+        assert "_2020-01-07T000000Z_" in download_file(page, "Download CSV").suggested_filename
+
+
+def test_download_error_disappears_when_the_range_is_corrected(url: str) -> None:
+    with open_dashboard(url, "sensor=gauge-2") as page:
+        field = page.get_by_label("From", exact=True)
+        field.fill("2090-01-01T00:00")
+        page.get_by_role("button", name="Download CSV").click()
+        error = page.get_by_text("The download failed")
+        expect(error).to_be_visible()
+        field.fill("2020-01-01T00:00")
+        expect(error).to_have_count(0)
+
+
+def test_search_says_that_more_match(url: str) -> None:
+    with open_dashboard(url) as page:
+        page.get_by_role("combobox", name="Search").fill("gauge")
+        expect(page.get_by_role("listbox").first).to_contain_text("More match")
+        check_view(page, "many-results")
+
+
 def test_download_error_disappears_when_the_quorum_returns(url: str) -> None:
     with open_dashboard(url, "sensor=gauge-2") as page:
         edit_responses(page, "map", lambda body, _: body["cell_health"][0].update(serving_count=0))

@@ -8,7 +8,7 @@ from browser import check_view, open_dashboard
 from cluster import create_cluster
 
 SENSORS = """id,site,latitude,longitude,variables,units,owner
-meter,weir,44.5,-114,flow,cfs,ranch
+meter,weir,44.5,-114,flow;register,cfs;gal,ranch
 rival-meter,rival-pump,44.6,-114,flow,cfs,rival
 """
 
@@ -40,7 +40,16 @@ def test_every_panel_shows_only_the_sites_of_the_token(tmp_path: Path) -> None:
                 expect(page.locator("[role=alert]:visible")).to_have_count(0)
                 assert "rival" not in page.content()
                 assert "station-" not in page.content()
+                assert "of 0 stations" not in page.content()
             check_view(page, "limited-token")
+            selection = ["--site=weir", "--variable=register", "--from", row["timestamp"]]
+            cluster.run_command(
+                "annotate", *selection, "--max-flow=50 gal/min", "--reason=Test", "--yes"
+            )
+            page.goto(f"{url}#site=weir&variable=register")
+            expect(page.locator("#series-records")).to_contain_text("maximum flow of 50")
+            expect(page.get_by_label("Kind of the totals")).to_have_value("counter")
             assert refused_urls == []
             cluster.run_command("token", "revoke", "--name", "a")
             expect(page.locator("#health")).to_contain_text("out of date")
+            expect(page.locator("#health")).to_contain_text("expired or been revoked")

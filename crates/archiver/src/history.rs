@@ -1,10 +1,12 @@
 //! Runs the writer of the history table after each pass, and soon after a new record.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use pastnet_evidence::Scope;
 use pastnet_history::{HistoryWriter, UpdateOutcome};
+use pastnet_protocol::CellId;
 use pastnet_replica::TableState;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -65,6 +67,8 @@ impl Archiver {
             false => 0,
         });
         let mut has_backlog = false;
+        // The cells whose checkpoints the updates have left out, and from which time.
+        let (mut held_cells, mut held_from_ms) = (BTreeSet::new(), u64::MAX);
         loop {
             sleep(POLL_INTERVAL).await;
             // The first pass over a long history takes hours.
@@ -72,9 +76,15 @@ impl Archiver {
                 self.request_history_update(u64::MAX);
             }
             // A new archive is filled newest month first, and the table grows from its oldest day.
-            let from_ms = match self.is_filling() {
-                true => None,
-                false => self.history_from_ms.send_replace(None),
+            let filling_cells = self.list_filling_cells();
+            if !held_cells.is_subset(&filling_cells) {
+                self.request_history_update(held_from_ms);
+            }
+            held_cells = filling_cells;
+            let from_ms = self.history_from_ms.send_replace(None);
+            held_from_ms = match held_cells.is_empty() {
+                true => u64::MAX,
+                false => held_from_ms.min(from_ms.unwrap_or(u64::MAX)),
             };
             let previous_count =
                 std::mem::replace(&mut record_count, self.client.get_registry().len());
@@ -83,7 +93,9 @@ impl Archiver {
             }
             let started_at = Instant::now();
             listed_at = from_ms.map_or(listed_at, |_| started_at);
-            let result = self.update_history(&mut writer, from_ms).await;
+            let result = self
+                .update_history(&mut writer, from_ms, held_cells.clone())
+                .await;
             has_backlog = result.as_ref().is_ok_and(|it| it.has_backlog);
             for _ in 0..result.as_ref().map_or(0, |it| it.damaged_count) {
                 self.report_damage(
@@ -94,7 +106,7 @@ impl Archiver {
             let has_failed = !self.report_step("history", None, result.map(drop));
             if has_backlog || has_failed {
                 self.request_history_update(from_ms.filter(|_| has_failed).unwrap_or(u64::MAX));
-            } else if from_ms.is_some() {
+            } else if from_ms.is_some() && held_cells.is_empty() {
                 self.mark_history_current();
             }
             if !has_backlog {
@@ -135,6 +147,7 @@ impl Archiver {
         &self,
         slot: &mut Option<HistoryWriter>,
         from_ms: Option<u64>,
+        held_cells: BTreeSet<CellId>,
     ) -> Result<UpdateOutcome> {
         let cells = self.client.get_registry().list_cells().into_iter();
         let scopes = Vec::from_iter(cells.map(Scope::Cell).chain([Scope::Global]));
@@ -149,6 +162,7 @@ impl Archiver {
         let as_of_ms = refresh.ok().and(proven_ms).unwrap_or(0);
         let client = self.client.clone();
         self.run_writer(slot, move |writer| {
+            writer.held_cells = held_cells;
             writer.update(&|| client.get_registry(), as_of_ms, from_ms)
         })
         .await

@@ -113,11 +113,13 @@ impl Archiver {
         ClosedMonths::new(self.created_ms, get_wall_time_ms())
     }
 
-    /// Returns whether some closed month may await its first checkpoint.
-    pub(crate) fn is_filling(&self) -> bool {
-        let is_covered = |cell| self.update_signals(cell, |signals| signals.has_covered_months);
-        self.get_closed_months().end_ms > 0
-            && !self.replica.list_cell_ids().into_iter().all(is_covered)
+    /// Returns the cells in which a closed month may await its first checkpoint.
+    pub(crate) fn list_filling_cells(&self) -> BTreeSet<CellId> {
+        let is_filling = |cell: &CellId| {
+            self.get_closed_months().end_ms > 0
+                && !self.update_signals(*cell, |signals| signals.has_covered_months)
+        };
+        (self.replica.list_cell_ids().into_iter().filter(is_filling)).collect()
     }
 
     /// Asks for a new plan, as after a change of the records.

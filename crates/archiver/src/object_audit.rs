@@ -52,6 +52,31 @@ impl Archiver {
         (listing, id): (&CellListing, CheckpointId),
         checkpoint: &Checkpoint,
     ) -> Result<Option<anyhow::Error>> {
+        let group_size = MAX_LOADED_EXCERPTS / listing.count_seals(id.get_range_ms()).max(1);
+        // A larger group than a reader's can exceed the limit on an overdue seal's testimony.
+        if group_size > SensorReader::MAX_SENSOR_COUNT
+            && let Ok(None) = self
+                .check_sensor_groups(cell, (listing, id), checkpoint, group_size)
+                .await
+        {
+            return Ok(None);
+        }
+        (self.check_sensor_groups(
+            cell,
+            (listing, id),
+            checkpoint,
+            SensorReader::MAX_SENSOR_COUNT,
+        ))
+        .await
+    }
+
+    async fn check_sensor_groups(
+        &self,
+        cell: CellId,
+        (listing, id): (&CellListing, CheckpointId),
+        checkpoint: &Checkpoint,
+        group_size: usize,
+    ) -> Result<Option<anyhow::Error>> {
         let registry = self.client.get_registry();
         // Void summaries get a newer checkpoint beside them, and a recovery can make them valid again.
         if has_void_summary(&registry, cell, &checkpoint.pages) {
@@ -59,9 +84,6 @@ impl Archiver {
         }
         let ranges = checkpoint.pages.iter().flat_map(|page| &page.ranges);
         let sensors = Vec::from_iter(BTreeSet::from_iter(ranges.map(|range| range.sensor)));
-        let seal_count = listing.count_seals(id.get_range_ms());
-        let group_size =
-            (MAX_LOADED_EXCERPTS / seal_count.max(1)).max(SensorReader::MAX_SENSOR_COUNT);
         let (mut verifier, mut cache) = (SignatureVerifier::default(), SummaryCache::default());
         let listing = listing.select_checkpoint(id);
         for sensors in sensors.chunks(group_size) {

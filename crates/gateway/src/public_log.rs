@@ -47,7 +47,16 @@ async fn get_log_file(view: View, Path(path): Path<String>) -> Result<impl IntoR
         true => "application/octet-stream",
         false => "text/plain; charset=utf-8",
     };
-    Ok(([(header::CONTENT_TYPE, content_type)], file))
+    // A tile never changes within one log, but a log with a new key takes over its path.
+    let cache_control = match path.starts_with("tile/") {
+        true => "private, max-age=86400",
+        false => "no-store",
+    };
+    let headers = [
+        (header::CONTENT_TYPE, content_type),
+        (header::CACHE_CONTROL, cache_control),
+    ];
+    Ok((headers, file))
 }
 
 #[cfg(test)]

@@ -56,7 +56,7 @@ use crate::{Config, api, assets, limits, metrics, sensor_things};
 const LIVENESS_PATH: &str = "/healthz";
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const RESPONSE_HEADERS: [(HeaderName, &str); 3] = [
-    // A declaration can change any verdict, so no response may be reused.
+    // A declaration can change any verdict, so no response may be reused, except a tile of the log.
     (header::CACHE_CONTROL, "no-store"),
     (
         header::CONTENT_SECURITY_POLICY,
@@ -355,9 +355,9 @@ async fn handle_request(
     if let (Ok(grant), Some(open_response)) = (grant, open_response) {
         response = open_response.watch_grant(policy, grant, response);
     }
-    response
-        .headers_mut()
-        .extend(RESPONSE_HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    for (name, value) in RESPONSE_HEADERS {
+        (response.headers_mut().entry(name)).or_insert(HeaderValue::from_static(value));
+    }
     gateway
         .metrics
         .record_request(route, response.status().as_u16(), started_at.elapsed());

@@ -100,13 +100,27 @@ fn mark_due_rechecks(manifest: &mut Manifest) {
 impl Update<'_> {
     /// Returns whether closed time remains that the deadline has left out. After an error, `manifest` is invalid.
     pub fn run(&self, manifest: &mut Manifest) -> Result<bool> {
+        self.run_with_held_cells(manifest, &BTreeSet::new())
+    }
+
+    /// Like [`Self::run`], but applies only the records to `held_cells`.
+    pub fn run_with_held_cells(
+        &self,
+        manifest: &mut Manifest,
+        held_cells: &BTreeSet<CellId>,
+    ) -> Result<bool> {
         let (mut changes, mut has_backlog, mut records) = (Changes::new(), false, BTreeMap::new());
         let verifier = SignatureVerifier::with_shared_cache();
         for id in self.registry.list_cells() {
             let (cell, records) = (manifest.cells.entry(id).or_default(), records.entry(id));
             let records = records.or_insert(SensorRecords::list_all(self.registry, id));
             let new_sensors = self.compare_fingerprints(cell, records, manifest.as_of_ms)?;
-            has_backlog |= self.update_cell((id, cell), &verifier, new_sensors, &mut changes)?;
+            let update = Update {
+                checkpoints_from_ms: (self.checkpoints_from_ms)
+                    .filter(|_| !held_cells.contains(&id)),
+                ..*self
+            };
+            has_backlog |= update.update_cell((id, cell), &verifier, new_sensors, &mut changes)?;
         }
         self.mark_dependents(manifest, &changes);
         if !changes.is_empty() {

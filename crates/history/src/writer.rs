@@ -4,12 +4,14 @@
 //! content, so writers share the equal ones. A killed writer leaves only objects that nothing names.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use pastnet_archive::Archive;
 use pastnet_evidence::{Hash, Registry};
+use pastnet_protocol::CellId;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::manifest::{IndexCache, Manifest, ManifestKey, Partition, overlaps};
@@ -57,6 +59,8 @@ pub struct HistoryWriter {
     needs_snapshot: bool,
     /// Selects the partition whose files are checked next.
     checked_count: usize,
+    /// The updates take no new checkpoint of these cells, unless another writer has.
+    pub held_cells: BTreeSet<CellId>,
 }
 
 /// Fails with [`DamagedObject`] unless every object of `partition` has its hash.
@@ -95,6 +99,7 @@ impl HistoryWriter {
             own_manifest_hash: None,
             own_records_hash: None,
             needs_snapshot: false,
+            held_cells: BTreeSet::new(),
             // A gateway that restarts often still reaches every partition.
             checked_count: jiff::Timestamp::now().as_second() as usize,
         })
@@ -228,7 +233,7 @@ impl HistoryWriter {
                 checkpoints_from_ms,
                 deadline,
             })
-            .run(&mut manifest)
+            .run_with_held_cells(&mut manifest, &self.held_cells)
             {
                 Ok(has_backlog) => {
                     outcome.has_backlog |= has_backlog;
@@ -292,7 +297,7 @@ impl HistoryWriter {
         loop {
             let registry = self.complete_registry(&own_registry)?;
             self.update_manifest(&registry, as_of_ms, checkpoints_from_ms, &mut outcome)?;
-            is_fully_listed |= checkpoints_from_ms.take() == Some(0);
+            is_fully_listed |= checkpoints_from_ms.take() == Some(0) && self.held_cells.is_empty();
             let manifest = self
                 .manifest
                 .as_mut()
@@ -315,6 +320,7 @@ impl HistoryWriter {
                     return Ok(outcome);
                 } else if !is_fully_listed {
                     checkpoints_from_ms = Some(0);
+                    self.held_cells.clear();
                     continue;
                 }
             }

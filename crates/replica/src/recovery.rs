@@ -18,7 +18,11 @@ use tokio::time::sleep;
 use crate::cell::Cell;
 use crate::database::StoredValue;
 use crate::series::Content;
+use crate::series_changes::limit_range_count;
 use crate::tasks::STORE_INTERVAL;
+
+/// A cell with few readings has a gap after each seal. Beyond this many, the nearest merge.
+const MAX_UNSEALED_RANGES: usize = 512;
 
 /// The number of recoveries after which the times that the archive lacks have been opened again.
 #[derive(Serialize, Deserialize)]
@@ -38,15 +42,20 @@ pub fn find_recovery_start_ms(registry: &Registry, cell: CellId, known_count: us
     recoveries.map(list_starts_ms).min().unwrap_or(0)
 }
 
-/// Returns the parts of `0..to_ms` that are longer than `max_gap_ms` and overlap none of `sealed_ms`.
+/// Returns ranges that cover each part of `0..to_ms` in which a seal can be missing from `sealed_ms`.
 fn list_unsealed_ranges(
     sealed_ms: impl Iterator<Item = Range<u64>>,
     to_ms: u64,
-    max_gap_ms: u64,
+    seal_interval_ms: u64,
 ) -> Vec<Range<u64>> {
     let (sealed_ms, whole_ms) = (RangeSet::from_iter(sealed_ms), 0..to_ms);
-    let is_long = |gap_ms: &Range<u64>| gap_ms.end - gap_ms.start > max_gap_ms;
-    sealed_ms.gaps(&whole_ms).filter(is_long).collect()
+    // The neighbors of a missing seal overlap its time by their unproven readings.
+    let is_long = |gap_ms: &Range<u64>| {
+        gap_ms.end == to_ms || gap_ms.end - gap_ms.start > seal_interval_ms / 4
+    };
+    let mut unsealed_ms = RangeSet::from_iter(sealed_ms.gaps(&whole_ms).filter(is_long));
+    limit_range_count(&mut unsealed_ms, MAX_UNSEALED_RANGES);
+    Vec::from_iter(unsealed_ms)
 }
 
 async fn list_sealed_ranges(archive: Option<&Archive>, cell: CellId) -> Result<Vec<Range<u64>>> {
@@ -72,8 +81,8 @@ pub async fn check_recoveries(cell: Arc<Cell>, archive: Option<Archive>) {
                 tracing::warn!(cell = cell.id.0, "cannot list the archive: {error:#}");
                 Vec::new()
             });
-            let max_gap_ms = registry.parameters().seal_interval_ms.saturating_mul(2);
-            let unsealed_ms = list_unsealed_ranges(sealed_ms.into_iter(), to_ms, max_gap_ms);
+            let interval_ms = registry.parameters().seal_interval_ms;
+            let unsealed_ms = list_unsealed_ranges(sealed_ms.into_iter(), to_ms, interval_ms);
             checked_count = times_ms.len();
             block_in_place(|| cell.reopen_unsealed_ranges(&unsealed_ms, checked_count));
         }
@@ -113,5 +122,14 @@ mod tests {
         let sealed_ms = [100..200, 205..300, 400..500, 150..160].into_iter();
         let expected = [0..100, 300..400, 500..600];
         assert_eq!(list_unsealed_ranges(sealed_ms, 600, 20), expected);
+    }
+
+    #[test]
+    fn the_time_of_one_missing_seal_is_read_again() {
+        let sealed_ms = [0..100, 101..210, 290..400].into_iter();
+        assert_eq!(
+            list_unsealed_ranges(sealed_ms, 405, 100),
+            [210..290, 400..405]
+        );
     }
 }

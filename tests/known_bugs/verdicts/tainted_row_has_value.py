@@ -1,5 +1,9 @@
-"""`query` must keep a thief's tainted readings out of a plain mean of `value`, or warn of them. control: nothing is declared."""
+"""`query` must keep a thief's tainted readings out of a plain mean of `value`, or warn of them.
 
+With the argument `value`, a warning does not suffice. control: nothing is declared.
+"""
+
+import sys
 import time
 
 from clusters import SENSOR_TABLE_HEADER, start_cluster
@@ -17,7 +21,7 @@ def main():
     require_condition(exit_code == 0 and rows, cluster.last_error)
     values = [row["value"] for row in rows if row["verdict"] == "tainted" and row["value"]]
     check_condition(
-        not values or "tainted" in cluster.last_error,
+        not values or ("value" not in sys.argv and "tainted" in cluster.last_error),
         f"{count_verdicts(rows)}; tainted values {values}; stderr {cluster.last_error!r}",
     )
 

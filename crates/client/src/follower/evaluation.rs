@@ -11,7 +11,7 @@ use pastnet_protocol::{MAX_SLOTS, SensorId};
 use smallvec::SmallVec;
 
 use super::change_logs::ChangeLogs;
-use super::outliers::{RETRY_INTERVAL_MS, RowAllowance, compute_listing_cost};
+use super::outliers::{FETCH_READINGS, RETRY_INTERVAL_MS, RowAllowance, compute_listing_cost};
 use super::pool::Pool;
 use super::ranges::{MAX_MERGED_WEIGHT, OpenRange, OpenRanges, SensorRanges, merge_ranges};
 use super::slot::Slot;
@@ -123,7 +123,11 @@ impl Evaluator<'_> {
             }
         }
         let mut allowances = Vec::new();
-        let prefix = self.evaluate_best_prefix(open, &covering, &mut allowances);
+        let mut prefix = self.evaluate_best_prefix(open, &covering, &mut allowances);
+        open.sole_listing_slots = 0;
+        if let Some(prefix) = &mut prefix {
+            self.select_sole_listing_slots(open, (&covering, prefix), &mut allowances);
+        }
         drop(covering);
         for (slot_index, allowance) in allowances {
             self.change_logs.logs[slot_index].row_allowance = allowance;
@@ -423,6 +427,41 @@ impl Evaluator<'_> {
                 ..prefix
             },
         ))
+    }
+
+    /// Selects the slots whose evidence is fetched although a quorum counts without them, and charges them.
+    /// A thief's row at the end of a range makes a listing name the certificates beyond, which no other does.
+    fn select_sole_listing_slots(
+        &self,
+        open: &mut OpenRange,
+        (covering, prefix): (&[CoveringListing<'_>], &mut Prefix),
+        allowances: &mut Vec<(usize, RowAllowance)>,
+    ) {
+        let (range, slots) = (open.range, open.undelivered_slots & !prefix.counted_slots);
+        if slots == 0 || (self.registry.list_sensor_declarations(range.sensor)).is_empty() {
+            return;
+        }
+        for listed in covering.iter().filter(|it| slots & it.slot.get_bit() != 0) {
+            let (index, to_ms) = (
+                usize::from(listed.slot.index),
+                listed.to_ms.min(prefix.to_ms),
+            );
+            let covered = (listed.listing, SensorRange { to_ms, ..range });
+            let readings = (&prefix.evaluation.readings[..], &open.readings[..]);
+            if listed.listing.is_enclosed(range)
+                || compute_listing_cost(covered, readings, false).is_none()
+            {
+                continue;
+            }
+            let allowance = self.change_logs.logs[index].row_allowance;
+            match allowance.charge_readings(self.requested_at_ms, FETCH_READINGS) {
+                Some(allowance) => {
+                    allowances.push((index, allowance));
+                    open.sole_listing_slots |= listed.slot.get_bit();
+                }
+                None => prefix.has_deferred_rows = true,
+            }
+        }
     }
 
     /// Evaluates the prefix of `open` that all of `covering` cover, and records the undelivered slots.

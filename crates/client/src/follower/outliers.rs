@@ -14,6 +14,8 @@ const READING_INTERVAL_MS: u64 = 40;
 const BURST_READINGS: u64 = 8192;
 /// A listing that splits its range costs at least this many readings.
 const SPLIT_READINGS: usize = 256;
+/// A fetch of the evidence that only such a listing needs costs this many.
+pub(super) const FETCH_READINGS: usize = 256;
 /// A range whose slot has used up its rate is evaluated again after this time.
 pub(super) const RETRY_INTERVAL_MS: u64 = 10_000;
 

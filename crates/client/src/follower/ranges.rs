@@ -53,6 +53,8 @@ pub(super) struct OpenRange {
     pub counted_slots: u16,
     /// The bitmap of the slots whose listings name evidence that the pool lacks.
     pub undelivered_slots: u16,
+    /// Those of `undelivered_slots` that are yet to be asked, because only they list a row of a declared sensor.
+    pub sole_listing_slots: u16,
     /// Whether a slot may hold evidence that changes a verdict, although no listing names it.
     pub lacks_evidence: bool,
     /// While it does, the length of the registry, and since when the slots are asked for that evidence.
@@ -99,6 +101,7 @@ impl OpenRange {
             proof: None,
             counted_slots: 0,
             undelivered_slots: 0,
+            sole_listing_slots: 0,
             lacks_evidence: false,
             evidence_search: None,
             fetched_slots: 0,

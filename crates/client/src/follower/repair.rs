@@ -59,11 +59,11 @@ impl CellFollower {
 
     /// Sends the requests for the evidence that lagging ranges lack, and returns when to try again.
     pub(super) fn request_missing_evidence(&mut self, proof: Proof) -> Option<u64> {
-        let lagging = self
-            .ranges
-            .iter()
-            .filter(|open| open.needs_evidence(&proof));
-        let undelivered_slots = lagging.fold(0, |slots, open| slots | open.undelivered_slots);
+        let undelivered_slots = self.ranges.iter().fold(0, |slots, open| {
+            slots
+                | open.sole_listing_slots
+                | (open.undelivered_slots * u16::from(open.needs_evidence(&proof)))
+        });
         if undelivered_slots == 0 {
             return None;
         }
@@ -159,8 +159,8 @@ impl CellFollower {
             own.requested_at_ms = own.requested_at_ms.saturating_sub(margin_ms);
             let is_due = |open: &&mut OpenRange| {
                 open.undelivered_slots & !open.asked_slots & bit != 0
-                    && open.needs_evidence(&proof)
-                    && open.needs_evidence(&own)
+                    && (open.sole_listing_slots & bit != 0
+                        || open.needs_evidence(&proof) && open.needs_evidence(&own))
                     && open.hedge_at_ms <= now_ms
                     && is_recent != open.range.is_history(proof.as_of_ms)
             };
@@ -186,6 +186,7 @@ impl CellFollower {
             let mut sensors = Vec::new();
             for ((to_ms, _), open) in selected {
                 open.asked_slots |= bit;
+                open.sole_listing_slots &= !bit;
                 if to_ms == open.range.to_ms {
                     open.fetched_slots |= bit;
                 }

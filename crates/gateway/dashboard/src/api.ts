@@ -59,10 +59,20 @@ export function encodeQuery(parameters: QueryParameters): string {
   return new URLSearchParams(entries).toString();
 }
 
-function sendRequest(path: string, parameters: QueryParameters, signal?: AbortSignal): Promise<Response> {
-  return fetch(`api/v1/${path}?${encodeQuery(parameters)}`, { signal }).catch(() => {
-    throw new Error("the gateway does not answer");
+const TOKEN_ADVICE = "the token may have expired or been revoked";
+
+async function sendRequest(path: string, parameters: QueryParameters, signal?: AbortSignal): Promise<Response> {
+  // A relative URL would inherit the credentials of the page's address, which `fetch` refuses.
+  const fetchPath = (path: string) => fetch(new URL(path, location.origin + location.pathname), { signal });
+  const response = await fetchPath(`api/v1/${path}?${encodeQuery(parameters)}`).catch(async () => {
+    // A browser can turn status 401 into a network error. `healthz` needs no token.
+    const liveness = await fetchPath("healthz").catch(() => undefined);
+    throw new Error(
+      liveness?.ok ? `the gateway runs, but the request failed; ${TOKEN_ADVICE}` : "the gateway does not answer",
+    );
   });
+  if (response.status === 401) throw new Error(`the gateway refuses the request; ${TOKEN_ADVICE}`);
+  return response;
 }
 
 async function requireSuccess(response: Response): Promise<Response> {

@@ -113,9 +113,11 @@ interface DownloadProperties {
   path: string;
   /** Returns the request's parameters and the file's name at the time of the click, or throws. */
   describe: () => [QueryParameters, string];
+  /** An error is outdated once this changes. */
+  selectionKey?: string;
 }
 
-export function Download({ label, path, describe }: DownloadProperties) {
+export function Download({ label, path, describe, selectionKey }: DownloadProperties) {
   const [state, setState] = useState<{ isBusy?: boolean; error?: string }>({});
   // An error is outdated once a cell regains its quorum.
   const quorumCount = useBasin().map.cell_health.filter(hasQuorum).length;
@@ -124,6 +126,7 @@ export function Download({ label, path, describe }: DownloadProperties) {
     if (quorumCount > lastQuorumCount.current) setState(({ isBusy }) => ({ isBusy }));
     lastQuorumCount.current = quorumCount;
   }, [quorumCount]);
+  useEffect(() => setState(({ isBusy }) => ({ isBusy })), [selectionKey]);
   const startDownload = () => {
     if (state.isBusy) return;
     setState({ isBusy: true });

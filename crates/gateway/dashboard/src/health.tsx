@@ -114,6 +114,8 @@ function StationState({ station }: { station?: StationHealth }) {
 }
 
 function describeQuorum(cell: CellHealth): string {
+  // A limited token gets no stations.
+  if (cell.stations.length === 0) return hasQuorum(cell) ? "reached" : "too few stations serve";
   return `${cell.serving_count} of ${cell.stations.length} stations serve; a quorum is ${cell.quorum_size}`;
 }
 

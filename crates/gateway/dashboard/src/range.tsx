@@ -1,6 +1,6 @@
 // The time range of the route, and the controls that change it.
 
-import { useContext, useState } from "preact/hooks";
+import { useContext, useEffect, useState } from "preact/hooks";
 import { changeRoute, formatChange, type Route } from "./route";
 import { DAY_MS, formatLocalTime, parseLocalTime, Zone } from "./time";
 
@@ -56,6 +56,8 @@ export function useRangeDraft(route: Route, range: Range): RangeDraft {
   // While the user edits, a range that ends now must not overwrite the inputs.
   const [state, setState] = useState<{ key: string; texts: string[]; isEdited: boolean; error?: string }>();
   const draft = state?.key === key ? state : undefined;
+  // An abandoned draft must not return with its range.
+  useEffect(() => setState((current) => (current?.key === key ? current : undefined)), [key]);
   const texts = draft?.texts ?? range.map((time) => formatLocalTime(time, zone));
   const applyTexts = () => {
     if (!draft?.isEdited) return;

@@ -33,7 +33,7 @@ function listEntries(devices: Device[]): Entry[] {
   ];
 }
 
-/** Returns the best matches: exact ones, then prefixes, then other parts of an identifier, then notes. */
+/** Returns the best matches: exact ones, then prefixes, then other parts of an identifier, then notes. One beyond the limit shows that there are more. */
 function findMatches(entries: Entry[], text: string): Entry[] {
   const query = foldText(text);
   const tests: ((entry: Entry) => boolean)[] = [
@@ -46,7 +46,7 @@ function findMatches(entries: Entry[], text: string): Entry[] {
   ];
   const matches = new Set<Entry>();
   for (const isMatch of query ? tests : []) {
-    for (const entry of entries) if (matches.size < MAX_RESULT_COUNT && isMatch(entry)) matches.add(entry);
+    for (const entry of entries) if (matches.size <= MAX_RESULT_COUNT && isMatch(entry)) matches.add(entry);
   }
   return [...matches];
 }
@@ -62,7 +62,8 @@ export function Search({ label, onlySites, getLink }: SearchProperties) {
   const listId = useId();
   const entries = useMemo(() => listEntries(devices).filter(({ kind }) => !onlySites || kind === "site"), [devices]);
   const [{ text, activeIndex }, setState] = useState({ text: "", activeIndex: 0 });
-  const matches = useMemo(() => findMatches(entries, text), [entries, text]);
+  const allMatches = useMemo(() => findMatches(entries, text), [entries, text]);
+  const matches = allMatches.slice(0, MAX_RESULT_COUNT);
   const clearText = () => setState({ text: "", activeIndex: 0 });
   const openEntry = ({ kind, id }: Entry) => {
     location.hash = getLink(kind === "site" ? { site: [id] } : { [kind]: id });
@@ -105,6 +106,11 @@ export function Search({ label, onlySites, getLink }: SearchProperties) {
             {entry.id} <small>{[entry.kind, entry.note].filter(Boolean).join(" · ")}</small>
           </li>
         ))}
+        {allMatches.length > matches.length && (
+          <li role="option" aria-disabled aria-selected={false}>
+            <small>More match. Type further to find them.</small>
+          </li>
+        )}
       </ul>
       <p class="results" role="status" hidden={matches.length > 0 || text.trim() === ""}>
         Nothing matches.

@@ -23,7 +23,7 @@ import { changeRoute, formatChange, formatLink, getRoute, type Route } from "./r
 import { Search } from "./search";
 import { TheftWarning } from "./theft";
 import { formatDuration, Zone } from "./time";
-import { Totals } from "./totals";
+import { getDefaultKind, Totals } from "./totals";
 
 const MAX_SITE_COUNT = 8;
 
@@ -249,8 +249,10 @@ function SeriesView({ route, sensors }: { route: Route; sensors: Sensor[] }) {
       const selection = { sensor: route.sensor, site: route.site, from, to, ...parameters };
       return [selection, `${name.replace(/[^\p{L}\p{N}_+.-]+/gu, "")}.${extension}`];
     };
+  const selectionKey = JSON.stringify([{ ...route, map: undefined }, draft.isEdited && draft.texts]);
+  const kind = route.kind ?? getDefaultKind(spans.find((span) => span.variable === variable)?.unit);
   const totalOptions =
-    route.site && route.unit ? { total: variable, kind: route.kind, unit: route.unit, interval: route.interval } : {};
+    route.site && route.unit ? { total: variable, kind, unit: route.unit, interval: route.interval } : {};
   return (
     <>
       <div class="toolbar">
@@ -266,10 +268,16 @@ function SeriesView({ route, sensors }: { route: Route; sensors: Sensor[] }) {
             </option>
           ))}
         </select>
-        <Download label="Download CSV" path="readings" describe={describeFile(variable, "csv", { variable })} />
+        <Download
+          label="Download CSV"
+          path="readings"
+          selectionKey={selectionKey}
+          describe={describeFile(variable, "csv", { variable })}
+        />
         <Download
           label="Download exhibit"
           path="exhibit"
+          selectionKey={selectionKey}
           describe={describeFile("exhibit", "zip", { ...totalOptions, time_zone: zone })}
         />
       </div>
@@ -308,7 +316,12 @@ function SeriesView({ route, sensors }: { route: Route; sensors: Sensor[] }) {
         />
       )}
       {route.site && (
-        <Totals hasQuorum={hasQuorum} route={route} variable={variable} getPresentRange={getPresentRange} />
+        <Totals
+          hasQuorum={hasQuorum}
+          route={{ ...route, kind }}
+          variable={variable}
+          getPresentRange={getPresentRange}
+        />
       )}
     </>
   );

@@ -11,6 +11,11 @@ import { VoidedNotices } from "./voided";
 
 const UNITS = ["m3", "l", "kL", "ML", "ft3", "CCF", "gal", "kgal", "Mgal", "acre-ft", "acre-in"];
 
+/** Returns the kind of total that a variable in `unit` has. */
+export function getDefaultKind(unit = ""): string {
+  return UNITS.includes(unit) ? "counter" : "rate";
+}
+
 interface TotalsProperties {
   route: Route;
   hasQuorum: boolean;
@@ -122,10 +127,10 @@ export function Totals(properties: TotalsProperties) {
         </select>
         <select
           aria-label="Kind of the totals"
-          value={kind ?? ""}
-          onChange={(event) => changeRoute({ kind: event.currentTarget.value || undefined })}
+          value={kind}
+          onChange={(event) => changeRoute({ kind: event.currentTarget.value })}
         >
-          <option value="">Of a flow rate</option>
+          <option value="rate">Of a flow rate</option>
           <option value="counter">Of a counter</option>
         </select>
         <span class="muted">From verified readings only. The exhibit includes them.</span>

@@ -11,9 +11,9 @@ use utoipa::ToSchema;
 #[derive(Serialize, ToSchema)]
 pub struct SeriesRecord {
     id: String,
-    /// Such as `exclude`, `offset`, `flag`, `shift` or `rating`.
+    /// Such as `exclude`, `offset`, `flag`, `shift`, `rating`, `maximum_flow` or `estimate`.
     kind: String,
-    /// The number of an offset or a shift, or the text of a flag.
+    /// The number of an offset or a shift, the text of a flag, or what a counter's record states.
     value: Option<String>,
     /// The variable that the record names, which is the stage for some records of a derived variable.
     variable: String,
@@ -38,6 +38,13 @@ pub fn describe_series_records(
     let describe_record = |id, entry: &SeriesEntry| {
         let record = registry.get_record(&id)?;
         let (kind, value) = match serde_json::to_value(&entry.effect).ok()? {
+            _ if let SeriesEffect::Counter(effect) = &entry.effect => {
+                let (text, name) = (effect.to_string(), effect.get_name());
+                (
+                    name.replace(' ', "_"),
+                    text.strip_prefix(name)?.trim().into(),
+                )
+            }
             Value::Object(fields) => fields.into_iter().next()?,
             kind => (kind.as_str()?.to_owned(), Value::Null),
         };

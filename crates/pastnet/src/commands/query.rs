@@ -198,7 +198,7 @@ fn write_rows(
     if !arguments.verdicts.is_empty() {
         writer = writer.with_verdicts(arguments.verdicts.clone());
     }
-    let (mut read_error, mut as_of_ms) = (None, None);
+    let (mut read_error, mut as_of_ms, mut has_tainted_value) = (None, None, false);
     let (progress, to_ms) = (create_progress_bar(&query), query.to_ms);
     let history = open_archived_history(&connection.deployment, query.from_ms..query.to_ms);
     let history = history.filter(|_| !arguments.all_rows);
@@ -208,7 +208,11 @@ fn write_rows(
             Ok(chunk) => {
                 as_of_ms = Some(chunk.as_of_ms.min(as_of_ms.unwrap_or(u64::MAX)));
                 let registry = series.select_registry((registry, &chunk.registry), chunk.sensor);
+                let previous_count = writer.row_count();
                 writer.write_readings(registry, chunk.sensor, &chunk.readings)?;
+                has_tainted_value |= writer.row_count() > previous_count
+                    && (chunk.readings.iter())
+                        .any(|it| it.verdict == Verdict::AfterCompromise && it.is_certified());
                 writer.flush()?;
                 progress.inc(u64::from(chunk.to_ms == Some(to_ms)));
             }
@@ -221,6 +225,11 @@ fn write_rows(
     }
     let omitted_row_count = writer.omitted_row_count();
     writer.finish()?;
+    if has_tainted_value && arguments.verdicts.is_empty() {
+        eprintln!(
+            "some rows are tainted and have a value, which a thief may have chosen; --verdict verified leaves them out"
+        );
+    }
     if omitted_row_count > 0 {
         eprintln!(
             "{omitted_row_count} rows without a certificate are omitted, because only declared stations list them or a \

@@ -13,9 +13,14 @@ use pastnet_protocol::{MAX_SLOTS, ReadingRef, SensorId};
 use super::SegmentReader;
 
 /// The memory of the excerpts that are returned together. An hour of one sensor at 10 s takes about 4 MB.
-const MAX_COLLECTED_BYTES: usize = 256 << 20;
-/// Bounds the work of a visit beyond that: an excerpt of each slot for each sealed reading, with its key proof.
-const MAX_VISITED_BYTES_PER_READING: usize = MAX_SLOTS * 2048;
+const MAX_COLLECTED_BYTES: usize = 1 << 30;
+/// Bounds the work of a read: an excerpt of each slot for each sealed reading, with its key proof.
+const MAX_BYTES_PER_READING: usize = MAX_SLOTS * 2048;
+const MIN_ALLOWED_BYTES: usize = 256 << 20;
+
+fn compute_max_bytes(reading_count: usize) -> usize {
+    (reading_count.saturating_mul(MAX_BYTES_PER_READING)).max(MIN_ALLOWED_BYTES)
+}
 
 fn is_leaf_of(sensors: &BTreeSet<SensorId>, leaf: &[u8]) -> bool {
     get_leaf_sensor(leaf).is_some_and(|sensor| sensors.contains(&sensor))
@@ -27,10 +32,16 @@ impl SegmentReader<'_> {
         Ok(EvidenceBundle::decode(&self.read_testimony_bytes()?).unwrap_or_default())
     }
 
-    /// Returns up to 256 MiB of the kept testimony of `sensors`, unverified.
+    /// Returns the kept testimony of `sensors`, unverified. It ends at the most that their readings can need,
+    /// or at 1 GiB.
     pub fn read_testimony(&self, sensors: &BTreeSet<SensorId>) -> io::Result<Vec<Excerpt>> {
-        let is_selected = |leaf: &[u8]| is_leaf_of(sensors, leaf);
-        Ok((self.read_bundle()?).select_excerpts(MAX_COLLECTED_BYTES, is_selected))
+        let (bundle, mut reading_count) = (self.read_bundle()?, 0);
+        for sensor in sensors.iter().filter(|_| !bundle.is_empty()) {
+            reading_count +=
+                (self.read_leaf(*sensor)?).map_or(0, |leaf| leaf.list_entries().count());
+        }
+        let max_bytes = compute_max_bytes(reading_count).min(MAX_COLLECTED_BYTES);
+        Ok(bundle.select_excerpts(max_bytes, |leaf| is_leaf_of(sensors, leaf)))
     }
 
     /// Calls `visit` with the unverified excerpts of `sensors` in each kept testimony.
@@ -39,9 +50,7 @@ impl SegmentReader<'_> {
         sensors: &BTreeSet<SensorId>,
         visit: impl FnMut(Vec<Excerpt>),
     ) -> io::Result<()> {
-        let max_bytes = (self.reading_count() as usize)
-            .saturating_mul(MAX_VISITED_BYTES_PER_READING)
-            .max(MAX_COLLECTED_BYTES);
+        let max_bytes = compute_max_bytes(self.reading_count() as usize);
         (self.read_bundle()?).visit_excerpts(max_bytes, |leaf| is_leaf_of(sensors, leaf), visit);
         Ok(())
     }
@@ -119,5 +128,67 @@ fn add_excerpt(registry: &Registry, supports: &mut Supports<'_>, excerpt: &Verif
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pastnet_evidence::{MerkleTree, Signature, encode_leaf_entries, hash_leaf};
+    use pastnet_protocol::{CellId, ClockError, Payload, StationId};
+
+    use super::*;
+    use crate::Segment;
+
+    #[test]
+    fn an_hour_of_testimony_of_128_sensors_is_read_whole() {
+        let sensors = BTreeSet::from_iter((0..128).map(|number| SensorId::new(CellId(0), number)));
+        let payload = Payload::encode(ClockError::from_ms(0), 0, &[None]).unwrap();
+        let encode_leaves = |indices: std::ops::Range<u32>| {
+            let create_entry = |index: u32| {
+                let (timestamp_ms, payload) = (u64::from(index) * 10_000, &payload[..]);
+                (
+                    ReadingRef {
+                        index,
+                        timestamp_ms,
+                        payload,
+                    },
+                    index * 10,
+                )
+            };
+            Vec::from_iter(
+                (sensors.iter())
+                    .map(|it| encode_leaf_entries(*it, indices.clone().map(create_entry))),
+            )
+        };
+        let mut bundle = EvidenceBundle::default();
+        for index in 0..360 {
+            let leaves = encode_leaves(index..index + 1);
+            let tree =
+                MerkleTree::from_leaf_hashes(leaves.iter().map(|it| hash_leaf(it)).collect());
+            for station in (0..7).map(StationId) {
+                let signature = Signature {
+                    station,
+                    period: 0,
+                    key_proof: vec![0; 700],
+                    bytes: [0; 64],
+                };
+                let create_excerpt = |(leaf_index, leaf): (u32, &Vec<u8>)| Excerpt {
+                    statement: Statement::from_tree(StatementKind::Testimony, CellId(0), &tree),
+                    signatures: vec![signature.clone()],
+                    leaf_index,
+                    leaf: leaf.clone(),
+                    proof: tree.prove(leaf_index as usize),
+                };
+                bundle.add_excerpts((0..).zip(&leaves).map(create_excerpt).collect());
+            }
+        }
+        let mut segment = Segment::build(CellId(0), &encode_leaves(0..360)).unwrap();
+        segment.set_testimony(bundle.encode()).unwrap();
+        let bytes = segment.to_bytes();
+        let excerpts = SegmentReader::from_bytes(&bytes)
+            .unwrap()
+            .read_testimony(&sensors)
+            .unwrap();
+        assert_eq!(excerpts.len(), 128 * 360 * 7);
     }
 }
