@@ -81,8 +81,16 @@ def main():
             is_closed,
             f"day {day}: the healthy cell is closed until {format_time(get_closed_until_s(cluster, cell))}; expected after {format_time(time_s)}",
         )
-        gateway.terminate()
-        gateway.wait()
+        if day == 6:
+            gateway.terminate()
+            gateway.wait()
+    cluster.start_stations(*other_members)
+    cluster.run_fleet("15s")
+    time_s = cluster.get_time() - 8
+    check_condition(
+        wait_until(lambda: get_closed_until_s(cluster, 1 - cell) > time_s, 300, 3),
+        f"after its return, the other cell is closed until {format_time(get_closed_until_s(cluster, 1 - cell))}",
+    )
 
 
 run_main(main)
