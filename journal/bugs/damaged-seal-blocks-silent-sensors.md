@@ -17,3 +17,5 @@ The tester's record that ends the wait for all sensors was rejected for that rea
 **Tests.** `damaged_group_hides_only_the_sensors_of_its_range`, `damaged_seal_stops_only_the_sensors_that_it_may_hide_and_only_until_it_is_restored`, and `tests/known_bugs/recovery/damaged_seal_blocks_silent_sensors.py`.
 
 **Cost.** `restore` needs the root key in that case.
+
+**Not changed.** Among the last 48 seals no sensor waits for a damaged part, because a sensor of the newest seal would then never get another proof. Those indices stay open, as without an archive.

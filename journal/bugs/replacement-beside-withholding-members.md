@@ -9,6 +9,6 @@ two captured and the other two, so it needs five. A probe before the revocation 
 
 **Fix of the part that was final.** `recover-cell` no longer counts the answer of a named member that is declared, or beside one, that has a stale disk. The four honest members are then the survivors.
 
-**Test.** `declared_members_that_answer_do_not_prevent_a_recovery_with_the_successor_that_they_block`. The whole sequence was not run on real processes.
+**Test.** `declared_members_that_answer_do_not_prevent_a_recovery_with_the_successor_that_they_block`. On real processes, the command was refused before the fix and succeeded after it, beside two declared members that ran and one that was off. No member withheld data in that run.
 
 **Cost.** As after any recovery, completeness before it is unproven.

@@ -195,6 +195,39 @@ fn stations_keep_only_the_void_records_that_the_revocation_lists() {
     }
 }
 
+/// Each station accepts a part from a client, and the rest from its peer.
+#[test]
+#[should_panic(expected = "the key has exceeded its quota")]
+fn records_from_peers_stay_within_the_quota_of_an_operator_key() {
+    const QUOTA: usize = 100_000;
+    let mut cell = start_cell();
+    cell.is_sampling = false;
+    (2..STATION_COUNT).for_each(|index| cell.stations[index].node = None);
+    let (fingerprint, key) = (
+        cell.provisioned.registry.fingerprint(),
+        cell.provisioned.operator_key.clone(),
+    );
+    for (index, issue_times_ms) in [0..QUOTA as u64 - 100, 200_000..200_200]
+        .into_iter()
+        .enumerate()
+    {
+        let records = Vec::from_iter(issue_times_ms.map(|issued_at_ms| {
+            let body = RecordBody::TimeZone("UTC".to_owned());
+            key.sign_record(&fingerprint, issued_at_ms, body).unwrap()
+        }));
+        for chunk in records.chunks(50_000) {
+            let records = chunk.to_vec();
+            let response = cell.send_request(index, &Request::PutRecords { records });
+            assert_eq!(response, Response::Stored);
+        }
+    }
+    cell.run_for(3000);
+    let registry = cell.stations[0].node.as_ref().unwrap().get_registry();
+    let records = registry.list_records();
+    let count = (records.filter(|it| *it.get_signer() == key.get_public_key())).count();
+    assert!(count <= QUOTA, "the key has exceeded its quota");
+}
+
 #[test]
 fn record_of_a_revoked_operator_is_not_stored() {
     let mut cell = start_cell();
