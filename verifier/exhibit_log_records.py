@@ -12,6 +12,7 @@ from exhibit_sites import create_sensor
 from exhibit_voided import list_named_devices
 
 NO_END_MS = (1 << 64) - 1
+OMISSION_REMEDY = " (`exhibit --omit-correction` proves the earlier readings as they were logged)"
 SERIES_KINDS = "series", "site_series"
 LISTED_KINDS = {"declaration", "withdrawal", "end_of_service", "amendment", *SERIES_KINDS}
 LISTED_KINDS |= {"site_link", "revocation", "replacement", "recovery", "sensor_range"}
@@ -265,7 +266,8 @@ class RecordChecker:
             ):
                 claim = f"the {name} claims to date from {format_time(claimed_ms)}"
                 event = "issued only at" if time_ms > cosigned_ms else "cosigned only by"
-                yield f"{claim}, but was {event} {format_time(time_ms)}"
+                remedy = OMISSION_REMEDY * is_applied
+                yield f"{claim}, but was {event} {format_time(time_ms)}{remedy}"
         try:
             self.registry.check_disclosure(self.devices)
         except ValueError as error:
