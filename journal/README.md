@@ -20,7 +20,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Regions, transmit power and colliding acks](radio-regions.md)
 - [Clock agreement and implausible clocks](clock-agreement.md)
 - [An ack between rekey messages](paced-rekeying.md)
-- [Tags that wait for a proof of the time](provisional-runs.md)
+- [Tags that wait for a proof of the time, and why they were rejected](provisional-runs.md)
 
 ## Saving, sealing and storage
 

@@ -36,4 +36,12 @@ a prompt one shows own keys at `k + 1` slots, of which one is honest, and so pro
 
 ## None of these
 
-`jam-during-key-proof` was argued here to have no fix. [Provisional runs](provisional-runs.md) are one.
+**`jam-during-key-proof`** was once labelled as beyond the fault budget, by counting a slot whose present keys a sensor lacks as unavailable. That is not the budget that the manual states.
+In `jam-after-five-replacements` no station is faulty: five planned replacements follow each other during a jam, a second jam starts after a sensor's third rekey message, and 11 of its readings never verify.
+
+The sensor has missed `f` or more replacements. Until `k + 1` members have answered its challenge, its time may come from retired keys, and
+[tags for `f` new slots would let that time verify](bugs/bug-sensors-16-retired-keys-set-the-clock.md). With `n - k` new keys, until the successors have its key proof, every reading that it could make is one that a thief
+could make later from the same messages. Either way the cell must refuse the reading in one of two runs that it cannot tell apart. The sensor cannot keep tagging with its old keys instead: it learns that more messages follow only after it has applied
+one, and both sets take 128 more bytes for each slot.
+
+The sensor itself can tell the two runs apart at its next ack. [Tags that wait for that ack](provisional-runs.md) were built and undone, because a thief sends them without it.

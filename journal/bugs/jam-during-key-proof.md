@@ -1,10 +1,7 @@
-# A jam amid a sensor's rekey messages cost its readings their proofs
+# A jam amid a sensor's rekey messages costs its readings their proofs (open)
 
 - **Found by** the simulator: 11 of 856 readings of `jam-after-five-replacements` never verified, without any faulty station.
-- **Cause.** After `f` rekey messages the sensor left those slots' tags out until an ack had proved its time. It postponed its samples meanwhile, but only for eight timeouts.
-- **Fix.** [Provisional runs](../provisional-runs.md). The postponement is deleted, which also ends the skipped samples of `pause-after-four-lost`.
-- **Wrong guess.** That no fix exists, because the cell cannot tell a true clock from a forged one. The sensor can, at its next ack.
-- **Tests.** `samples_of_a_jam_after_three_rekey_messages_get_witnesses_only_if_an_ack_confirms_their_time`, and the scenarios `jam-during-rekeying-of-five`, `jam-after-five-replacements` and `pause-after-four-lost`.
-  The case `jam_before_time_proof.py` runs on real processes, and half of the random schedules with a recovery now have such a jam.
-- **Cost.** Those readings state a clock error of 65,536 ms, and take one more frame.
-- **What stays.** A restart before the ack, as `restart-before-time-proof`, and the wait for a key proof after `n - k` new keys, as `wait-for-keys-skips-samples`.
+- **Cause.** After `f` rekey messages the sensor leaves those slots' tags out until an ack has proved its time. It postpones its samples meanwhile, but only for eight timeouts.
+- **Failed attempt.** [Provisional runs](../provisional-runs.md) kept the tags until that ack. All readings then verified, and no sample was postponed. But a thief could send those runs without the ack.
+  A time that retired keys had set then verified even if their stations were declared, which those keys alone never achieved. The change was undone.
+- **Tests.** The scenarios `jam-during-rekeying-of-five` and `jam-after-five-replacements`, and the case `jam_before_time_proof.py`, are expected failures.

@@ -1,8 +1,8 @@
-# The readings before a new sensor's first ack never verified
+# The readings before a new sensor's first ack never verify (open)
 
-- **Found by** the third seed of `lora-withheld-acks`, when the scenarios began to run on several seeds. It was a regression of [the fix for a wrong issuer's clock](bug-060-capture-3.md).
-- **Cause.** That fix gave no tags to a reading whose time only the issuer had stated, also if the issuer was right.
-- **Fix.** [Provisional runs](../provisional-runs.md): the first ack shows whether the clock was ahead, and releases the tags if it was not.
-- **Tests.** `first_ack_releases_the_witnesses_of_an_unknown_clock_only_if_that_was_not_ahead`, the scenario, and the case `jam_before_time_proof.py new`.
-- **Cost.** The readings verify only after that ack. As in release 0.6.0, they must arrive within 35 minutes of their timestamps, which count from the state's issue.
-- **What stays.** A restart before the first ack, as `restart-before-time-proof`.
+- **Found by** the third seed of `lora-withheld-acks`, when the scenarios began to run on several seeds. It is a regression of [the fix for a wrong issuer's clock](bug-060-capture-3.md).
+- **Cause.** That fix gives no tags to a reading whose time only the issuer has stated, also if the issuer was right. It stays, because a false `verified` is worse than a `pending`.
+- **Failed attempt.** [Provisional runs](../provisional-runs.md) kept the tags until the first ack showed that the clock was not ahead. All readings then verified. But a thief could send those runs
+  without the ack, and misdated readings verified if the issuer's clock was ahead. The change was undone.
+- **Left to try.** The issuer bounds its time by an answer of the cell, and marks the state as proved. That needs a running cell at the export, and a state that only new firmware loads.
+- **Tests.** The scenario and the case `jam_before_time_proof.py new` are expected failures. `thief_gets_no_certificate_for_a_stored_reading_with_a_false_time` checks the model of the rule that stays.

@@ -6,15 +6,16 @@
 
 use stateright::{Model, Property};
 
-/// The rules of provisional runs. Each can be weakened, to show that the check then fails.
+/// The sensor's rules, and two rejected variants in which it stores the omitted tags in a provisional run
+/// until an ack confirms its clock. See `journal/provisional-runs.md`.
 #[derive(Clone, Copy, Debug)]
 pub struct ClockModel {
     pub f: u8,
-    /// Whether an ack that contradicts the clock erases the provisional tags.
-    pub compares_clock: bool,
-    /// Whether a restart erases them.
-    pub erases_at_restart: bool,
-    /// Whether a thief sends the provisional run that it finds in the sensor.
+    /// Whether a reading before the first ack gets a provisional run.
+    pub stores_tags_before_first_ack: bool,
+    /// Whether a reading between `f` rekey messages and the next ack gets one.
+    pub stores_tags_after_rekey: bool,
+    /// Whether a thief sends all tags that it finds in the sensor.
     pub has_thief: bool,
 }
 
@@ -22,9 +23,9 @@ impl ClockModel {
     pub fn new(f: u8) -> Self {
         Self {
             f,
-            compares_clock: true,
-            erases_at_restart: true,
-            has_thief: false,
+            stores_tags_before_first_ack: false,
+            stores_tags_after_rekey: false,
+            has_thief: true,
         }
     }
 }
@@ -32,7 +33,6 @@ impl ClockModel {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Reading {
     is_time_false: bool,
-    has_proved_time: bool,
     /// The numbers of honest members with a tag that the sensor has sent, and with one in a provisional run.
     sent_count: u8,
     provisional_count: u8,
@@ -69,7 +69,7 @@ pub enum Action {
 
 impl ClockModel {
     fn apply_ack(&self, state: &mut State, is_forged: bool) {
-        let is_confirmed = is_forged || !state.is_clock_false || !self.compares_clock;
+        let is_confirmed = is_forged || !state.is_clock_false;
         if let Some(reading) = &mut state.reading {
             let count = std::mem::take(&mut reading.provisional_count);
             reading.sent_count = reading.sent_count.max(count * u8::from(is_confirmed));
@@ -95,18 +95,18 @@ impl ClockModel {
                 // The model omits a forged time that is ahead, which outlasts a restart.
                 state.is_clock_false &= !state.is_time_proved && !is_long;
                 (state.is_clock_known, state.unproven_count) = (false, 0);
-                if let Some(reading) = state.reading.as_mut().filter(|_| self.erases_at_restart) {
+                if let Some(reading) = &mut state.reading {
                     reading.provisional_count = 0;
                 }
             }
             Action::Sample => {
-                let has_proved_time = state.is_time_proved && state.unproven_count < self.f;
+                let is_provisional = (self.stores_tags_before_first_ack && !state.is_time_proved)
+                    || (self.stores_tags_after_rekey && state.unproven_count >= self.f);
                 let tagged_count = state.honest_count - state.unproven_count;
                 state.reading.get_or_insert(Reading {
                     is_time_false: state.is_clock_false,
-                    has_proved_time,
                     sent_count: tagged_count * u8::from(state.is_time_proved),
-                    provisional_count: state.honest_count * u8::from(!has_proved_time),
+                    provisional_count: state.honest_count * u8::from(is_provisional),
                 });
             }
             Action::Theft => {
@@ -160,8 +160,8 @@ impl Model for ClockModel {
             Property::always("no false time is certified", |model: &Self, state| {
                 (model.get_certified_reading(state)).is_none_or(|it| !it.is_time_false)
             }),
-            Property::sometimes("an unproved time is certified", |model: &Self, state| {
-                (model.get_certified_reading(state)).is_some_and(|it| !it.has_proved_time)
+            Property::sometimes("a true time is certified", |model: &Self, state| {
+                (model.get_certified_reading(state)).is_some_and(|it| !it.is_time_false)
             }),
         ]
     }

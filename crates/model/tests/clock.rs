@@ -1,33 +1,25 @@
-//! Explores every state of a sensor's provisional runs, and shows that each rule is needed.
+//! Explores every state of the tags of a reading whose time may be false.
 
 use pastnet_model::{ClockModel, assert_keeps_properties, assert_violates};
 
 #[test]
-fn provisional_runs_keep_every_property() {
+fn thief_gets_no_certificate_for_a_stored_reading_with_a_false_time() {
     for f in 2..=4 {
         assert_keeps_properties(ClockModel::new(f));
     }
 }
 
 #[test]
-fn false_time_is_certified_without_any_one_rule() {
+fn either_use_of_provisional_runs_certifies_a_false_time_only_with_a_thief() {
     let mutations: [fn(&mut ClockModel); 2] = [
-        |model| model.compares_clock = false,
-        |model| model.erases_at_restart = false,
+        |model| model.stores_tags_before_first_ack = true,
+        |model| model.stores_tags_after_rekey = true,
     ];
     for mutate in mutations {
         let mut model = ClockModel::new(3);
         mutate(&mut model);
         assert_violates(model, "no false time is certified");
+        model.has_thief = false;
+        assert_keeps_properties(model);
     }
-}
-
-/// An expected failure: the thief skips the comparison of a clock that its issuer or retired keys have falsified.
-#[test]
-#[should_panic(expected = "no false time is certified")]
-fn thief_gets_no_certificate_for_a_provisional_run_with_a_false_time() {
-    assert_keeps_properties(ClockModel {
-        has_thief: true,
-        ..ClockModel::new(3)
-    });
 }

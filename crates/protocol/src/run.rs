@@ -103,12 +103,7 @@ impl<'a> Run<'a> {
 
     /// The XOR of all readings' tags for each slot, concatenated in slot order.
     fn witnesses(&self) -> &'a [u8] {
-        &self.bytes[self.get_witness_range()]
-    }
-
-    /// The offsets of the witnesses in [`Self::as_bytes`].
-    pub fn get_witness_range(&self) -> core::ops::Range<usize> {
-        self.count_offset + 1..self.entries_offset
+        &self.bytes[self.count_offset + 1..self.entries_offset]
     }
 
     /// The witness of `slot`, as [`WindowLayout::read_witness`] returns it.

@@ -7,13 +7,11 @@
 use pastnet_protocol::{ClockError, MAX_SLOTS};
 
 use crate::SensorConfig;
-use crate::sampling::MAX_SAMPLE_DELAY_MS;
 
 /// A frame carries a challenge this often, which bounds how far drift widens the upper bound.
 const CHALLENGE_INTERVAL_MS: u64 = 600_000;
-/// The least clock error that a verdict gives to a reading with [`ClockError::UNKNOWN`], and that a
-/// reading of a provisional run states.
-pub(crate) const MAX_UNPROVED_ERROR_MS: u64 = 65_536;
+/// The least clock error that a verdict gives to a reading with [`ClockError::UNKNOWN`].
+const MAX_UNKNOWN_LEAD_MS: i64 = 65_536;
 /// A sensor without a clock waits at least this long for one.
 pub(crate) const SYNCHRONIZATION_WAIT_MS: u32 = 480_000;
 
@@ -82,7 +80,7 @@ impl Clock {
         self.challenge_at = 0;
     }
 
-    /// Whether fewer than `q` slots get tags, so that a new reading needs a provisional run.
+    /// Whether fewer than `q` slots get tags, so that no new reading can be certified.
     pub fn needs_time_proof(&self, config: &SensorConfig) -> bool {
         self.unproven_slots.count_ones() >= config.quorum.f.into()
     }
@@ -137,22 +135,7 @@ impl Clock {
             true => self.get_bounds(now, config).0,
             false => self.estimate_offset,
         };
-        timestamp_ms as i64 - now as i64 <= lower_offset + MAX_UNPROVED_ERROR_MS as i64
-    }
-
-    /// Whether the bounds, which an ack has just set, show that the samples of the clock `previous` in the
-    /// last `age_ms` were at most [`MAX_UNPROVED_ERROR_MS`] ahead. If that clock was known, they must also be
-    /// at most as much behind, and the intervals must overlap.
-    pub fn confirms_estimate(&self, previous: &Self, age_ms: u64, config: &SensorConfig) -> bool {
-        let max_error_ms = (MAX_UNPROVED_ERROR_MS - MAX_SAMPLE_DELAY_MS) as i64
-            - Self::get_drift_ms(age_ms, config);
-        let (lower, upper) = (self.lower_offset, self.upper_offset);
-        let (previous_lower, previous_upper) = previous.get_bounds(self.updated_at, config);
-        previous.estimate_offset - lower <= max_error_ms
-            && (!previous.is_known
-                || (upper - previous.estimate_offset <= max_error_ms
-                    && previous_lower <= upper
-                    && lower <= previous_upper))
+        timestamp_ms as i64 - now as i64 <= lower_offset + MAX_UNKNOWN_LEAD_MS
     }
 
     /// Narrows the interval by the valid ack of a frame with a challenge, sent `round_trip_ms`

@@ -24,7 +24,6 @@ mod error;
 mod key_proof;
 mod link;
 mod memory;
-mod provisional;
 mod receive;
 mod round_trip;
 mod route;

@@ -185,8 +185,7 @@ impl Sensor {
         if ack.has_individual_shares {
             (self.link).update_exclusions(valid_slots, ack.slots & !valid_slots, quorum.f - 1);
         }
-        let (previous_clock, previous_estimate_ms) =
-            (self.clock, self.get_wall_ms(now).unwrap_or(0));
+        let previous_estimate_ms = self.get_wall_ms(now).unwrap_or(0);
         let apply_ack = if attempt.kind == AttemptKind::Challenge {
             Clock::apply_recent_ack
         } else {
@@ -200,7 +199,6 @@ impl Sensor {
             &self.config,
         );
         self.separate_runs(untagged_slots);
-        self.resolve_provisional_runs(now, &previous_clock);
         if let Some(estimate_ms) = self.get_wall_ms(now)
             && estimate_ms.abs_diff(previous_estimate_ms) > self.config.clock_tolerance_ms.into()
         {

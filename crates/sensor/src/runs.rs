@@ -16,9 +16,7 @@ pub(crate) const PREFIX_BYTES: usize = 2;
 const IS_CLOSED: u16 = 1 << 15;
 /// The run has a valid witness for every slot's present keys.
 const PROVES_KEYS: u16 = 1 << 14;
-/// The run's witnesses must not be sent. See [`crate::provisional`].
-const IS_PROVISIONAL: u16 = 1 << 13;
-const LENGTH_MASK: u16 = IS_PROVISIONAL - 1;
+const LENGTH_MASK: u16 = PROVES_KEYS - 1;
 /// Neither an ack nor the radio's limit closes a run with fewer readings, whose witnesses would cost
 /// more than those of its blocks.
 const MIN_READINGS: usize = 8;
@@ -63,10 +61,6 @@ impl StoredRun<'_> {
 
     pub fn proves_keys(&self) -> bool {
         self.flags & PROVES_KEYS != 0
-    }
-
-    pub fn is_provisional(&self) -> bool {
-        self.flags & IS_PROVISIONAL != 0
     }
 
     fn get_byte_range(&self) -> Range<usize> {
@@ -204,31 +198,6 @@ impl Sensor {
         }
     }
 
-    /// Marks the newest run, which holds the reading with the next index.
-    pub(crate) fn mark_run_provisional(&mut self) {
-        if let Some(offset) = self.iter_runs().last().map(|stored| stored.offset) {
-            self.update_prefix(offset, |prefix| prefix | IS_PROVISIONAL);
-        }
-        self.distrust_windows(self.next_index() + 1);
-    }
-
-    /// Closes the provisional runs and lets them be sent. Their witnesses are zeroed unless `is_confirmed`.
-    pub(crate) fn finalize_provisional_runs(&mut self, is_confirmed: bool) {
-        loop {
-            let Some((offset, witnesses)) = (self.iter_runs().find(StoredRun::is_provisional))
-                .map(|stored| (stored.offset, stored.run.get_witness_range()))
-            else {
-                return;
-            };
-            self.update_prefix(offset, |prefix| prefix & !IS_PROVISIONAL | IS_CLOSED);
-            if !is_confirmed {
-                let buffer = self.memory.split_mut(&self.config.layout()).buffer;
-                buffer[offset + PREFIX_BYTES..][witnesses].fill(0);
-            }
-            self.is_dirty = true;
-        }
-    }
-
     /// Records that the keys have changed since any run was started.
     pub(crate) fn revoke_key_proof_run(&mut self) {
         let offset = (self.iter_runs().find(StoredRun::proves_keys)).map(|stored| stored.offset);
@@ -260,9 +229,8 @@ impl Sensor {
     /// queue, so that each reading is reported as acked by exactly one of the two.
     pub(crate) fn find_due_run(&self) -> Option<u32> {
         let front_index = self.buffer.front.next_index;
-        let is_due = |stored: &StoredRun<'_>| {
-            self.needs_own_ack(stored) && stored.flags & (IS_CLOSED | IS_PROVISIONAL) == IS_CLOSED
-        };
+        let is_due =
+            |stored: &StoredRun<'_>| self.needs_own_ack(stored) && stored.flags & IS_CLOSED != 0;
         let key_proof = (self.iter_runs().filter(is_due))
             .find(|stored| stored.proves_keys() && !stored.run.first_reading().has_values());
         let oldest = || {

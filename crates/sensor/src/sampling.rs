@@ -13,7 +13,7 @@ use crate::thinning::SampleRate;
 use crate::{Error, Result, Sensor};
 
 /// A sample taken later than this after its grid point carries the present time instead.
-pub(crate) const MAX_SAMPLE_DELAY_MS: u64 = 1_000;
+const MAX_SAMPLE_DELAY_MS: u64 = 1_000;
 /// The indices after this one are reserved for the blocks that close the last windows.
 const LAST_VALUE_INDEX: u32 = u32::MAX - 2 * MAX_WINDOW_LENGTH as u32;
 
@@ -29,7 +29,9 @@ impl Sensor {
     /// synchronizing its clock or after its index counter is exhausted.
     pub fn get_next_sample_time(&self) -> Option<u64> {
         self.check_can_measure().ok()?;
-        Some(self.clock.to_local_time(self.next_sample_ms))
+        // Until the time is proved, too few slots get tags. A late sample is better than one without a proof.
+        let is_postponed = self.clock.needs_time_proof(&self.config) && !self.link.is_down();
+        (!is_postponed).then(|| self.clock.to_local_time(self.next_sample_ms))
     }
 
     /// Takes the scheduled sample and schedules the next. Most samples of a long outage are not retained
@@ -230,38 +232,41 @@ impl Sensor {
         if get_time_period(timestamp_ms).is_none() || index == u32::MAX {
             return Err(Error::Exhausted);
         }
-        self.advance_time_chains(timestamp_ms);
-        self.update_time_proof(now);
-        let tagging = self.choose_tagging(now, timestamp_ms);
-        let payload = Payload::encode(tagging.clock_error, self.skipped_count, values)?;
+        let clock_error = self.clock.get_error(now, timestamp_ms, &self.config);
+        let payload = Payload::encode(clock_error, self.skipped_count, values)?;
         let reading = ReadingRef {
             index,
             timestamp_ms,
             payload: &payload,
         };
-        if tagging.clock_error != ClockError::UNKNOWN {
+        self.advance_time_chains(timestamp_ms);
+        self.update_time_proof(now);
+        if clock_error != ClockError::UNKNOWN {
             self.separate_untagged_blocks();
-        }
-        if (self.iter_runs().last()).is_some_and(|it| it.is_provisional() != tagging.is_provisional)
-        {
-            self.close_run();
         }
 
         let allocation = self.allocate_block(&reading, storage)?;
-        if tagging.is_provisional && allocation.run_offset.is_some() {
-            self.mark_run_provisional();
-        }
 
         let layout = self.config.layout();
         let regions = self.memory.split_mut(&layout);
         let witness_length = usize::from(layout.witness_length);
+        // Without tags, a reading whose payload cannot bound its time keeps its values and never verifies.
+        let is_dated = clock_error != ClockError::UNKNOWN
+            || (self.is_time_proved && self.clock.is_lower_bound(now, timestamp_ms, &self.config));
+        let unproven_slots = if is_dated {
+            self.clock.unproven_slots
+        } else {
+            u16::MAX
+        };
         let accumulate = |slot: usize, tag: u128| {
-            let is_omitted = tagging.omitted_slots >> slot & 1 != 0;
-            let accumulators = (!is_omitted).then_some(&mut *regions.accumulators);
-            let run_witnesses = (allocation.run_offset)
-                .filter(|_| !is_omitted || tagging.is_provisional)
-                .map(|offset| &mut regions.buffer[offset..]);
-            for witnesses in [accumulators, run_witnesses].into_iter().flatten() {
+            if unproven_slots >> slot & 1 != 0 {
+                return;
+            }
+            let run_witnesses = (allocation.run_offset).map(|offset| &mut regions.buffer[offset..]);
+            for witnesses in [Some(&mut *regions.accumulators), run_witnesses]
+                .into_iter()
+                .flatten()
+            {
                 let witness = &mut witnesses[slot * witness_length..][..witness_length];
                 for (byte, tag_byte) in witness.iter_mut().zip(tag.to_le_bytes()) {
                     *byte ^= tag_byte;

@@ -183,7 +183,6 @@ impl Sensor {
     /// `wall_ms` gives wrong verified timestamps, and a future one erases keys irreversibly.
     pub fn set_clock(&mut self, now: u64, wall_ms: u64, uncertainty_ms: u32) {
         self.is_started = true;
-        self.finalize_provisional_runs(false);
         self.clock = Clock::new_known(now, wall_ms, uncertainty_ms);
         self.schedule_sample(wall_ms);
     }
@@ -236,7 +235,6 @@ impl Sensor {
     }
 
     pub(crate) fn reset_clock(&mut self, now: u64) {
-        self.finalize_provisional_runs(false);
         self.clock = Clock::new_unknown(now, self.get_restart_time_ms());
         self.schedule_sample(self.get_earliest_timestamp_ms());
     }
@@ -253,8 +251,8 @@ impl Sensor {
         }
     }
 
-    /// If the newest block has no tags, its windows have no valid witness. The next readings then start a
-    /// run that needs its own ack.
+    /// If the newest block has no tags, its run and its windows have no valid witness. The next readings
+    /// then start a run that needs its own ack.
     pub(crate) fn separate_untagged_blocks(&mut self) {
         if !self.is_time_proved && get_clock_error_ms(&[self.buffer.back.first_byte]).is_none() {
             self.close_run();

@@ -15,8 +15,7 @@ use crate::{Error, Result, Sensor, SensorConfig};
 pub const MAX_STATE_BYTES: usize = 4_096;
 
 const VERSION: u8 = 6;
-/// Lacks provisional runs and the last field, `is_time_proved`. A state without the former has this or an earlier version while
-/// [`implies_time_proof`] gives the latter.
+/// Lacks the last field, `is_time_proved`. A state has this or an earlier version while [`implies_time_proof`] gives that.
 const RUN_VERSION: u8 = 5;
 /// A state that also needs none of the [`RUN_FIELD_COUNT`] fields before that, such as a new one without a value key, has this version,
 /// so that released firmware loads it. Version 2 also lacks the field before them, and version 1 the two
@@ -114,11 +113,7 @@ impl Sensor {
             && self.tamper_state != TamperState::RelativeService
             && self.unproved_key_slots == self.get_initial_unproved_slots();
         let (version, field_count) = match fits_released_version {
-            _ if self.is_time_proved != implies_time_proof(&self.buffer)
-                || self.iter_runs().any(|stored| stored.is_provisional()) =>
-            {
-                (VERSION, FIELD_COUNT)
-            }
+            _ if self.is_time_proved != implies_time_proof(&self.buffer) => (VERSION, FIELD_COUNT),
             true => (RELEASED_VERSION, FIELD_COUNT - 1 - RUN_FIELD_COUNT),
             false => (RUN_VERSION, FIELD_COUNT - 1),
         };

@@ -55,7 +55,6 @@ impl Sensor {
         // This also frees the reserved bytes.
         self.tamper_state = TamperState::Tampered;
         self.close_run();
-        self.finalize_provisional_runs(false);
         self.append_closing_blocks(now, timestamp_ms);
         self.skipped_count = TAMPER_MARK;
         let result = self.append_block(

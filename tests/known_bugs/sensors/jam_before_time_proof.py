@@ -1,13 +1,15 @@
 """The readings of a jam that starts before an ack has proved the sensor's time must verify.
 
 The sensor misses three replacements, and is jammed again after its third rekey message. With `new`, it is
-jammed from its first start instead, until it has waited 8 minutes and taken readings.
+jammed from its first start instead, until it has waited 8 minutes and taken readings. With `control`,
+it gets acks before that jam.
 """
 
 import sys
 
 from device import Device
 from harness import (
+    IS_CONTROL,
     STATIONS,
     Cluster,
     check_condition,
@@ -48,6 +50,10 @@ def main():
         device.is_jammed, device.drops_acks = False, True
         is_rekeyed = device.run_until(lambda: device.count_rekey_messages() == 3, 120)
         require_condition(is_rekeyed, "the sensor did not get 3 rekey messages")
+    if IS_CONTROL:
+        device.drops_acks, acked_count = False, len(device.acked)
+        is_acked = device.run_until(lambda: len(device.acked) > acked_count, 120)
+        require_condition(is_acked, "no reading was acked before the jam")
     device.is_jammed, expected_count = True, len(device.taken) + JAMMED_READING_COUNT
     has_readings = device.run_until(lambda: len(device.taken) >= expected_count, 720)
     require_condition(has_readings, "the jammed sensor took too few readings")

@@ -18,7 +18,7 @@ impl Sensor {
         let is_enabled = self.has_value_key
             && !self.config.has_small_radio()
             && self.get_streamed_count() == 0
-            && !(self.is_tampered() || stored.is_provisional());
+            && !self.is_tampered();
         let (layout, first_index) = (
             is_enabled.then(|| self.config.layout())?,
             stored.first_index(),

@@ -241,7 +241,7 @@ fn reading_that_is_further_ahead_than_its_payload_can_state_gets_no_valid_witnes
 }
 
 #[test]
-fn readings_before_the_first_ack_get_valid_witnesses_unless_a_restart_precedes_it() {
+fn first_readings_with_a_known_clock_get_valid_witnesses_after_a_first_start_without_acks() {
     for has_restart in [false, true] {
         let mut harness = Harness::new();
         harness.loss = 1.0;
@@ -259,23 +259,10 @@ fn readings_before_the_first_ack_get_valid_witnesses_unless_a_restart_precedes_i
             let vouch_times = harness.cell.list_vouch_times(slot, 0);
             for index in harness.taken.keys() {
                 let is_dated = get_clock_error_ms(&harness.cell.blocks[index].payload).is_some();
-                let expected = is_dated || !has_restart;
-                assert_eq!(vouch_times.contains_key(index), expected, "index {index}");
+                assert_eq!(vouch_times.contains_key(index), is_dated, "index {index}");
             }
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "index 0 lacks witnesses")]
-fn readings_before_the_first_ack_get_valid_witnesses_across_a_restart() {
-    let mut harness = Harness::new();
-    harness.loss = 1.0;
-    harness.run_for(9 * 60_000);
-    harness.restart(0);
-    harness.loss = 0.0;
-    harness.run_for(60_000);
-    harness.assert_all_verified();
 }
 
 #[test]
@@ -297,33 +284,5 @@ fn unknown_clock_gets_no_valid_witness_until_an_ack_has_shown_that_the_stored_ti
         assert!(jammed_count > 200 && harness.acked.len() >= jammed_count);
         let vouch_times = harness.cell.list_vouch_times(0, 0);
         assert!((harness.taken.keys().take(jammed_count)).all(|it| !vouch_times.contains_key(it)));
-    }
-}
-
-#[test]
-fn first_ack_releases_the_witnesses_of_an_unknown_clock_only_if_that_was_not_ahead() {
-    for (lead_ms, expected) in [
-        (0, true),
-        (50_000, true),
-        (66_000, false),
-        (3_000_000, false),
-    ] {
-        let mut harness = Harness::new();
-        harness.wall_ms -= lead_ms;
-        harness.loss = 1.0;
-        harness.restart(0);
-        harness.run_for(3_600_000);
-        let jammed_count = harness.taken.len();
-        harness.loss = 0.0;
-        harness.run_for(300_000);
-        assert!(jammed_count > 200 && harness.acked.len() >= jammed_count);
-        for slot in 0..7 {
-            let vouch_times = harness.cell.list_vouch_times(slot, 0);
-            let mut indices = harness.taken.keys().take(jammed_count);
-            assert!(
-                indices.all(|index| vouch_times.contains_key(index) == expected),
-                "lead_ms {lead_ms}, slot {slot}"
-            );
-        }
     }
 }

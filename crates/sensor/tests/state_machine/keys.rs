@@ -182,41 +182,6 @@ fn time_that_retired_keys_proved_gets_no_witness_of_their_successors() {
 }
 
 #[test]
-fn samples_of_a_jam_after_three_rekey_messages_get_witnesses_only_if_an_ack_confirms_their_time() {
-    for (lag_ms, has_restart) in [(0, false), (0, true), (100_000, false), (100_000, true)] {
-        let mut harness = Harness::new();
-        harness.is_sampling = false;
-        harness.restart(600_000);
-        // The mock cell stands in for an attacker with retired keys.
-        harness.cell.clock_lag_ms = lag_ms;
-        harness.run_for(30_000);
-        (harness.cell.clock_lag_ms, harness.loss) = (0, 1.0);
-        for slot in 0..3 {
-            let message = replace_slot(&mut harness, slot, slot.into(), START_MS);
-            assert_eq!(harness.deliver_datagram(&message), ReplyOutcome::Rekeyed);
-        }
-        harness.is_sampling = true;
-        harness.run_for(1_800_000);
-        let jammed_count = harness.taken.len();
-        assert!(jammed_count >= 180);
-        if has_restart {
-            harness.restart(0);
-        }
-        harness.loss = 0.0;
-        harness.run_for(300_000);
-        for slot in 0..3 {
-            let vouch_times = harness.cell.list_vouch_times(slot, 0);
-            let expected = lag_ms == 0 && !has_restart;
-            let mut indices = harness.taken.keys().take(jammed_count);
-            assert!(
-                indices.all(|index| vouch_times.contains_key(index) == expected),
-                "lag_ms {lag_ms}, has_restart {has_restart}, slot {slot}"
-            );
-        }
-    }
-}
-
-#[test]
 fn time_proof_without_an_honest_share_gives_tags_to_fewer_than_f_honest_slots() {
     // Slots 4 and 5 are captured. Slot 3 has its retired key until the fourth message.
     const HONEST_SLOTS: [u8; 5] = [0, 1, 2, 3, 6];
