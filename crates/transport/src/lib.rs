@@ -7,6 +7,7 @@
 mod backhaul;
 #[cfg(feature = "client")]
 mod client;
+mod coalescing;
 mod connection;
 mod directory;
 #[cfg(feature = "client")]

@@ -11,6 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use pastnet_protocol::TrafficClass;
 
+use crate::coalescing::Coalescing;
 use crate::path_delay::{PathDelay, find_median_delays_s};
 use crate::{SendQueue, TcpStatistics};
 
@@ -116,6 +117,7 @@ pub struct Scheduler {
     peer_delay: (f64, Option<f64>),
     /// By how much the paths to the peers have grown beyond their minimum round trips.
     peer_path_growth: PathDelay,
+    coalescing: Coalescing,
 }
 
 impl Default for Scheduler {
@@ -133,13 +135,15 @@ impl Default for Scheduler {
             next_timeout_s: None,
             peer_delay: (f64::MIN, None),
             peer_path_growth: PathDelay::default(),
+            coalescing: Coalescing::default(),
         }
     }
 }
 
 impl Scheduler {
     /// Must follow each addition to the `queue` of the connection `id`.
-    pub fn notify_output(&mut self, id: u32, queue: &SendQueue) {
+    pub fn notify_output(&mut self, id: u32, queue: &mut SendQueue) {
+        self.coalescing.hold_messages(id, queue);
         if list_yielding_classes(queue).next().is_some() {
             self.active_ids.insert(id);
             if !self.is_limited {
@@ -150,12 +154,13 @@ impl Scheduler {
 
     /// Returns when to call [`Self::release_frames`], if any frames wait.
     pub fn get_next_timeout(&self) -> Option<f64> {
-        self.next_timeout_s
+        let timeouts_s = [self.next_timeout_s, self.coalescing.next_timeout_s];
+        timeouts_s.into_iter().flatten().reduce(f64::min)
     }
 
     /// Moves the frames that may be sent at `now_s` to their streams. Returns their connections.
     pub fn release_frames(&mut self, now_s: f64, connections: &mut impl Connections) -> Vec<u32> {
-        let mut served_ids = Vec::new();
+        let mut served_ids = self.coalescing.release_packets(now_s, connections);
         self.measure_peer_delay(now_s, connections);
         if self.next_timeout_s.is_none_or(|due_s| now_s < due_s) {
             return served_ids;
@@ -220,6 +225,7 @@ impl Scheduler {
             let is_excessive =
                 path_s + delay_s - growth.delay_s - PEER_DELAY_SLACK_S > compute_target_s(path_s);
             growth.record_sample(delay_s, now_s, is_excessive);
+            (self.coalescing).record_delays((path_s, delay_s - growth.delay_s), now_s);
             delay_s - growth.delay_s
         });
         self.peer_delay = (now_s, delay_s);

@@ -21,6 +21,10 @@ pub struct SendQueue {
     /// The bytes that the socket has accepted, with the overhead of the encryption.
     pub(crate) sent_bytes: u64,
     pub(crate) flow: Flow,
+    /// Whether the classes that never yield wait for more messages to share their packet.
+    pub(crate) is_held: bool,
+    /// The earliest time of the next short packet, in the scheduler's seconds.
+    pub(crate) next_packet_s: f64,
 }
 
 impl SendQueue {
@@ -32,6 +36,12 @@ impl SendQueue {
     /// Returns the number of bytes that were ever sent or are queued.
     pub(crate) fn count_total_bytes(&self) -> u64 {
         self.sent_bytes + self.count_bytes() as u64
+    }
+
+    /// Returns the queued bytes of the classes that never yield.
+    pub(crate) fn count_urgent_bytes(&self) -> usize {
+        let classes = (self.messages.list_classes()).filter(|class| class.get_weight().is_none());
+        (classes.map(|class| self.messages.count_class_bytes(class))).sum()
     }
 
     pub fn push_message(&mut self, class: TrafficClass, message: &[u8]) {
@@ -86,6 +96,7 @@ impl SendQueue {
     /// Commits frames of `class` that amount to at least `min_bytes`, if there are so many. Returns
     /// their size, and the stream offset of their end.
     pub(crate) fn release_frames(&mut self, class: TrafficClass, min_bytes: usize) -> (usize, u64) {
+        self.is_held = false;
         self.peek_stream();
         let frames = self.messages.pop_frames(class, min_bytes);
         self.committed.push_bytes(frames);
@@ -98,7 +109,8 @@ impl SendQueue {
     }
 
     fn find_urgent_class(&self) -> Option<TrafficClass> {
-        (self.messages.list_classes().next()).filter(|class| class.get_weight().is_none())
+        (self.messages.list_classes().next())
+            .filter(|class| class.get_weight().is_none() && !self.is_held)
     }
 }
 

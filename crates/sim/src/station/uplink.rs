@@ -525,6 +525,37 @@ mod tests {
     }
 
     #[test]
+    fn short_messages_share_packets_only_on_an_uplink_that_queues() {
+        // Returns the bytes per message, and the queueing of the last one.
+        let send_messages = |profile: LinkProfile| {
+            let mut uplink = Uplink::new(ChaCha8Rng::seed_from_u64(0));
+            let (mut link, mut arrival_count, mut arrival_ms) = (Link::from(profile), 0, 0);
+            link.loss = 0.0;
+            for now_ms in 0..25_000 {
+                for station in (1..=6).filter(|_| now_ms % 20 == 0 && now_ms <= 20_000) {
+                    let message = PeerMessage::Rejected { token: 1 }.encode();
+                    let station = StationId(station);
+                    uplink.queue_output(Output::Peer { station, message });
+                }
+                while uplink.poll_arrival(now_ms, link, 0).is_some() {
+                    (arrival_count, arrival_ms) = (arrival_count + 1, now_ms);
+                }
+            }
+            assert_eq!(arrival_count, 6006);
+            uplink.traffic.reading_count = arrival_count;
+            let byte_count = uplink.traffic.get_bytes_per_reading() as usize;
+            (byte_count, arrival_ms - 20_000 - link.delay_ms)
+        };
+        let (byte_count, delay_ms) = send_messages(LinkProfile::Cellular);
+        assert!(byte_count > PACKET_OVERHEAD_BYTES && delay_ms < 10);
+        let (byte_count, delay_ms) = send_messages(LinkProfile::Narrow);
+        assert!(
+            byte_count < PACKET_OVERHEAD_BYTES / 3 && delay_ms < 300,
+            "{byte_count} B, {delay_ms} ms"
+        );
+    }
+
+    #[test]
     fn reset_discards_only_the_earlier_messages_of_its_peer() {
         let mut uplink = Uplink::new(ChaCha8Rng::seed_from_u64(0));
         let link = LinkProfile::Narrow.into();

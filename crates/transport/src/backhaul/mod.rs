@@ -428,11 +428,12 @@ impl Backhaul {
 
     /// Has the next flush consider the new output of `id`.
     fn schedule_output(&mut self, id: ConnectionId) {
-        self.schedule_writing(id);
         if let Some(link) = self.links.get_mut(&id) {
             link.idle_round_count = 0;
-            self.scheduler.notify_output(id, &link.connection.output);
+            self.scheduler
+                .notify_output(id, &mut link.connection.output);
         }
+        self.schedule_writing(id);
     }
 
     fn read_link(
