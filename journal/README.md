@@ -45,6 +45,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Backlogs](backlog.md)
 - [An injecting member in an outage](injectors.md)
 - [Overload](overload.md)
+- [Overload queues: shared packets, reported shedding and a window for the time](overload-queues.md)
 - [Catch-up on slow links](catch-up.md)
 - [One set reconciliation](set-reconciliation.md)
 - [A refilled member votes before it has its old seals](early-vote.md)

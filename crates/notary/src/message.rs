@@ -32,8 +32,7 @@ const CLASS_SHIFT: u32 = 5;
 /// A message from one station to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage<'a> {
-    /// From a relay to the origin that a frame addresses. An empty `frame` is a probe, which gets [`Self::Deferred`]
-    /// from a congested origin and [`Self::Rejected`] from any other.
+    /// From a relay to the origin that a frame addresses.
     Forward {
         token: u16,
         #[serde(with = "serde_bytes")]
@@ -154,6 +153,12 @@ pub enum PeerMessage<'a> {
         deferred: Vec<u16>,
         /// The frames that the sender cannot decrypt, or for whose indices it has passed on other blocks.
         contested: Vec<u16>,
+    },
+    /// From a member to the relays of an overloaded `cell`: the share of its sensors whose frames they should
+    /// only spool. Release 0.6.0 ignores it.
+    Overload {
+        cell: CellId,
+        shed_permille: u16,
     },
 }
 

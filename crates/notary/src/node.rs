@@ -217,18 +217,6 @@ impl Node {
         };
         let (store, now) = (&self.station.registry_store, self.station.now);
         let cell = match message {
-            PeerMessage::Forward { token, frame: [] } => {
-                let answer = match self
-                    .notaries
-                    .values()
-                    .any(|notary| notary.is_congested(now))
-                {
-                    true => PeerMessage::Deferred { token },
-                    false => PeerMessage::Rejected { token },
-                };
-                self.outbox.send(peer, &answer);
-                return Ok(());
-            }
             PeerMessage::Forward { token, frame } | PeerMessage::Backlog { token, frame } => {
                 let Ok(frame) = Frame::parse(frame) else {
                     self.outbox.send(peer, &PeerMessage::Rejected { token });
@@ -432,7 +420,10 @@ impl Node {
         }
         self.advance_record_sync(None)?;
         for cell in cells {
-            let records = self.run_notary(cell, Notary::run_maintenance)?;
+            let shed_permille = self.relay.get_shed_permille(cell);
+            let records = self.run_notary(cell, |notary, context| {
+                notary.run_maintenance(context, shed_permille)
+            })?;
             (self.station.registry_store).store_records(records.unwrap_or_default())?;
         }
         if self.maintenance_count.is_multiple_of(GOSSIP_INTERVAL) {

@@ -20,6 +20,9 @@ const TARGET_DELAY_S: f64 = 0.2;
 /// In bytes per second.
 const INITIAL_RATE: f64 = 16_000.0;
 const MIN_RATE: f64 = 2_000.0;
+/// While the classes that never yield keep a queue this long, the others get [`RESERVED_SHARE`] of the link.
+const OVERLOAD_DELAY_S: f64 = 0.7;
+const RESERVED_SHARE: f64 = 0.2;
 /// A connection whose oldest frame exceeds the target by this gets no more, and uses no rate.
 const STALL_DELAY_S: f64 = 1.0;
 /// The queueing delay of the peers' connections that one-off reads disregard.
@@ -118,6 +121,9 @@ pub struct Scheduler {
     /// By how much the paths to the peers have grown beyond their minimum round trips.
     peer_path_growth: PathDelay,
     coalescing: Coalescing,
+    /// The bytes that the open connections had delivered to peers at the time of `peer_delay`.
+    peer_delivered_bytes: u64,
+    min_rate: f64,
 }
 
 impl Default for Scheduler {
@@ -136,6 +142,8 @@ impl Default for Scheduler {
             peer_delay: (f64::MIN, None),
             peer_path_growth: PathDelay::default(),
             coalescing: Coalescing::default(),
+            peer_delivered_bytes: 0,
+            min_rate: MIN_RATE,
         }
     }
 }
@@ -218,15 +226,27 @@ impl Scheduler {
         if now_s < self.peer_delay.0 + PEER_DELAY_INTERVAL_S {
             return;
         }
-        let medians_s = find_median_delays_s(&connections.list_peer_statistics());
+        let statistics = connections.list_peer_statistics();
+        let delivered_bytes: u64 = statistics.iter().map(|peer| peer.delivered_bytes).sum();
+        let previous_bytes = std::mem::replace(&mut self.peer_delivered_bytes, delivered_bytes);
+        let link_rate =
+            delivered_bytes.saturating_sub(previous_bytes) as f64 / (now_s - self.peer_delay.0);
+        let medians_s = find_median_delays_s(&statistics);
+        self.min_rate = MIN_RATE;
         let delay_s = medians_s.map(|(path_s, delay_s)| {
             let growth = &mut self.peer_path_growth;
             // At such a delay every delivery is late, so the rate falls until a queue is gone.
             let is_excessive =
                 path_s + delay_s - growth.delay_s - PEER_DELAY_SLACK_S > compute_target_s(path_s);
             growth.record_sample(delay_s, now_s, is_excessive);
-            (self.coalescing).record_delays((path_s, delay_s - growth.delay_s), now_s);
-            delay_s - growth.delay_s
+            let queue_delay_s = delay_s - growth.delay_s;
+            (self.coalescing).record_delays((path_s, queue_delay_s), now_s);
+            if queue_delay_s >= OVERLOAD_DELAY_S {
+                // A byte in flight counts for the target round trip, and takes the present one.
+                let slowdown = (path_s + delay_s) / compute_target_s(path_s);
+                self.min_rate = MIN_RATE.max(RESERVED_SHARE * link_rate * slowdown);
+            }
+            queue_delay_s
         });
         self.peer_delay = (now_s, delay_s);
     }
@@ -250,7 +270,7 @@ impl Scheduler {
             let mut round_trip_s = (delivered_s - flight.sent_s).max(MIN_POLL_INTERVAL_S);
             if delivered_s == now_s {
                 let rate = self.rate.min(flow.rate_limit.unwrap_or(self.rate));
-                let is_excessive = round_trip_s > flow.get_target_s() && rate < 2.0 * MIN_RATE;
+                let is_excessive = round_trip_s > flow.get_target_s() && rate < 2.0 * self.min_rate;
                 (flow.changed_path).record_sample(round_trip_s, now_s, is_excessive);
             }
             let own_round_trip_s =
@@ -268,7 +288,7 @@ impl Scheduler {
             }
             let change = flow.compute_rate_change(&flight, round_trip_s);
             if change < 0.0 || self.is_limited {
-                self.rate = MIN_RATE.max(self.rate + change);
+                self.rate = self.min_rate.max(self.rate + change);
             }
         }
         Some(())

@@ -19,7 +19,7 @@ use crate::message::{CellMessage, Heartbeat, PeerMessage, SealMessage};
 use crate::packed::iterate_items;
 use crate::registry_store::RegistryStore;
 use crate::replacement::InheritedSecrets;
-use crate::save::{Origin, OriginIo, Route, Saver, StretchReceiver};
+use crate::save::{LoadControl, Origin, OriginIo, Route, Saver, StretchReceiver};
 use crate::seal::Sealer;
 use crate::station::Station;
 use crate::store::{Store, replay};
@@ -69,6 +69,7 @@ pub(crate) struct Notary {
     diagnosis: Diagnosis,
     /// For fresh frames, and for backlogs.
     origins: [Origin; 2],
+    load: LoadControl,
     saver: Saver,
     stretches: StretchReceiver,
     testifier: Testifier,
@@ -119,6 +120,7 @@ impl Notary {
             clock: ClockAgreement::new(*parameters, incarnation),
             diagnosis: Diagnosis::default(),
             origins: [0, 1].map(|parity| Origin::new((incarnation as u16) << 1 | parity)),
+            load: LoadControl::default(),
             saver: Saver::default(),
             stretches: StretchReceiver::default(),
             testifier: Testifier::default(),
@@ -214,12 +216,9 @@ impl Notary {
         self.origins[0].is_collecting_batch()
     }
 
-    /// Returns whether fresh frames have recently queued for a quorum at this origin.
-    pub fn is_congested(&self, now: Now) -> bool {
-        self.origins[0].is_congested(now.monotonic_ms)
-    }
-
     pub fn handle_forward(&mut self, context: &Context<'_>, route: Route, frame: &Frame<'_>) {
+        (self.load).record_relay(route.relay, context.now.monotonic_ms);
+        self.load.record_request(frame);
         let is_backlog = is_backlog(frame, context.now.wall_ms);
         let (origins, io) = &mut self.split_origins(context, route.relay);
         origins[usize::from(is_backlog)].handle_forward(io, route.token, frame);
@@ -305,6 +304,7 @@ impl Notary {
             PeerMessage::Heard {
                 frames, link_tags, ..
             } => {
+                self.load.record_relay(peer, context.now.monotonic_ms);
                 let (origins, io) = &mut self.split_origins(context, peer);
                 origins[0].handle_heard(io, frames, link_tags.as_chunks().0);
             }
@@ -323,6 +323,8 @@ impl Notary {
             CellMessage::Save(batch) => {
                 if batch.is_backlog() {
                     self.testifier.backlog_ms[slot] = Some(context.now.monotonic_ms);
+                } else {
+                    self.load.record_batch(slot, batch.frames.len());
                 }
                 self.saver.handle_save(io, batch)?;
                 // While `is_degraded`, a certificate may need this slot's vouch, so it is not delayed.
@@ -420,8 +422,12 @@ impl Notary {
     }
 
     /// Does the work that is not urgent, and returns the records to store. Runs once a second,
-    /// after [`Self::handle_timeout`].
-    pub fn run_maintenance(&mut self, context: &Context<'_>) -> Result<Vec<Record>> {
+    /// after [`Self::handle_timeout`]. See [`LoadControl::run_maintenance`] for `shed_permille`.
+    pub fn run_maintenance(
+        &mut self,
+        context: &Context<'_>,
+        shed_permille: u16,
+    ) -> Result<Vec<Record>> {
         let uptime_ms = context.now.monotonic_ms - self.sync.catch_up.started_ms;
         // Before `MAX_CLOCK_OFFSET_MS` the first heartbeats may still be in transit.
         if uptime_ms >= MAX_CLOCK_OFFSET_MS {
@@ -431,6 +437,7 @@ impl Notary {
         if (!context.is_caught_up && uptime_ms < START_UP_MS) || !context.is_clock_confirmed {
             self.broadcast_heartbeat(context, true);
         }
+        (self.load).run_maintenance(context, &mut self.actions, shed_permille);
         self.saver.run_maintenance();
         self.stretches.run_maintenance();
         let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);

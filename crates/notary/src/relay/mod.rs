@@ -14,18 +14,18 @@ mod shedding;
 mod silence;
 mod spool;
 mod substitutes;
+mod time_requests;
 mod usage;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
-use std::ops::Range;
 
 use pastnet_evidence::Registry;
 use pastnet_protocol::lora::RECEIVE_DELAYS_MS;
 use pastnet_protocol::{
-    Frame, FrameMode, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES, MAX_REPLY_BYTES, SensorId, StationId,
-    encode_negative_ack, split_datagram,
+    CellId, Frame, FrameMode, MAX_FRAGMENT_BYTES, MAX_FRAME_BYTES, MAX_REPLY_BYTES, SensorId,
+    StationId, encode_negative_ack, split_datagram,
 };
 use smallvec::SmallVec;
 
@@ -37,10 +37,11 @@ use self::fast_sensors::FastSensors;
 use self::pacing::{BacklogWindow, Charge};
 use self::receipts::Receipts;
 use self::recheck::Rechecks;
-use self::shedding::{PROBE_LEAD_MS, PROBE_TIMEOUT_MS, Shedding};
+use self::shedding::Shedding;
 use self::silence::Silences;
 use self::spool::{Destination, Spool, SpooledFrame, get_destination};
 use self::substitutes::Substitutes;
+use self::time_requests::{Answer, TimeRequests, is_time_request};
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S, compress_backlog, is_backlog};
 use crate::keys::KeyStore;
 use crate::message::PeerMessage;
@@ -99,8 +100,6 @@ enum FrameSource {
     Radio(Sender, SmallVec<[u8; 48]>),
     /// The frames of one [`PeerMessage::Spooled`].
     Spool(Vec<SpooledFrame>),
-    /// No frame: it asks whether the origin is congested.
-    Probe,
 }
 
 struct PendingFrame {
@@ -132,6 +131,7 @@ pub(crate) struct Relay {
     custody_keys: CustodyKeys,
     substitutes: Substitutes,
     shedding: Shedding,
+    time_requests: TimeRequests,
     /// By destination and receiver.
     windows: BTreeMap<(Destination, StationId), BacklogWindow>,
     /// When to send spooled frames. It follows a run of replies, so that many share a message.
@@ -166,6 +166,7 @@ impl Relay {
             custody_keys: CustodyKeys::open(station.data.clone()),
             substitutes: Substitutes::default(),
             shedding: Shedding::default(),
+            time_requests: TimeRequests::default(),
             windows: BTreeMap::new(),
             drain_ms: u64::MAX,
             held_forwards: Vec::new(),
@@ -179,6 +180,10 @@ impl Relay {
 
     pub fn get_status(&self, now: Now) -> RelayStatus {
         (self.spool).complete_status(self.status.clone(), now.monotonic_ms)
+    }
+
+    pub fn get_shed_permille(&self, cell: CellId) -> u16 {
+        self.shedding.get_shed_permille(cell)
     }
 
     pub fn get_next_timeout(&self) -> u64 {
@@ -218,7 +223,7 @@ impl Relay {
             is_reassembled: matches!(datagram, Cow::Owned(_)),
             origin,
         };
-        if self.shedding.is_shed(sender.sensor) && !frame.is_empty() {
+        if self.shedding.shed_frame(&frame, io.now) {
             // The sensor keeps streamed blocks, and sends them again once its requests have failed.
             if frame.requests_ack() {
                 self.spool_frame(io, sender, &frame, 0);
@@ -233,8 +238,30 @@ impl Relay {
         }
     }
 
-    /// Forwards a frame that asks for an ack, and keeps it until the outcome is known.
+    /// Forwards a frame that asks for an ack. A request for the time may first wait for its window.
     fn forward_request(&mut self, io: &mut RelayIo<'_>, sender: Sender, frame: &Frame<'_>) {
+        let (now_ms, destination) = (io.now.monotonic_ms, get_destination(frame));
+        if !is_time_request(frame) {
+            self.send_request(io, sender, frame);
+        } else if (self.time_requests).push_request(destination, sender, frame, now_ms) {
+            self.send_time_requests(io, destination);
+        } else {
+            self.status.dropped_frames += 1;
+        }
+    }
+
+    fn send_time_requests(&mut self, io: &mut RelayIo<'_>, destination: Destination) {
+        let now_ms = io.now.monotonic_ms;
+        while let Some(request) = (self.time_requests).pop_request(destination, io.station, now_ms)
+        {
+            if let Ok(frame) = Frame::parse(&request.bytes) {
+                self.send_request(io, request.sender, &frame);
+            }
+        }
+    }
+
+    /// Sends a frame that asks for an ack to its origin, and keeps it until the outcome is known.
+    fn send_request(&mut self, io: &mut RelayIo<'_>, sender: Sender, frame: &Frame<'_>) {
         let origin = sender.origin;
         let (now_ms, destination) = (io.now.monotonic_ms, get_destination(frame));
         let is_backlog = is_backlog(frame, io.now.wall_ms);
@@ -251,8 +278,10 @@ impl Relay {
         }
         self.silences.record_request(destination, now_ms);
         let is_unreachable = self.silences.is_unreachable(destination.0, now_ms);
-        let is_congested = self.pending_bytes > CONGESTED_BYTES && !(is_backlog || is_unreachable);
-        if is_congested && is_retry && is_standby {
+        let is_congested = (self.pending_bytes > CONGESTED_BYTES
+            || self.shedding.is_overloaded(destination.0))
+            && !(is_backlog || is_unreachable);
+        if is_congested && is_retry && is_standby && !is_time_request(frame) {
             if is_overdue || may_be_evicted(frame) {
                 self.spool_frame(io, sender, frame, 0);
             }
@@ -305,6 +334,13 @@ impl Relay {
                 }
                 return;
             }
+            PeerMessage::Overload {
+                cell,
+                shed_permille,
+            } if let Some(slot) = io.registry.get_slot(cell, origin) => {
+                let now_ms = io.now.monotonic_ms;
+                return (self.shedding).record_report(cell, slot, shed_permille, now_ms);
+            }
             PeerMessage::CustodyKeyRequest(ref sensors) => {
                 return self.custody_keys.handle_request(io, origin, sensors);
             }
@@ -333,12 +369,6 @@ impl Relay {
             return;
         };
         match (message, &pending.source) {
-            (_, FrameSource::Probe) => {
-                if let PeerMessage::Deferred { .. } = message {
-                    (self.shedding).record_queue(pending.destination, io.now.monotonic_ms);
-                }
-                return self.pending[offset] = None;
-            }
             (PeerMessage::Downlink { datagram, .. }, FrameSource::Radio(sender, _))
                 if datagram.len() <= MAX_FRAME_BYTES =>
             {
@@ -408,6 +438,18 @@ impl Relay {
                 let now_s = (io.now.monotonic_ms / 1000) as u32;
                 (self.spool).postpone_sensor(pending.destination.1, probe.sensor, now_s);
             }
+            if let FrameSource::Radio(_, bytes) = &pending.source
+                && Frame::parse(bytes).is_ok_and(|frame| is_time_request(&frame))
+            {
+                let answer = match message {
+                    PeerMessage::Saved { .. } => Answer::Acked,
+                    PeerMessage::Deferred { .. } => Answer::Deferred,
+                    _ => Answer::Other,
+                };
+                let (destination, now_ms) = (pending.destination, io.now.monotonic_ms);
+                (self.time_requests).record_answer(destination, answer, pending.sent_ms, now_ms);
+                self.send_time_requests(io, destination);
+            }
             self.finish_pending(io, pending, !is_deferred, is_deferred);
         }
         while self.pending.front().is_some_and(Option::is_none) {
@@ -448,7 +490,6 @@ impl Relay {
         let retry_s = (now_ms / 1000) as u32 + RETRY_DELAY_S;
         let is_cell_silent = self.is_cell_silent(&pending);
         match pending.source {
-            FrameSource::Probe => {}
             FrameSource::Radio(sender, frame) => {
                 self.pending_bytes -= frame.len();
                 if (needs_custody || !is_settled)
@@ -549,9 +590,7 @@ impl Relay {
                 false => now_ms - pending.sent_ms >= REPLY_TIMEOUT_MS,
             };
         while (self.pending.front()).is_some_and(|front| front.as_ref().is_none_or(is_expired)) {
-            if let Some(mut pending) = self.pop_pending()
-                && !matches!(pending.source, FrameSource::Probe)
-            {
+            if let Some(mut pending) = self.pop_pending() {
                 self.count_failure(&mut pending);
                 self.status.timed_out_frames += 1;
                 // If the cell saved a later frame, only this origin failed, and the sensor has tried another.
@@ -563,7 +602,10 @@ impl Relay {
             }
         }
         self.spool_frames_of_second_outage(io);
-        self.update_shedding(io);
+        (self.shedding).update_shares(now_ms, io.registry.parameters().quorum.k);
+        for destination in self.time_requests.expire_requests(now_ms) {
+            self.send_time_requests(io, destination);
+        }
         self.admission.usage.decay_counters();
         self.drain_ms = now_ms;
         let is_cell_reachable = |cell| !self.silences.is_unreachable(cell, now_ms);
@@ -588,46 +630,6 @@ impl Relay {
                 self.spool_frame(io, sender, &frame, 0);
             }
         }
-    }
-
-    /// Probes the origins that leave requests unanswered, and sheds sensors if the cause is a queue.
-    fn update_shedding(&mut self, io: &mut RelayIo<'_>) {
-        let (now_ms, late_ms) = (
-            io.now.monotonic_ms,
-            Shedding::get_late_ages_ms(io.min_round_trip_ms),
-        );
-        let max_probe_age_ms = PROBE_TIMEOUT_MS + 2 * io.min_round_trip_ms;
-        for pending in self.pending.iter().flatten() {
-            if matches!(pending.source, FrameSource::Probe)
-                && now_ms - pending.sent_ms >= max_probe_age_ms
-            {
-                self.shedding.record_queue(pending.destination, now_ms);
-            }
-        }
-        let suspects =
-            self.list_unanswered_requests(io, late_ms.start - PROBE_LEAD_MS..late_ms.end);
-        for destination in Shedding::select_probed_origins(&suspects) {
-            if let Some(origin) = find_origin(io, destination) {
-                let token = self.get_next_token();
-                self.push_pending(now_ms, origin, destination, None, FrameSource::Probe);
-                (io.outbox).send(origin, &PeerMessage::Forward { token, frame: &[] });
-            }
-        }
-        let k = io.registry.parameters().quorum.k;
-        (self.shedding).update_shares(&self.list_unanswered_requests(io, late_ms), now_ms, k);
-    }
-
-    /// Returns the destination of each fresh request with blocks that is unanswered at `ages_ms`, although its cell answers.
-    fn list_unanswered_requests(&self, io: &RelayIo<'_>, ages_ms: Range<u64>) -> Vec<Destination> {
-        let is_late = |pending: &&PendingFrame| {
-            ages_ms.contains(&(io.now.monotonic_ms - pending.sent_ms))
-                && pending.charge.is_none()
-                && !(pending.is_origin_unreachable || self.is_cell_silent(pending))
-                && matches!(&pending.source, FrameSource::Radio(_, bytes)
-                    if Frame::parse(bytes).is_ok_and(|frame| !frame.is_empty()))
-        };
-        let late = self.pending.iter().flatten().filter(is_late);
-        Vec::from_iter(late.map(|pending| pending.destination))
     }
 
     fn spool_frame(

@@ -5,6 +5,7 @@ mod congestion;
 pub mod frame_columns;
 mod gaps;
 mod intake;
+mod load;
 mod origin;
 mod outside_relay;
 mod pacing;
@@ -17,13 +18,14 @@ mod stretches;
 #[cfg(test)]
 mod tests;
 
+pub use self::load::LoadControl;
 pub use self::origin::{Origin, OriginIo, Route};
 pub use self::saver::Saver;
 pub use self::stretches::StretchReceiver;
 
 /// An attempt field of at least this value is a challenge, from whose ack the sensor takes an upper
 /// bound on the time. A lower one counts retransmissions.
-const MIN_CHALLENGE: u64 = 1 << 55;
+pub const MIN_CHALLENGE: u64 = 1 << 55;
 
 /// Ends the refused indices of a backlog's batch if the slot refused a spooled frame.
 const SPOOL_REFUSAL: u16 = u16::MAX;

@@ -43,11 +43,11 @@ const SHARE_WAIT_MS: (u64, u64) = (20, 250);
 const MAX_SHARE_WAIT_AGE_MS: u64 = 2000;
 /// Retransmitted frames are dropped while this many bytes queue for the other slots.
 const MAX_RETRANSMISSION_QUEUE_BYTES: usize = 4096;
-/// A batch that waits this much longer than a round trip for its quorum shows congestion. One origin's turn
-/// on a narrow link can queue for over 2 s in a cell that keeps up.
-const CONGESTED_BATCH_DELAY_MS: u64 = 3500;
-/// Congestion is reported for as long as relays count the requests that it has delayed.
-const CONGESTION_REPORT_MS: u64 = 8000;
+/// Requests for the time are deferred while a batch waits this much longer than a round trip for its quorum.
+const MAX_TIME_REQUEST_DELAY_MS: u64 = 3000;
+/// All fresh frames are dropped at this delay. On a narrow link [`MAX_CONGESTED_BYTES`] would queue for so long that
+/// the peers take this slot for dead.
+const MAX_FRESH_DELAY_MS: u64 = 5000;
 /// Longer than the round trip to any peer whose clock can agree.
 const BATCH_TIMEOUT_MS: u64 = 2 * MAX_CLOCK_OFFSET_MS + 5000;
 /// A backlog is deferred while one of its batches has queued for this long. The relays' windows aim
@@ -232,8 +232,6 @@ pub struct Origin {
     batches: Vec<Batch>,
     pending_bytes: usize,
     congestion: CongestionLimit,
-    /// When a queue last delayed a batch, or left no capacity for a frame.
-    congested_ms: Option<u64>,
     /// How long the last batch waited for a quorum.
     delay_ms: u64,
     /// When to stop waiting for extra shares or to drop a batch.
@@ -266,6 +264,9 @@ impl Origin {
 
     /// Returns false while the cell is so far behind that a further frame must be dropped.
     fn has_capacity(&mut self, context: &Context<'_>) -> bool {
+        if !self.is_backlog() && self.has_proven_queue(context, MAX_FRESH_DELAY_MS) {
+            return false;
+        }
         self.pending_bytes < MAX_CONGESTED_BYTES || {
             let (age_ms, byte_count) = self.measure_queue(context);
             byte_count < self.congestion.update_limit(age_ms)
@@ -276,16 +277,22 @@ impl Origin {
     /// Returns true if a quorum is not live, or late with its answers for more than a few frames. Without
     /// a quorum, each origin would store other blocks, which the cell must then repair.
     fn is_queueing(&self, context: &Context<'_>) -> bool {
-        let (age_ms, byte_count) = self.measure_queue(context);
         let max_delay_ms =
             [CONGESTION_DELAY_MS, MAX_BACKLOG_DELAY_MS][usize::from(self.is_backlog())];
-        context.live_slots.len() < context.quorum().size()
-            || (age_ms > context.delays.min_round_trip_ms + max_delay_ms
-                && byte_count > MAX_RETRANSMISSION_QUEUE_BYTES)
+        context.live_slots.len() < context.quorum().size() || self.has_queue(context, max_delay_ms)
     }
 
-    pub fn is_congested(&self, now_ms: u64) -> bool {
-        (self.congested_ms).is_some_and(|time_ms| now_ms - time_ms < CONGESTION_REPORT_MS)
+    /// Returns true if more than a few frames await a quorum, the oldest for `max_delay_ms` beyond a round trip.
+    fn has_queue(&self, context: &Context<'_>, max_delay_ms: u64) -> bool {
+        let (age_ms, byte_count) = self.measure_queue(context);
+        age_ms > context.delays.min_round_trip_ms + max_delay_ms
+            && byte_count > MAX_RETRANSMISSION_QUEUE_BYTES
+    }
+
+    /// The same if the last answer was half as late, so that the batches were not merely lost with their connections.
+    fn has_proven_queue(&self, context: &Context<'_>, max_delay_ms: u64) -> bool {
+        self.delay_ms > context.delays.min_round_trip_ms + max_delay_ms / 2
+            && self.has_queue(context, max_delay_ms)
     }
 
     fn remove_batch(&mut self, batch_index: usize) {
@@ -316,12 +323,16 @@ impl Origin {
             || (frame.mode() == FrameMode::Unicast
                 && (1..MIN_CHALLENGE).contains(&frame.header().attempt));
         let may_wait = (is_repeated || self.is_backlog()) && !is_time_request(context, frame);
-        let is_authentic = match may_wait && self.is_queueing(context) {
+        let is_deferred = match frame.is_empty() && !is_recovering {
+            true => self.has_proven_queue(context, MAX_TIME_REQUEST_DELAY_MS),
+            false => may_wait && self.is_queueing(context),
+        };
+        let is_authentic = match is_deferred {
             true => None,
             false => self.authenticate_frame(io, frame),
         };
         match is_authentic {
-            None if self.is_backlog() => {
+            None if self.is_backlog() || (is_deferred && frame.is_empty()) => {
                 return io.reply(PeerMessage::Deferred { token });
             }
             None => return io.actions.status.refused_frames += 1,
@@ -504,7 +515,6 @@ impl Origin {
     fn authenticate_frame(&mut self, io: &OriginIo<'_>, frame: &Frame<'_>) -> Option<bool> {
         let context = io.context;
         if !self.has_capacity(context) {
-            self.congested_ms = Some(context.now.monotonic_ms);
             return None;
         }
         // A slot that is cut off from its cell may lack the record of a new sensor. For any other, the
@@ -565,11 +575,6 @@ impl Origin {
             // A backlog can queue for longer, and this slot stores it only once the others have.
             let timeout_ms = BATCH_TIMEOUT_MS * if self.is_backlog() { 3 } else { 1 };
             self.review_ms = now_ms + STRAGGLER_MARGIN_MS / 2;
-            if self.measure_queue(context).0
-                > context.delays.min_round_trip_ms + CONGESTED_BATCH_DELAY_MS
-            {
-                self.congested_ms = Some(now_ms);
-            }
             let mut batch_index = 0;
             while let Some(batch) = self.batches.get(batch_index) {
                 let is_expired = now_ms - batch.sent_ms >= timeout_ms;

@@ -1,11 +1,12 @@
 //! The declarations that a cell makes of forked and opened sensors.
 
 use pastnet_evidence::{CompromiseCause, Parameters};
-use pastnet_notary::StationLogic;
-use pastnet_notary::message::CellMessage;
+use pastnet_notary::message::{CellMessage, PeerMessage};
+use pastnet_notary::{Input, StationLogic};
+use pastnet_protocol::StationId;
 use pastnet_sensor::{Sensor, SensorConfig};
 
-use crate::cell::{SENSOR_COUNT, STATION_COUNT, TestCell};
+use crate::cell::{CELL, SENSOR_COUNT, STATION_COUNT, TestCell};
 use crate::{INTERVAL_MS, start_cell};
 
 /// Returns the time from which the cell has declared each sensor for `cause`.
@@ -49,6 +50,35 @@ pub fn open_sensors(cell: &mut TestCell) {
         };
         sensor.reconfigure(config).unwrap();
         sensor.report_tamper(cell.now_ms, 1).unwrap();
+    }
+}
+
+#[test]
+fn shed_sensor_reports_tampering_before_the_overload_ends() {
+    let message = PeerMessage::Overload {
+        cell: CELL,
+        shed_permille: 1000,
+    };
+    let run_overloaded = |cell: &mut TestCell, second_count: u32| {
+        for _ in 0..2 * second_count {
+            for pair_index in 0..STATION_COUNT * STATION_COUNT {
+                let input = Input::Peer {
+                    station: StationId((pair_index / STATION_COUNT) as u16),
+                    message: &message.encode(),
+                };
+                cell.handle_input(pair_index % STATION_COUNT, input);
+            }
+            cell.run_for(500);
+        }
+    };
+    let mut cell = start_cell();
+    cell.run_for(2000);
+    run_overloaded(&mut cell, 10);
+    open_sensors(&mut cell);
+    for (second_count, expected_count) in [(90, 0), (110, SENSOR_COUNT)] {
+        run_overloaded(&mut cell, second_count);
+        let declared_count = list_declared_times_ms(&cell, CompromiseCause::Tamper).len();
+        assert_eq!(declared_count, expected_count);
     }
 }
 

@@ -36,9 +36,13 @@ fn create_frame_with_block(
         origin,
         ..FrameHeader::default()
     };
+    encode_frame(cell, header, block)
+}
+
+fn encode_frame(cell: &TestCell, header: FrameHeader, block: Option<BlockRef<'_>>) -> Vec<u8> {
     let (issuer, registry) = (&cell.provisioned.issuer, &cell.provisioned.registry);
     let secret = issuer
-        .derive_slot_secret(registry, CELL, SlotId(origin))
+        .derive_slot_secret(registry, CELL, SlotId(header.origin))
         .unwrap();
     let mut output = [0; MAX_FRAME_BYTES];
     let mut writer = FrameWriter::new(&mut output, header);
@@ -53,21 +57,22 @@ fn start_idle_cell() -> TestCell {
     cell
 }
 
+fn count_forwarded(cell: &TestCell, relay: usize) -> u64 {
+    let node = cell.stations[relay].node.as_ref().unwrap();
+    node.get_status(cell.get_now()).relay.forwarded_frames
+}
+
 /// Gives the holder of slot 1 one radio frame of each sensor in `sensor_numbers`, and delivers
 /// nothing. Returns how many it forwarded.
 fn relay_frames(cell: &mut TestCell, sensor_numbers: impl IntoIterator<Item = u32>) -> usize {
     let relay = cell.find_holder(1);
-    let count_forwarded = |cell: &TestCell| {
-        let node = cell.stations[relay].node.as_ref().unwrap();
-        node.get_status(cell.get_now()).relay.forwarded_frames
-    };
-    let initial_count = count_forwarded(cell);
+    let initial_count = count_forwarded(cell, relay);
     let source = SocketAddr::from(([127, 0, 0, 1], 0));
     for number in sensor_numbers {
         let datagram = &create_frame(cell, number);
         cell.handle_input(relay, Input::Radio { source, datagram });
     }
-    (count_forwarded(cell) - initial_count) as usize
+    (count_forwarded(cell, relay) - initial_count) as usize
 }
 
 #[test]
@@ -93,6 +98,28 @@ fn forged_ids_in_the_reserve_take_no_capacity_from_busy_sensors() {
     cell.run_for(6000);
     let frame_count = relay_frames(&mut cell, (20_000..65_000).rev());
     assert_eq!(frame_count, RELAY_QUEUE_FRAMES + RELAY_RESERVE_FRAMES);
+}
+
+#[test]
+fn requests_for_the_time_leave_a_relay_only_as_fast_as_their_origin_answers() {
+    const REQUEST_COUNT: u64 = 1000;
+    let mut cell = start_idle_cell();
+    let (relay, source) = (cell.find_holder(1), SocketAddr::from(([127, 0, 0, 1], 999)));
+    let initial_count = cell.get_status(cell.find_holder(0)).acked_frames;
+    let initial_forwarded_count = count_forwarded(&cell, relay);
+    for number in 0..REQUEST_COUNT {
+        let header = FrameHeader {
+            sensor: SensorId::new(CELL, QUIET_SENSOR),
+            attempt: 1 << 55 | number,
+            ..FrameHeader::default()
+        };
+        let datagram = &encode_frame(&cell, header, None);
+        cell.handle_input(relay, Input::Radio { source, datagram });
+    }
+    assert_eq!(count_forwarded(&cell, relay) - initial_forwarded_count, 32);
+    cell.run_for(1500);
+    let acked_count = cell.get_status(cell.find_holder(0)).acked_frames;
+    assert_eq!(acked_count - initial_count, REQUEST_COUNT);
 }
 
 #[test]

@@ -556,6 +556,24 @@ mod tests {
     }
 
     #[test]
+    fn follower_keeps_a_share_of_a_link_that_saves_alone_would_fill() {
+        let mut uplink = Uplink::new(ChaCha8Rng::seed_from_u64(0));
+        (0..200).for_each(|_| assert_eq!(uplink.queue_output(create_response(0, true)), None));
+        let mut response_count = 0;
+        for now_ms in 0..DURATION_MS {
+            for station in (1..=6).filter(|_| now_ms % 200 == 0).map(StationId) {
+                let message = vec![MESSAGE_VERSION; 1000];
+                uplink.queue_output(Output::Peer { station, message });
+            }
+            while let Some(output) = uplink.poll_arrival(now_ms, LinkProfile::Narrow.into(), 0) {
+                response_count += usize::from(output == create_response(0, true));
+            }
+        }
+        let share = (response_count * MESSAGE_BYTES) as f64 / (32 * DURATION_MS) as f64;
+        assert!(share > 0.1, "{share}");
+    }
+
+    #[test]
     fn reset_discards_only_the_earlier_messages_of_its_peer() {
         let mut uplink = Uplink::new(ChaCha8Rng::seed_from_u64(0));
         let link = LinkProfile::Narrow.into();
