@@ -241,7 +241,12 @@ impl Relay {
     /// Forwards a frame that asks for an ack. A request for the time may first wait for its window.
     fn forward_request(&mut self, io: &mut RelayIo<'_>, sender: Sender, frame: &Frame<'_>) {
         let (now_ms, destination) = (io.now.monotonic_ms, get_destination(frame));
-        if !is_time_request(frame) {
+        // A request for a dead origin crosses no link, and its negative ack must not wait.
+        let is_origin_dead = || {
+            (self.unreachable_ms.get(&sender.origin))
+                .is_some_and(|time_ms| now_ms - time_ms < MAX_NEGATIVE_ACK_DELAY_MS)
+        };
+        if !is_time_request(frame) || is_origin_dead() {
             self.send_request(io, sender, frame);
         } else if (self.time_requests).push_request(destination, sender, frame, now_ms) {
             self.send_time_requests(io, destination);

@@ -12,7 +12,8 @@ use super::Sender;
 use super::spool::Destination;
 use crate::save::MIN_CHALLENGE;
 
-const INITIAL_LIMIT: f64 = 32.0;
+/// The start of a cell of the planned size fits in this.
+const INITIAL_LIMIT: f64 = 80.0;
 const MIN_LIMIT: f64 = 8.0;
 const MAX_LIMIT: f64 = 4096.0;
 /// The window settles where an ack takes this much longer than the quickest one.

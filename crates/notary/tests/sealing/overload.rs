@@ -116,7 +116,7 @@ fn requests_for_the_time_leave_a_relay_only_as_fast_as_their_origin_answers() {
         let datagram = &encode_frame(&cell, header, None);
         cell.handle_input(relay, Input::Radio { source, datagram });
     }
-    assert_eq!(count_forwarded(&cell, relay) - initial_forwarded_count, 32);
+    assert_eq!(count_forwarded(&cell, relay) - initial_forwarded_count, 80);
     cell.run_for(1500);
     let acked_count = cell.get_status(cell.find_holder(0)).acked_frames;
     assert_eq!(acked_count - initial_count, REQUEST_COUNT);
