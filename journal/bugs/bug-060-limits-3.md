@@ -22,3 +22,4 @@
 - **Not done.** The same sensors are always shed, so a tamper reading still waits for the end of an overload.
 - **Tests.** `requests_that_the_slots_refuse_shed_no_sensor` failed in its eighth second without the probe's condition. `k_silent_origins_do_not_prolong_a_second_of_congestion_at_another` tests the second rule.
   `two-captured-members.toml` fails on 0.6.0.
+- **Replaced.** The members' reports of [overload queues](../overload-queues.md) have since taken the place of the probe. `k_members_can_neither_start_nor_raise_nor_prolong_shedding` tests their rule.
