@@ -134,6 +134,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Release 0.6.0 against 0.5.0](release-comparison.md)
 - [Capacity from 4 to 32 machines](scaling.md)
 - [Comparing with PostgreSQL and etcd](peer-comparison.md)
+- [The ack latency and the CPU time that release 0.6.0 lost](cpu-and-ack-latency.md)
 - [The time of the checks](ci-time.md)
 
 ## Tests and reviews

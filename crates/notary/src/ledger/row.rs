@@ -184,8 +184,9 @@ impl Row {
     /// Records testimony of `slot`, extending its [`SlotTimes`] if it testified before.
     #[inline(always)]
     pub fn add_testimony(&mut self, slot: SlotId, times_s: Signed<u32>, is_trusted: bool) {
+        let [stated_s, bounded_s] = times_s;
         match self.attested.contains(slot) {
-            false => (self.times).set(slot, times_s.map(|time_s| [time_s; 2]), self.attested),
+            false => (self.times).set(slot, [[stated_s; 2], [bounded_s; 2]], self.attested),
             true => self.add_repeated_testimony(slot, times_s, is_trusted),
         }
         self.attested.insert(slot);
@@ -376,14 +377,16 @@ impl ReceiveTimes {
     /// Sets the times of `slot`. `present` holds the slots that already have some.
     #[inline(always)]
     fn set(&mut self, slot: SlotId, times_s: Signed<[u32; 2]>, present: SlotSet) {
-        let first_s = times_s[0][0];
+        // A comparison of the arrays would store them and reload them at other offsets, which stalls the core.
+        let [[first_s, second_s], [third_s, fourth_s]] = times_s;
+        let is_single_time = (first_s ^ second_s) | (first_s ^ third_s) | (first_s ^ fourth_s) == 0;
         if let Self::Narrow(base_s, offsets) = self {
             if present.is_empty() {
                 *base_s = first_s;
             }
             let offset = i8::try_from(i64::from(first_s) - i64::from(*base_s));
             match (offset, offsets.get_mut(usize::from(slot))) {
-                (Ok(offset), Some(entry)) if times_s == [[first_s; 2]; 2] => {
+                (Ok(offset), Some(entry)) if is_single_time => {
                     return *entry = offset;
                 }
                 _ => self.widen(present),

@@ -239,7 +239,7 @@ impl Series {
         let (mut first_index, mut last_index, mut binding) = (u32::MAX, 0, (0, 0));
         let (rows, mut earliest_ms) = (self.rows.as_mut_slice(), u64::MAX);
         let mut tamper_reading = None;
-        let mut changed_rows = SmallVec::<[(u32, u64, bool); 16]>::new();
+        let mut changed_rows = SmallVec::<[(u32, u64, bool); 128]>::new();
         for (entry_index, entry) in entries.iter().enumerate() {
             prefetch_later_row(rows, entry.row_offset as usize, entries.len() - entry_index);
             let row = &mut rows[entry.row_offset as usize];

@@ -65,7 +65,8 @@ impl Ledger {
         let (table, state) = (&mut self.series, &self.state);
         let all_series = numbers.iter().map(|number| &table[*number as usize]);
         let windows = all_series.clone().flat_map(|series| &series.open_windows);
-        let (mut checks, mut cursors) = (Vec::with_capacity(windows.clone().count()), Vec::new());
+        let mut checks = Vec::with_capacity(windows.clone().count());
+        let mut cursors = Vec::with_capacity(numbers.len());
         let mut readings = Vec::with_capacity(windows.map(OpenWindow::count_indices).sum());
         for series in all_series {
             let mut hint = usize::MAX;
