@@ -110,7 +110,11 @@ impl Node {
 
     /// A notary that has missed messages for lack of space catches up as after a restart.
     fn measure_disks(&mut self) {
-        if self.station.disk.measure_disks() {
+        if self
+            .station
+            .disk
+            .measure_disks(self.relay.get_spool_bytes())
+        {
             self.notaries.values().for_each(Notary::request_reopen);
         }
         self.station.registry_store.space_limit = self.station.disk.get_space_limit();

@@ -194,6 +194,17 @@ fn consecutive_series_that_never_share_a_time_are_refused() {
 }
 
 #[test]
+fn measurement_with_a_qualifier_column_is_no_series() {
+    let rows = (1..).zip(["7.1", "7.1", "7.2", "7.2"]);
+    let rows = rows.map(|(day, temperature)| format!("2027-01-0{day},{temperature},P,{day}\n"));
+    let text = format!(
+        "date,01_00010,01_00010_cd,value\n{}",
+        String::from_iter(rows)
+    );
+    require_values(&text, "1 2 3 4");
+}
+
+#[test]
 fn measurements_and_hours_beside_a_timestamp_are_no_series() {
     let rows = (0..96_u32).map(|row| {
         let (day, hour) = (1 + row / 24, row % 24);

@@ -15,6 +15,8 @@ use crate::sync::SyncBody;
 pub const MIN_FREE_DISK_BYTES: u64 = 64 << 20;
 /// The free space from which it saves frames again. The difference keeps it from alternating.
 const RESUMING_FREE_BYTES: u64 = MIN_FREE_DISK_BYTES + (8 << 20);
+/// The part of that margin that the spool may take. It counts as free for saves, because only they empty the spool.
+pub const SPOOL_MARGIN_BYTES: u64 = MIN_FREE_DISK_BYTES / 4;
 /// The free space below which it stores only records.
 pub const EXHAUSTED_DISK_BYTES: u64 = MIN_FREE_DISK_BYTES / 2;
 pub const FULL_DISK_REASON: &str = "the station's disk is full";
@@ -53,12 +55,13 @@ impl DiskState {
         }
     }
 
-    fn find_next(self, free_bytes: u64, is_reserve_whole: bool) -> Self {
-        match (self, free_bytes) {
-            _ if !is_reserve_whole => Self::Exhausted,
-            (_, ..EXHAUSTED_DISK_BYTES) | (Self::Exhausted, ..RESUMING_FREE_BYTES) => {
-                Self::Exhausted
-            }
+    fn find_next(self, free_bytes: u64, spool_bytes: u64, is_reserve_whole: bool) -> Self {
+        match (
+            self,
+            free_bytes.saturating_add(spool_bytes.min(SPOOL_MARGIN_BYTES)),
+        ) {
+            _ if !is_reserve_whole || free_bytes < EXHAUSTED_DISK_BYTES => Self::Exhausted,
+            (Self::Exhausted, ..RESUMING_FREE_BYTES) => Self::Exhausted,
             (_, ..MIN_FREE_DISK_BYTES) | (Self::Full, ..RESUMING_FREE_BYTES) => Self::Full,
             _ => Self::Available,
         }
@@ -73,8 +76,9 @@ pub(crate) struct DiskSpace {
 }
 
 impl DiskSpace {
+    /// The state is [`DiskState::Available`] until [`Self::measure_disks`].
     pub fn open(keys: Arc<dyn FileSystem>, data: Arc<dyn FileSystem>) -> Self {
-        let mut space = Self {
+        let space = Self {
             keys: Arc::new(ReservingFileSystem::open(keys, KEYS_RESERVE_BYTES, 0)),
             data: Arc::new(ReservingFileSystem::open(
                 data,
@@ -83,7 +87,8 @@ impl DiskSpace {
             )),
             state: DiskState::Available,
         };
-        space.measure_disks();
+        space.keys.restore_reserve();
+        space.data.restore_reserve();
         space
     }
 
@@ -101,12 +106,12 @@ impl DiskSpace {
     }
 
     /// Runs once a second. Returns true if the disk has just ceased to be exhausted.
-    pub fn measure_disks(&mut self) -> bool {
+    pub fn measure_disks(&mut self, spool_bytes: u64) -> bool {
         let previous = self.get_state();
         self.keys.restore_reserve();
         let is_reserve_whole = self.data.restore_reserve();
         let free_bytes = self.data.get_free_bytes().unwrap_or(u64::MAX);
-        let next = previous.find_next(free_bytes, is_reserve_whole);
+        let next = previous.find_next(free_bytes, spool_bytes, is_reserve_whole);
         match (std::mem::replace(&mut self.state, next) == next, next) {
             (true, _) => {}
             (_, DiskState::Available) => tracing::info!("the disk has space again; acking resumes"),

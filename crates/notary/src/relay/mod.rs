@@ -182,6 +182,10 @@ impl Relay {
         (self.spool).complete_status(self.status.clone(), now.monotonic_ms)
     }
 
+    pub fn get_spool_bytes(&self) -> u64 {
+        self.spool.get_disk_bytes()
+    }
+
     pub fn get_shed_permille(&self, cell: CellId) -> u16 {
         self.shedding.get_shed_permille(cell)
     }

@@ -63,8 +63,10 @@ pub fn check_single_series(
     for &index in other_indices {
         let name = table.header.get_cell(index);
         let cells = Vec::from_iter(rows.iter().map(|row| row.get_cell(index)));
+        // USGS gives each measurement such a column of qualifiers.
+        let is_measurement = table.header.contains_name(&format!("{name}_cd"));
         if let Some(second) = cells.iter().find(|cell| **cell != cells[0])
-            && may_name_series(name, &cells, &values)
+            && may_name_series(name, is_measurement, &cells, &values)
         {
             return Err(LoggerFileError::SeveralSeries {
                 name: abbreviate(name),
@@ -76,7 +78,12 @@ pub fn check_single_series(
 }
 
 /// Returns whether the column `name`, whose `cells` differ, could tell the series of `values` apart.
-fn may_name_series(name: &str, cells: &[&str], values: &[Option<f64>]) -> bool {
+fn may_name_series(
+    name: &str,
+    is_measurement: bool,
+    cells: &[&str],
+    values: &[Option<f64>],
+) -> bool {
     let mut words = list_name_words(name);
     let has_word = |list: &[&str]| words.iter().any(|word| list.contains(&word.as_str()));
     let is_identifier = has_word(&IDENTIFIER_WORDS);
@@ -109,6 +116,7 @@ fn may_name_series(name: &str, cells: &[&str], values: &[Option<f64>]) -> bool {
     let is_date = |cell: &&str| parse_number(cell).is_none() && is_time(cell);
     let may_be_code = !is_time_part
         && !is_qualifier
+        && !is_measurement
         && labels().count() <= max_series_count
         && !labels().all(is_date);
     let is_total = |cell: &&str| {

@@ -57,7 +57,12 @@ impl Spool {
             for location in locations {
                 push_item(&mut chunk, &log.read(*location)?);
             }
-            self.data.replace_file(&format_chunk_path(number), &chunk)?;
+            // A crash can leave the log with only part of a chunk that spans its files.
+            let path = format_chunk_path(number);
+            if self.data.open_file(&path)?.is_none() {
+                self.data.replace_file(&path, &chunk)?;
+            }
+            self.data.sync_directory(DIRECTORY)?;
             log.truncate(locations[0])?;
         }
         Ok(log.delete()?)

@@ -24,6 +24,7 @@ pub use self::queue::SpooledFrame;
 use self::queue::{CellQueue, SharedIndex};
 use super::pacing::Quota;
 use crate::backlog::{BlockState, CERTIFICATE_WAIT_S};
+use crate::disk_space::SPOOL_MARGIN_BYTES;
 use crate::packed::push_item;
 use crate::{MIN_FREE_DISK_BYTES, RelayStatus, Result, Tuning};
 
@@ -133,11 +134,8 @@ impl Spool {
             let margin_bytes = free_bytes
                 .saturating_add(disk_bytes)
                 .min(MIN_FREE_DISK_BYTES);
-            available_bytes
-                .saturating_add(disk_bytes)
-                .max(margin_bytes / 2)
-                / 100
-                * percent
+            let share_bytes = available_bytes.saturating_add(disk_bytes) / 100 * percent;
+            share_bytes.max((margin_bytes / 200 * percent).min(SPOOL_MARGIN_BYTES))
         });
         let limits_bytes = share_bytes.into_iter().chain(self.tuning.max_spool_bytes);
         self.allowance.capacity_bytes = limits_bytes.min().unwrap_or(u64::MAX);
@@ -146,6 +144,10 @@ impl Spool {
 
     pub fn count_frames(&self) -> u64 {
         self.queues.values().map(CellQueue::count_frames).sum()
+    }
+
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.allowance.disk_bytes
     }
 
     pub fn list_cells_with_frames(&self) -> impl Iterator<Item = CellId> {

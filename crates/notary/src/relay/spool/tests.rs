@@ -6,7 +6,7 @@ use pastnet_protocol::{
 use pastnet_storage::{Log, MemoryFileSystem, PowerLoss};
 
 use super::*;
-use crate::disk_space::DiskSpace;
+use crate::disk_space::{DiskSpace, DiskState};
 use crate::packed::iterate_items;
 
 const CELL: CellId = CellId(0);
@@ -138,7 +138,6 @@ fn silent_origin_or_cell_keeps_its_frames_and_blocks_no_others() {
     assert!(sort_frames(saved) == sort_frames(frames.concat()));
 }
 
-/// The frames of release 0.5.0 are imported, and those of the origin 0 are moved within their log.
 #[test]
 fn import_needs_less_free_space_than_the_shared_log_has_and_survives_power_loss() {
     let frames = create_frames(CELL, 24_000, 200);
@@ -166,6 +165,36 @@ fn import_needs_less_free_space_than_the_shared_log_has_and_survives_power_loss(
     }
 }
 
+#[test]
+fn power_loss_at_any_call_of_an_import_of_two_files_loses_no_frame() {
+    let frames = create_frames(CELL, 8, 8);
+    for call_count in 0.. {
+        let disk = MemoryFileSystem::new(0);
+        let (mut log, _) = Log::open(Arc::new(disk.clone()), DIRECTORY, |_, _| {}).unwrap();
+        for half in frames.chunks(4) {
+            log.rotate().unwrap();
+            half.iter().for_each(|frame| _ = log.append(frame));
+        }
+        log.commit().unwrap();
+        disk.fail_calls_after(call_count);
+        let is_complete = open_spool(&disk, 0).is_ok();
+        disk.clear_faults();
+        disk.lose_power(PowerLoss::Tear);
+        open_spool(&disk, 0).unwrap();
+        let mut imported = BTreeSet::new();
+        let read_frame = |_, bytes: &[u8]| _ = imported.insert(bytes.to_vec());
+        Log::open(Arc::new(disk.clone()), "spool/cell-0", read_frame).unwrap();
+        assert!(
+            imported.iter().eq(BTreeSet::from_iter(&frames)),
+            "call {call_count}"
+        );
+        if is_complete {
+            break;
+        }
+    }
+}
+
+/// The frames of release 0.5.0 are imported, and those of the origin 0 are moved within their log.
 #[test]
 fn power_loss_at_any_call_of_an_import_or_a_move_loses_no_frame() {
     let frames = [CELL, CellId(1)]
@@ -341,4 +370,19 @@ fn disk_that_is_too_full_for_acks_still_takes_frames() {
     let mut spool = Spool::open(data, StationId(0), Tuning::default(), 0).unwrap();
     append_frames(&mut spool, &create_frames(CELL, 1000, 8));
     assert!(spool.allowance.capacity_bytes <= MIN_FREE_DISK_BYTES / 4);
+}
+
+#[test]
+fn spool_in_the_margin_does_not_keep_a_station_from_saving() {
+    let find_state = |free_mib: u64, spool_mib: u64| {
+        let disk = MemoryFileSystem::new(0);
+        let mut space = DiskSpace::open(Arc::new(MemoryFileSystem::new(0)), Arc::new(disk.clone()));
+        disk.set_capacity(Some(disk.get_used_bytes() + (free_mib << 20)));
+        space.measure_disks(spool_mib << 20);
+        space.get_state()
+    };
+    assert_eq!(find_state(60, 0), DiskState::Full);
+    assert_eq!(find_state(60, 8), DiskState::Available);
+    assert_eq!(find_state(47, 1000), DiskState::Full);
+    assert_eq!(find_state(31, 1000), DiskState::Exhausted);
 }
