@@ -204,9 +204,10 @@ class RecordChecker:
                 cells = {item["id"] for item in value} if kind == "cells" else self.cells
                 times_ms += [first_times[item] for item in self.sensors if item >> 20 in cells]
             elif kind == "amendment" and value["corrected_from_ms"] is not None:
+                is_omitted = record.id in self.registry.omitted_ids
                 for sensor, fields in zip(value["sensors"], record.entries[1:], strict=True):
                     is_shown = sensor in self.devices and fields is not WITHHELD
-                    if is_shown and any("coordinates" not in item for item in fields):
+                    if is_shown and (is_omitted or any("coordinates" not in it for it in fields)):
                         from_ms = value["corrected_from_ms"]
                         claims[f"corrected {record.id}"].append(max(from_ms, start_times[sensor]))
             elif kind == "sensor_range":
@@ -244,7 +245,8 @@ class RecordChecker:
                 describe_entry(self.entries[record.id]),
                 self.cosigned_times[record.id],
             )
-            corrected_ms = select_least(claims[f"corrected {record.id}"])
+            corrected_times = claims[f"corrected {record.id}"]
+            corrected_ms = select_least(corrected_times)
             is_omitted = record.id in self.registry.omitted_ids
             is_applied = corrected_ms < NEVER and not is_omitted
             claimed_ms = min(
@@ -255,10 +257,14 @@ class RecordChecker:
             )
             deadline_ms = max(policy.get_deadline_ms(claimed_ms), period_ms.start)
             signed_ms = min(record.issued_at_ms, cosigned_ms)
-            is_late = signed_ms >= max(policy.get_deadline_ms(corrected_ms) + 1, period_ms.stop)
+            is_late = all(
+                signed_ms >= max(policy.get_deadline_ms(item) + 1, period_ms.stop)
+                for item in corrected_times
+                if item < period_ms.stop
+            )
             if cosigned_ms == NEVER:
                 yield f"the {name} is not cosigned"
-            elif is_omitted and corrected_ms < period_ms.stop and not is_late:
+            elif is_omitted and not is_late:
                 yield f"it does not apply the {name}, which is timely or precedes the exhibit's end"
             elif (
                 is_due

@@ -1,6 +1,7 @@
 //! Which records an exhibit depends on, and whether each was cosigned when it claims to have existed.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::mem::take;
 use std::ops::Range;
 
 use pastnet_evidence::{
@@ -211,19 +212,21 @@ pub(crate) fn list_late_corrections(
 
 impl RecordChecker<'_> {
     /// Objects to the omission of the correction `record` unless it is late, and follows every reading of the exhibit.
-    /// A maker therefore cannot choose between a correction and its omission. `claimed_ms` is the first time that it corrects.
+    /// A maker therefore cannot choose between a correction and its omission. The maker chooses the devices, so it must be late
+    /// for each: `claims_ms` has the first time that it corrects of every device.
     fn describe_omission_fault(
         &self,
         record: &Record,
-        claimed_ms: u64,
+        claims_ms: Vec<u64>,
         cosigned_ms: u64,
     ) -> Option<String> {
         let (signed_ms, end_ms) = (
             record.get_issued_at_ms().min(cosigned_ms),
             self.period_ms.end,
         );
+        let claimed_ms = claims_ms.into_iter().filter(|it| *it < end_ms).max()?;
         let is_late = signed_ms > self.checker.get_deadline_ms(claimed_ms) && signed_ms >= end_ms;
-        (claimed_ms < end_ms && !is_late).then(|| {
+        (!is_late).then(|| {
             format!(
                 "it does not apply the {} of {}, which is timely or precedes the exhibit's end",
                 describe_record(record),
@@ -241,8 +244,8 @@ impl RecordChecker<'_> {
             };
             let mut own_claims_ms = self.list_claims_ms(record);
             if registry.get_omitted_corrections().contains(&record.id())
-                && let Some(claimed_ms) = own_claims_ms.drain(..).min()
-                && let Some(fault) = self.describe_omission_fault(record, claimed_ms, cosigned_ms)
+                && let Some(fault) =
+                    self.describe_omission_fault(record, take(&mut own_claims_ms), cosigned_ms)
             {
                 return Some(fault);
             }
@@ -336,10 +339,11 @@ impl RecordChecker<'_> {
             RecordBody::Parameters(_) | RecordBody::Migration(_) => list_first_times(&|_| true),
             RecordBody::Cells(cells) => list_first_times(&|id| cells.iter().any(|it| it.id == id)),
             RecordBody::Amendment(amendment) => {
-                // Only the position is known to change no row and no total.
+                // Only the position is known to change no row and no total. Its omission is still called late.
+                let is_omitted = registry.get_omitted_corrections().contains(&record.id());
                 let is_position = |field: &FieldValue| matches!(field, FieldValue::Coordinates(_));
-                let amended =
-                    (amendment.sensors.iter()).filter(|it| !it.changes.iter().all(is_position));
+                let amended = (amendment.sensors.iter())
+                    .filter(|it| is_omitted || !it.changes.iter().all(is_position));
                 Vec::from_iter(
                     amended
                         .filter_map(|it| limit_to_device(it.sensor, amendment.corrected_from_ms?)),
