@@ -654,8 +654,11 @@ impl Sensor {
         let mut due_entries = due_entries.peekable();
         let old_entry = due_entries.peek().copied().filter(is_old);
         let fresh_entry = due_entries.find(|entry| !is_old(entry));
-        if let Some(entry) = fresh_entry.filter(|entry| !self.is_batching(now, entry.index)) {
-            return Some(select(entry.index, max_block_count, false));
+        let fresh_selection = (fresh_entry.filter(|entry| !self.is_batching(now, entry.index)))
+            .map(|entry| select(entry.index, max_block_count, false));
+        // On a slow link the fresh frames of a fast sensor would otherwise take every attempt.
+        if fresh_selection.is_some() && !(has_priorities && self.link.has_active_attempt()) {
+            return fresh_selection;
         }
         // While no station answers, blocks are the smaller probes.
         let may_send_run = (self.stream.has_flag(HAS_RECENT_ACK)
@@ -668,6 +671,9 @@ impl Sensor {
         };
         if may_send_run && let Some(first_index) = self.find_due_run().or_else(find_backlog_run) {
             return Some(select(first_index, 0, true));
+        }
+        if fresh_selection.is_some() {
+            return fresh_selection;
         }
         if old_entry.is_some() {
             let old_indices = (pending_entries.clone())

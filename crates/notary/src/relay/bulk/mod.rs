@@ -52,6 +52,9 @@ const LIVE_PERIOD_MS: u64 = 30_000;
 /// The testimony intervals after which stretches without certificates are sent again, and how often they are.
 const CERTIFICATE_WAIT_INTERVALS: u64 = 8;
 const MAX_SEND_COUNT: u8 = 3;
+/// A job with at most this many edges ends once they are sent. They may lack the vouch of a faulty slot, and
+/// whole frames can deliver so few.
+const MAX_UNAWAITED_EDGES: usize = 4;
 /// After this time without `q` idle slots the frames go through their origins. Only whole frames may be able to
 /// complete the vouches that keep the slots busy.
 const MAX_BUSY_MS: u64 = 120_000;
@@ -115,7 +118,7 @@ enum Phase {
 struct Batch {
     /// Empty in a probe, which finds out whether the cell takes stretches.
     jobs: Vec<Job>,
-    /// Whether it has started with a large job that had not yielded.
+    /// Whether one of `jobs` is large and has not yielded.
     has_urgent_job: bool,
     phase: Phase,
     token: u16,
@@ -155,6 +158,8 @@ struct DrainIo<'a, 'b> {
     spool: &'a mut Spool,
     cell: CellId,
     next_token: &'a mut u16,
+    /// Whether further frames may leave the spool's queue.
+    is_due: bool,
 }
 
 impl DrainIo<'_, '_> {
@@ -281,9 +286,10 @@ impl BulkDrain {
                 spool,
                 cell,
                 next_token: &mut self.next_token,
+                is_due: due_cells.contains(&cell),
             };
             drain.advance_batches(io)?;
-            if due_cells.contains(&cell) || !drain.postponed.is_empty() {
+            if io.is_due || !drain.postponed.is_empty() {
                 drain.start_batches(io);
             }
         }
@@ -344,10 +350,7 @@ impl CellDrain {
             if batch.jobs.is_empty() {
                 return;
             }
-            batch.has_urgent_job = batch
-                .jobs
-                .iter()
-                .any(|job| job.is_urgent() && !job.has_yielded);
+            batch.update_urgency();
             batch.send_queries(io);
             self.batches.push(batch);
         }
@@ -355,7 +358,8 @@ impl CellDrain {
 
     /// Takes the frames of the next sensor. In a spool that is wholly indexed, the large jobs come first.
     fn take_job(&mut self, io: &mut DrainIo<'_, '_>) -> Option<Job> {
-        while self.postponed.has_capacity()
+        while io.is_due
+            && self.postponed.has_capacity()
             && let frames = io.spool.take_sensor_frames(io.cell, MAX_JOB_BYTES)
             && let Some(first) = frames.first()
         {
@@ -435,6 +439,7 @@ impl CellDrain {
                     batch.wait_until(now_ms + interval_ms + RETRY_DELAY_MS);
                 }
             }
+            batch.update_urgency();
             self.batches
                 .extend((!batch.jobs.is_empty()).then_some(batch));
         }
@@ -470,6 +475,10 @@ impl CellDrain {
 }
 
 impl Batch {
+    fn update_urgency(&mut self) {
+        self.has_urgent_job = (self.jobs.iter()).any(|job| job.is_urgent() && !job.has_yielded);
+    }
+
     fn wait_until(&mut self, due_ms: u64) {
         (self.phase, self.due_ms) = (Phase::Waiting, due_ms);
     }
@@ -528,6 +537,7 @@ impl Batch {
             let is_finished = remaining.is_empty()
                 || is_exhausted
                 || (has_only_edges && may_move)
+                || (has_only_edges && job.has_sent_edges && remaining.len() <= MAX_UNAWAITED_EDGES)
                 || block_count > MAX_STRETCH_READINGS / 2;
             if is_finished {
                 outcomes.push(Some(are_redundant));
