@@ -131,7 +131,7 @@ impl Sensor {
         self.link.advance(now);
         // A new sample probes for the end of an outage, at the rate of normal service. In a long jam it backs off.
         if self.link.is_down()
-            && self.config.spreading_factor == 0
+            && self.has_airtime_for_probes()
             && (self.link.is_outage_short() || self.stream.has_recent_receipt())
         {
             let sampled_at = self
@@ -156,6 +156,10 @@ impl Sensor {
             self.stream
                 .truncate(self.get_request_start(self.next_index() - 1));
         }
+    }
+
+    fn has_airtime_for_probes(&self) -> bool {
+        self.config.spreading_factor == 0 && !self.config.has_small_radio()
     }
 
     /// Whether blocks whose requests failed count as streamed. On LoRa the likely cause is a station
@@ -483,7 +487,11 @@ impl Sensor {
             repeat_at,
         );
         // Relays that spool answer at once, so without a receipt by then the frame is probably lost.
-        if may_repeat && self.link.is_down() && self.stream.has_recent_receipt() {
+        if may_repeat
+            && self.has_airtime_for_probes()
+            && self.link.is_down()
+            && self.stream.has_recent_receipt()
+        {
             self.stream.repeat_at = copy_at;
         }
         Transmission {

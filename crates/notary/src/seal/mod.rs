@@ -221,6 +221,8 @@ impl Sealer {
                 .take_if(|proposal| get_age_ms(proposal) > PROPOSAL_LIFETIME_TURNS * turn_ms);
             self.check_proposal(io, slot)?;
         }
+        let has_quorum = io.context.live_slots.len() >= io.context.quorum().size();
+        self.schedule.record_quorum(now_ms, has_quorum);
         if !io.context.is_ready() {
             return Ok(());
         }

@@ -28,6 +28,7 @@ impl Sealer {
         let schedule = &self.schedule;
         let epoch = schedule.get_epoch(now.wall_ms);
         if selected_count == 0
+            && !schedule.is_postponed(now.monotonic_ms)
             && schedule.has_uncertified_turn(now.wall_ms, membership.slot, live_slots)
             && self.uncertified_epoch.replace(epoch) != Some(epoch)
         {

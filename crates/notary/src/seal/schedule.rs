@@ -14,6 +14,11 @@ const MAX_TURN_MS: u64 = 60_000;
 /// A loaded station may need a millisecond to check this many leaves of a proposal.
 const LEAVES_PER_MS: u64 = 4;
 
+/// The turns for which an outage may postpone the seals after its end.
+const MAX_POSTPONED_TURNS: u64 = 3;
+/// A shorter outage leaves little to drain.
+const MIN_OUTAGE_MS: u64 = 60_000;
+
 /// Why a notary should propose now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Trigger {
@@ -41,6 +46,10 @@ pub(super) struct Schedule {
     /// proposals may be in progress.
     proposers: SlotSet,
     busy_until_ms: u64,
+    /// The monotonic time at which the cell last had a quorum.
+    quorum_ms: Option<u64>,
+    /// The end of the postponement since the last seal. There is only one, so that outages cannot prevent every seal.
+    postponed_until_ms: Option<u64>,
 }
 
 impl Schedule {
@@ -77,6 +86,7 @@ impl Schedule {
         }
         (self.attempted_turn, self.backlog_since_ms) = (None, None);
         self.backlog_first_slot = root[0].into();
+        self.postponed_until_ms = None;
         (self.proposers, self.busy_until_ms) = (SlotSet::default(), 0);
     }
 
@@ -89,6 +99,22 @@ impl Schedule {
             self.busy_until_ms =
                 (self.busy_until_ms).max(now_ms + leaf_count as u64 / LEAVES_PER_MS);
         }
+    }
+
+    /// Postpones the seals after an outage for half of its length, in which its backlog drains. A follower would fetch
+    /// the sealed leaves of readings whose testimony it is just receiving. See `journal/backlog-drain.md`.
+    pub fn record_quorum(&mut self, now_ms: u64, has_quorum: bool) {
+        if has_quorum
+            && let Some(outage_ms) = self.quorum_ms.replace(now_ms).map(|it| now_ms - it)
+            && outage_ms >= MIN_OUTAGE_MS
+        {
+            let delay_ms = (outage_ms / 2).min(MAX_POSTPONED_TURNS * self.turn_ms);
+            self.postponed_until_ms.get_or_insert(now_ms + delay_ms);
+        }
+    }
+
+    pub fn is_postponed(&self, now_ms: u64) -> bool {
+        Some(now_ms) < self.postponed_until_ms
     }
 
     /// Returns a reason for `slot` to propose now. An interval gives one per turn.
@@ -114,6 +140,7 @@ impl Schedule {
         }
         let (epoch, turn) = (self.get_epoch(now.wall_ms), self.get_turn(now.wall_ms, 0));
         let is_due = self.sealed_epoch != Some(epoch)
+            && !self.is_postponed(now.monotonic_ms)
             && has_turn(turn, epoch)
             && self.attempted_turn.replace((epoch, turn)) != Some((epoch, turn));
         is_due.then_some(Trigger::Interval)
@@ -205,6 +232,30 @@ mod tests {
                 .is_some()
         });
         assert_eq!(is_triggered, [false, false, true]);
+    }
+
+    #[test]
+    fn outage_postpones_the_seal_for_half_its_length_and_only_once() {
+        // Returns the seconds from the end of the last outage to the proposal.
+        let measure_delay_s = |outages_s: &[u64]| {
+            let mut schedule = Schedule::new(CellId(0), &Parameters::default());
+            let mut end_ms = 0;
+            schedule.record_quorum(end_ms, true);
+            for outage_s in outages_s {
+                end_ms += outage_s * 1000;
+                schedule.record_quorum(end_ms - 1, false);
+                schedule.record_quorum(end_ms, true);
+            }
+            (0..1000).find(|second| {
+                let now = Now {
+                    monotonic_ms: end_ms + second * 1000,
+                    wall_ms: 8 * HOUR_MS,
+                };
+                (schedule.poll_trigger(now, SlotId(1), SlotSet::from_count(7), 1)).is_some()
+            })
+        };
+        let outages_s: [&[u64]; 4] = [&[30], &[300], &[3000], &[300, 300]];
+        assert_eq!(outages_s.map(measure_delay_s), [0, 150, 180, 0].map(Some));
     }
 
     #[test]
