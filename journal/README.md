@@ -43,6 +43,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A backlog in stretches](stretches.md)
 - [Fresh readings beside a backlog](fresh-beside-backlog.md)
 - [Backlogs](backlog.md)
+- [The drain of a short backlog](backlog-drain.md)
 - [An injecting member in an outage](injectors.md)
 - [Overload](overload.md)
 - [Overload queues: shared packets, reported shedding and a window for the time](overload-queues.md)
