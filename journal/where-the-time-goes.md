@@ -100,3 +100,5 @@ No reading was lost, and 52 samples were skipped.
 
 **How the limit is counted.** It divides 60 bytes a reading by the sum of a cell's uplink rates. That assumes that any member can send any byte, so one cellular link would carry nearly all of them.
 But a spool can leave only by its own relay's uplink, a reading is seen only after five members have sent their testimony, and the follower's bytes are not counted. So it is a lower bound that no protocol reaches on a cell of mostly narrow links.
+
+The fourth run also repeats the fourfold load, as `fourfold-basin.toml` on twelve 4-core hosts: does the new shedding leave a cell at 0%, fail a read or lose a reading?
