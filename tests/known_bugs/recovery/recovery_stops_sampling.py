@@ -108,7 +108,8 @@ def main():
         time.sleep(OUTAGE_S - 20)
     # It exits with 1, and asks to start the new stations and to run `publish`.
     result = cluster.run_command(
-        "recover-cell", "--lost", *lost, "--reason", "fire", "--yes", check=False
+        *("recover-cell", "--lost", *lost, "--reason", "fire", "--disks-destroyed", "--yes"),
+        check=False,
     )
     require_condition("Start the missing stations" in result.stderr, result.stderr)
     time.sleep(max(0, loss_s + OUTAGE_S - time.time()))
