@@ -41,6 +41,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [A spool for three days](spool.md)
 - [A backlog in stretches](stretches.md)
+- [The drain of a 72-hour outage](long-outage-drain.md)
 - [Fresh readings beside a backlog](fresh-beside-backlog.md)
 - [Backlogs](backlog.md)
 - [The drain of a short backlog](backlog-drain.md)
