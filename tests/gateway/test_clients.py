@@ -249,6 +249,8 @@ def test_schemathesis_finds_no_server_error_or_schema_violation(
     checks = "not_a_server_error,status_code_conformance,"
     checks += "content_type_conformance,response_schema_conformance"
     options = ["--checks", checks, "--max-examples", "60", "--phases", "examples,coverage,fuzzing"]
+    # A generated token would get 401 before it reaches any handler.
+    options += ["--generation-with-security-parameters", "false"]
     subprocess.run(
         ["schemathesis", "run", f"{basin.url}/openapi.json", *options], cwd=tmp_path, check=True
     )

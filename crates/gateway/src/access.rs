@@ -120,7 +120,9 @@ impl AccessPolicy {
             scope: Arc::default(),
             digest: None,
         };
-        if self.static_digests.is_empty() && !self.has_issued_tokens() {
+        // A token that this gateway does not know can be a limited or a revoked one.
+        let has_credentials = headers.contains_key(header::AUTHORIZATION);
+        if !has_credentials && self.static_digests.is_empty() && !self.has_issued_tokens() {
             return self.check_owner(headers, peer).map(|()| unlimited);
         }
         let digest: TokenDigest = Sha256::digest(extract_token(headers).unwrap_or_default()).into();

@@ -215,7 +215,7 @@ impl Recipient for TokenHolder<'_> {
 }
 
 /// Returns the definition of `sensor` and its state after each amendment, whether they apply or not.
-fn list_recorded_descriptions(registry: &Registry, sensor: SensorId) -> Vec<Sensor> {
+pub(crate) fn list_recorded_descriptions(registry: &Registry, sensor: SensorId) -> Vec<Sensor> {
     let definition = (registry.get_original_sensor(sensor))
         .or_else(|| Some(registry.get_void_definition(sensor)?.1));
     let mut descriptions = Vec::from_iter(definition.cloned());

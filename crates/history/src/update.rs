@@ -100,14 +100,14 @@ fn mark_due_rechecks(manifest: &mut Manifest) {
 impl Update<'_> {
     /// Returns whether closed time remains that the deadline has left out. After an error, `manifest` is invalid.
     pub fn run(&self, manifest: &mut Manifest) -> Result<bool> {
-        self.run_with_held_cells(manifest, &BTreeSet::new())
+        self.run_with_held_cells(manifest, &BTreeMap::new())
     }
 
-    /// Like [`Self::run`], but applies only the records to `held_cells`.
+    /// Like [`Self::run`], but closes each of `held_cells` at most until its time. With 0, only the records apply to it.
     pub fn run_with_held_cells(
         &self,
         manifest: &mut Manifest,
-        held_cells: &BTreeSet<CellId>,
+        held_cells: &BTreeMap<CellId, u64>,
     ) -> Result<bool> {
         let (mut changes, mut has_backlog, mut records) = (Changes::new(), false, BTreeMap::new());
         let verifier = SignatureVerifier::with_shared_cache();
@@ -115,12 +115,18 @@ impl Update<'_> {
             let (cell, records) = (manifest.cells.entry(id).or_default(), records.entry(id));
             let records = records.or_insert(SensorRecords::list_all(self.registry, id));
             let new_sensors = self.compare_fingerprints(cell, records, manifest.as_of_ms)?;
+            let max_until_ms = held_cells.get(&id).copied().unwrap_or(u64::MAX);
             let update = Update {
-                checkpoints_from_ms: (self.checkpoints_from_ms)
-                    .filter(|_| !held_cells.contains(&id)),
+                checkpoints_from_ms: self.checkpoints_from_ms.filter(|_| max_until_ms > 0),
                 ..*self
             };
-            has_backlog |= update.update_cell((id, cell), &verifier, new_sensors, &mut changes)?;
+            has_backlog |= update.update_cell(
+                (id, cell),
+                max_until_ms,
+                &verifier,
+                new_sensors,
+                &mut changes,
+            )?;
         }
         self.mark_dependents(manifest, &changes);
         if !changes.is_empty() {
@@ -192,6 +198,7 @@ impl Update<'_> {
     fn update_cell(
         &self,
         (id, cell): (CellId, &mut CellManifest),
+        max_until_ms: u64,
         verifier: &SignatureVerifier,
         new_sensors: BTreeMap<u64, BTreeSet<SensorId>>,
         changes: &mut Changes,
@@ -235,7 +242,7 @@ impl Update<'_> {
         )?;
         let seals = list_signed_seals(&self.store.archive, id, listed_ms)?;
         let target_ms = match self.checkpoints_from_ms {
-            Some(_) => self.find_closed_end_ms(&checkpoints).max(old_until_ms),
+            Some(_) => (self.find_closed_end_ms(&checkpoints).min(max_until_ms)).max(old_until_ms),
             None => old_until_ms,
         };
         let sensors = Vec::from_iter(registry.list_cell_sensors(id).map(|it| it.0));

@@ -4,7 +4,7 @@
 //! content, so writers share the equal ones. A killed writer leaves only objects that nothing names.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -59,7 +59,7 @@ pub struct HistoryWriter {
     needs_snapshot: bool,
     /// Selects the partition whose files are checked next.
     checked_count: usize,
-    /// The updates take no new checkpoint of these cells, unless another writer has.
+    /// The updates close no more time of these cells than the latest snapshot has.
     pub held_cells: BTreeSet<CellId>,
 }
 
@@ -211,6 +211,7 @@ impl HistoryWriter {
         registry: &Registry,
         as_of_ms: u64,
         checkpoints_from_ms: Option<u64>,
+        held_until_ms: &BTreeMap<CellId, u64>,
         outcome: &mut UpdateOutcome,
     ) -> Result<()> {
         loop {
@@ -233,7 +234,7 @@ impl HistoryWriter {
                 checkpoints_from_ms,
                 deadline,
             })
-            .run_with_held_cells(&mut manifest, &self.held_cells)
+            .run_with_held_cells(&mut manifest, held_until_ms)
             {
                 Ok(has_backlog) => {
                     outcome.has_backlog |= has_backlog;
@@ -294,9 +295,16 @@ impl HistoryWriter {
                 manifest.hash_content(),
             )
         }));
+        let mut held_until_ms = BTreeMap::from_iter(self.held_cells.iter().map(|cell| (*cell, 0)));
         loop {
             let registry = self.complete_registry(&own_registry)?;
-            self.update_manifest(&registry, as_of_ms, checkpoints_from_ms, &mut outcome)?;
+            self.update_manifest(
+                &registry,
+                as_of_ms,
+                checkpoints_from_ms,
+                &held_until_ms,
+                &mut outcome,
+            )?;
             is_fully_listed |= checkpoints_from_ms.take() == Some(0) && self.held_cells.is_empty();
             let manifest = self
                 .manifest
@@ -315,12 +323,15 @@ impl HistoryWriter {
             let latest = self.publisher.latest.as_ref().map(|it| &it.header);
             outcome.version = latest.map(|it| it.version);
             let is_own = latest.is_some_and(|it| Some(it.manifest_hash) == self.own_manifest_hash);
-            if !is_own && latest.is_some_and(|it| is_behind(&header, it)) {
+            if let Some(other) = latest.filter(|it| !is_own && is_behind(&header, it)) {
                 if outcome.has_backlog {
                     return Ok(outcome);
                 } else if !is_fully_listed {
-                    checkpoints_from_ms = Some(0);
-                    self.held_cells.clear();
+                    (checkpoints_from_ms, is_fully_listed) = (Some(0), true);
+                    // A later month of a held cell can still lack its checkpoint.
+                    for (cell, until_ms) in &mut held_until_ms {
+                        *until_ms = other.progress.get(cell).map_or(0, |it| it.0);
+                    }
                     continue;
                 }
             }

@@ -55,6 +55,13 @@ def get_previous_binary():
     )
 
 
+def get_release_0_6_binary():
+    path = os.environ.get("PASTNET_0_6_BINARY")
+    return require_condition(
+        path, "PASTNET_0_6_BINARY is unset; `.ci/build-release 8b6516f6` prints its value"
+    )
+
+
 def get_firmware_binary():
     """Returns the `pastnet` that provisions and runs the sensors: that of 0.4.0 with the argument `released`."""
     return get_previous_binary() if IS_RELEASED else BINARY

@@ -15,7 +15,7 @@ use crate::error::ErrorBody;
 use crate::parameters::VerdictName;
 
 const ERROR_DESCRIPTION: &str = "400 for an invalid, unsupported or oversized request, 401 or 403 for refused access, 404 for an \
-    unknown id, 429 under overload, 503 without a quorum, 504 after a timeout.";
+    unknown id, 409 for an ambiguous one, 429 under overload, 503 without a quorum, 504 after a timeout.";
 const NO_QUORUM_DESCRIPTION: &str = "A cell has no quorum. The body is an error, or has what is known; every verdict of that cell \
     is then `pending`, and rows may be absent.";
 /// Each response header, its description, and the paths that send it. No paths stand for all.

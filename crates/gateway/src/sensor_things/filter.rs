@@ -6,7 +6,7 @@ use std::ops::Range;
 use pastnet_client::rows::convert_to_f64;
 use serde_json::Value;
 
-use super::model::{Entity, Kind, ValueType};
+use super::model::{Entity, Kind, ValueType, check_compared_id};
 use crate::catalog::Catalog;
 use crate::error::{ApiError, ApiResult};
 
@@ -217,6 +217,20 @@ impl Filter {
                 .list_values(catalog, entity)
                 .iter()
                 .any(|value| condition.accepts(value)),
+        }
+    }
+
+    /// Applies [`check_compared_id`] to each id in this filter on entities of `kind`.
+    pub fn check_ids(&self, catalog: &Catalog, kind: Kind) -> ApiResult<()> {
+        match self {
+            Self::And(terms) | Self::Or(terms) => terms
+                .iter()
+                .try_for_each(|term| term.check_ids(catalog, kind)),
+            Self::Not(term) => term.check_ids(catalog, kind),
+            Self::Test(path, Condition::Compare(_, Scalar::Text(id))) if path.property == "id" => {
+                check_compared_id(catalog, *path.relations.last().unwrap_or(&kind), id)
+            }
+            Self::Test(..) => Ok(()),
         }
     }
 

@@ -1,20 +1,24 @@
 //! The mapping of the registry and readings to SensorThings entities.
 //!
 //! A site is a Thing, a Location and a FeatureOfInterest. A device is a Sensor, a variable name is an
-//! ObservedProperty, one span of a device's channel or derived variable is a Datastream, and one row is an
-//! Observation.
+//! ObservedProperty, the spans of a device's channel or derived variable with one site, variable and unit are a
+//! Datastream, and one row is an Observation.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use pastnet_client::rows::{ChannelSpan, SensorSeries, format_timestamp, intersect_ranges};
+use pastnet_client::rows::{SensorSeries, format_timestamp, intersect_ranges};
 use pastnet_evidence::{Reading, Sensor, Variable};
 use pastnet_protocol::{Decimal, SensorId};
 use pastnet_replica::{ReadingKey, RowValues, SpanEvaluator};
 use serde_json::{Value, json};
 
-use super::options::Segment;
 use crate::catalog::{Catalog, DerivedSpan};
-use crate::error::{ApiError, ApiResult};
+use crate::error::ApiResult;
+
+mod ids;
+
+pub use ids::{check_compared_id, find_sensor, parse_observation_id, split_observation_id};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -188,6 +192,7 @@ impl Kind {
     }
 }
 
+/// One span of a Datastream. As an [`Entity`], the latest span stands for all.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
 )]
@@ -196,7 +201,7 @@ pub struct Datastream {
     pub channel: usize,
     /// [`DerivedSpan::name_digest`] of a derived variable. `channel` is then that of the stage.
     derived_digest: Option<[u8; 8]>,
-    /// An amendment of the site, the variable or the unit starts another datastream. These are its times.
+    /// An amendment of the site, the variable or the unit starts another span. These are its times.
     from_ms: u64,
     to_ms: u64,
 }
@@ -214,51 +219,6 @@ pub enum Entity<'a> {
 }
 
 impl Datastream {
-    /// Parses the result of [`Self::format_id`], or `SENSOR:CHANNEL@END_MS`, which earlier releases gave to a
-    /// datastream that had ended.
-    fn find(catalog: &Catalog, id: &str) -> Option<Self> {
-        let sensors = [catalog.find_sensor(id.rsplit_once(':')?.0)?];
-        Self::list_all(catalog, &sensors).find(|it| {
-            it.format_id(catalog) == id
-                || format!("{}@{}", it.format_channel(catalog), it.to_ms) == id
-        })
-    }
-
-    /// Returns `SENSOR:CHANNEL`. `CHANNEL` is `derived-VARIABLE` for a derived variable.
-    fn format_channel(self, catalog: &Catalog) -> String {
-        let name = &catalog.get_sensor(self.sensor).name;
-        match self.get_derived_span(catalog) {
-            // The last colon ends the sensor's name.
-            Some(span) => format!(
-                "{name}:derived-{}",
-                encode_url_text(&span.variable.name).replace(':', "%3A")
-            ),
-            None => format!("{name}:{}", self.channel),
-        }
-    }
-
-    /// Returns `SENSOR:CHANNEL` for the channel's first datastream, and `SENSOR:CHANNEL@from-START_MS` for a
-    /// later one. Neither changes when the datastream ends, and neither passes to the device's next site.
-    fn format_id(self, catalog: &Catalog) -> String {
-        let is_first = match self.derived_digest {
-            None => self.from_ms == 0,
-            Some(digest) => {
-                let is_first_stage = |span: &ChannelSpan<'_>| {
-                    (span.channel, span.range_ms.start) == (self.channel, 0)
-                        && span.range_ms.contains(&self.from_ms)
-                };
-                (catalog.list_measured_spans(self.sensor).iter()).any(is_first_stage)
-                    && (catalog.list_derived_spans(self.sensor).iter()).all(|span| {
-                        span.name_digest != digest || span.range_ms.start >= self.from_ms
-                    })
-            }
-        };
-        match is_first {
-            true => self.format_channel(catalog),
-            false => format!("{}@from-{}", self.format_channel(catalog), self.from_ms),
-        }
-    }
-
     /// Returns the part of `range_ms` that belongs to this datastream.
     pub fn narrow_range(self, range_ms: Range<u64>) -> Range<u64> {
         intersect_ranges(&range_ms, &(self.from_ms..self.to_ms))
@@ -322,13 +282,32 @@ impl Datastream {
         catalog.find_site(&self.get_description(catalog).site)
     }
 
-    /// Returns the datastreams of the site that has the index `site`.
+    /// Returns the spans of the site that has the index `site`.
     pub fn list_at_site(catalog: &Catalog, site: usize) -> impl Iterator<Item = Self> {
         Self::list_all(catalog, &catalog.sites[site].sensors)
             .filter(move |datastream| datastream.get_site(catalog) == Some(site))
     }
 
-    /// Returns the datastreams of `sensors`.
+    /// Returns the spans of this Datastream, ascending by time.
+    pub fn list_spans(self, catalog: &Catalog) -> Vec<Self> {
+        let (sensors, key) = ([self.sensor], self.get_key(catalog));
+        let spans = Self::list_all(catalog, &sensors);
+        Vec::from_iter(spans.filter(|span| span.get_key(catalog) == key))
+    }
+
+    fn get_latest_span(self, catalog: &Catalog) -> Self {
+        match self.to_ms {
+            u64::MAX => self,
+            _ => self.list_spans(catalog).pop().unwrap_or(self),
+        }
+    }
+
+    /// Returns the entity of the Datastream if this is its latest span.
+    fn select_entity(self, catalog: &Catalog) -> Option<Entity<'static>> {
+        (self.get_latest_span(catalog) == self).then_some(Entity::Datastream(self))
+    }
+
+    /// Returns the spans of `sensors`.
     pub fn list_all<'a>(
         catalog: &'a Catalog,
         sensors: &'a [SensorId],
@@ -351,43 +330,6 @@ impl Datastream {
     }
 }
 
-/// Parses `SENSOR:CHANNEL:TIMESTAMP_MS-INDEX-PAYLOAD_DIGEST`.
-pub fn parse_observation_id(catalog: &Catalog, id: &str) -> Option<(Datastream, ReadingKey)> {
-    let (datastream, key) = split_observation_id(id)?;
-    Some((Datastream::find(catalog, datastream)?, key))
-}
-
-/// Returns the id of the Datastream and the key, which is short if `PAYLOAD_DIGEST` has 8 digits instead of 32.
-pub fn split_observation_id(id: &str) -> Option<(&str, ReadingKey)> {
-    let (datastream, key) = id.rsplit_once(':')?;
-    let [timestamp_ms, index, digest] = key.split('-').collect::<Vec<_>>()[..] else {
-        return None;
-    };
-    let (digest, suffix) = digest.split_at_checked(8)?;
-    let key = ReadingKey {
-        timestamp_ms: timestamp_ms.parse().ok()?,
-        index: index.parse().ok()?,
-        payload_digest: u32::from_str_radix(digest, 16).ok()?,
-        digest_suffix: match suffix {
-            "" => None,
-            _ => Some(hex::FromHex::from_hex(suffix).ok()?),
-        },
-    };
-    Some((datastream, key))
-}
-
-/// Returns the sensor of the Datastream or Observation that `segment` names.
-pub fn find_sensor(catalog: &Catalog, segment: &Segment) -> ApiResult<SensorId> {
-    let id = segment.id.as_deref().unwrap_or_default();
-    let datastream =
-        Datastream::find(catalog, id).or_else(|| Some(parse_observation_id(catalog, id)?.0));
-    datastream
-        .map(|datastream| datastream.sensor)
-        .ok_or_else(|| {
-            ApiError::not_found(format!("{} has no entity with id {id:?}", segment.name))
-        })
-}
-
 impl Entity<'static> {
     /// Returns the entity set of `kind`. Observations are not in the catalog.
     pub fn list_all(catalog: &Catalog, kind: Kind) -> Vec<Self> {
@@ -404,14 +346,14 @@ impl Entity<'static> {
                 .map(Self::ObservedProperty)
                 .collect(),
             Kind::Datastream => Datastream::list_all(catalog, &catalog.sensors)
-                .map(Self::Datastream)
+                .filter_map(|span| span.select_entity(catalog))
                 .collect(),
             Kind::HistoricalLocation | Kind::Observation => Vec::new(),
         }
     }
 
-    pub fn find(catalog: &Catalog, kind: Kind, id: &str) -> Option<Self> {
-        match kind {
+    pub fn find(catalog: &Catalog, kind: Kind, id: &str) -> ApiResult<Option<Self>> {
+        Ok(match kind {
             Kind::Thing => catalog.find_site(id).map(Self::Thing),
             Kind::Location => catalog
                 .find_site(id)
@@ -420,9 +362,9 @@ impl Entity<'static> {
             Kind::FeatureOfInterest => catalog.find_site(id).map(Self::FeatureOfInterest),
             Kind::Sensor => catalog.find_sensor(id).map(Self::Sensor),
             Kind::ObservedProperty => catalog.find_variable(id).map(Self::ObservedProperty),
-            Kind::Datastream => Datastream::find(catalog, id).map(Self::Datastream),
+            Kind::Datastream => Datastream::find(catalog, id)?.map(Self::Datastream),
             Kind::HistoricalLocation | Kind::Observation => None,
-        }
+        })
     }
 }
 
@@ -456,7 +398,7 @@ impl Entity<'_> {
                 } = ReadingKey::new(reading);
                 format!(
                     "{}:{timestamp_ms}-{index}-{payload_digest:08x}{}",
-                    Self::Datastream(datastream).format_id(catalog),
+                    datastream.format_channel(catalog),
                     hex::encode(digest_suffix.unwrap_or_default())
                 )
             }
@@ -473,17 +415,17 @@ impl Entity<'_> {
                 .collect(),
             (Self::Location(site), Kind::Thing) => vec![Entity::Thing(site)],
             (Self::Thing(site), Kind::Datastream) => Datastream::list_at_site(catalog, site)
-                .map(Entity::Datastream)
+                .filter_map(|span| span.select_entity(catalog))
                 .collect(),
             (Self::Sensor(sensor), Kind::Datastream) => Datastream::list_all(catalog, &[sensor])
-                .map(Entity::Datastream)
+                .filter_map(|span| span.select_entity(catalog))
                 .collect(),
             (Self::ObservedProperty(variable), Kind::Datastream) => {
                 Datastream::list_all(catalog, &catalog.sensors)
                     .filter(|datastream| {
                         datastream.get_variable(catalog).name == catalog.variables[variable]
                     })
-                    .map(Entity::Datastream)
+                    .filter_map(|span| span.select_entity(catalog))
                     .collect()
             }
             (Self::Datastream(datastream), Kind::Thing) => datastream
@@ -497,9 +439,6 @@ impl Entity<'_> {
                 .into_iter()
                 .map(Entity::ObservedProperty)
                 .collect(),
-            (Self::Observation(datastream, ..), Kind::Datastream) => {
-                vec![Entity::Datastream(datastream)]
-            }
             // The datastream stands for all its observations when a filter is applied before they are read.
             (
                 Self::Observation(datastream, ..) | Self::Datastream(datastream),
@@ -509,8 +448,8 @@ impl Entity<'_> {
                 .into_iter()
                 .map(Entity::FeatureOfInterest)
                 .collect(),
-            (Self::Datastream(datastream), Kind::Datastream) => {
-                vec![Entity::Datastream(datastream)]
+            (Self::Observation(span, ..) | Self::Datastream(span), Kind::Datastream) => {
+                vec![Entity::Datastream(span.get_latest_span(catalog))]
             }
             _ => Vec::new(),
         }
@@ -591,9 +530,15 @@ impl Entity<'_> {
             (Self::Sensor(sensor), "properties") => json!(catalog.get_sensor(sensor).attributes),
             (Self::Datastream(datastream), "properties") => {
                 let mut properties = json!(datastream.get_description(catalog).attributes);
-                if let Some(span) = datastream.get_derived_span(catalog) {
+                if datastream.derived_digest.is_some() {
+                    let spans = datastream.list_spans(catalog);
+                    let spans = spans.iter().filter_map(|it| it.get_derived_span(catalog));
+                    let mut ids =
+                        Vec::from_iter(spans.flat_map(|it| it.list_rating_ids(&it.range_ms)));
+                    let mut seen_ids = BTreeSet::new();
+                    ids.retain(|id| seen_ids.insert(id.clone()));
                     properties["derived_from"] = datastream.get_stage_name(catalog).into();
-                    properties["rating"] = span.list_rating_ids(&span.range_ms).join(";").into();
+                    properties["rating"] = ids.join(";").into();
                 }
                 properties
             }

@@ -63,10 +63,13 @@ impl Resolver<'_> {
         // Unless this is set, one datastream follows another in the order of `get_rank`.
         let is_time_ordered = time_direction.is_some() && id_direction.is_none();
         let get_rank = |datastream: &Datastream| {
+            let start_ms = datastream.narrow_range(0..u64::MAX).start;
             let id = id_direction.map(|_| Entity::Datastream(*datastream).format_id(catalog));
             (
                 id.clone().filter(|_| id_direction == Some(false)),
                 Reverse(id),
+                // The spans of one Datastream follow the order of time.
+                id_direction.map(|_| if is_descending { !start_ms } else { start_ms }),
                 *datastream,
             )
         };
@@ -180,7 +183,7 @@ impl Resolver<'_> {
                 .map(|(name, value)| (name.into(), value.into()));
             let options = Options::parse(Kind::Observation, true, Parameters(parameters.into()))?;
             let page = self
-                .read_observations(vec![datastream], &options, false)
+                .read_observations(datastream.list_spans(self.catalog), &options, false)
                 .await?;
             times.extend(
                 (page.observations.iter())

@@ -199,11 +199,12 @@ impl<'a> Resolver<'a> {
             }
         } else {
             match parent {
-                None => Entity::find(catalog, kind, id),
-                Some(parent) => parent
-                    .list_related(catalog, kind)
-                    .into_iter()
-                    .find(|entity| entity.format_id(catalog) == id),
+                None => Entity::find(catalog, kind, id)?,
+                Some(parent) => Entity::find(catalog, kind, id)?.filter(|found| {
+                    let (id, related) =
+                        (found.format_id(catalog), parent.list_related(catalog, kind));
+                    related.iter().any(|entity| entity.format_id(catalog) == id)
+                }),
             }
             .map(OwnedEntity::Listed)
         };
@@ -225,6 +226,7 @@ impl<'a> Resolver<'a> {
         url: &str,
         relation_name: Option<&str>,
     ) -> ApiResult<Map<String, Value>> {
+        options.filter.check_ids(self.catalog, kind)?;
         let (entities, total_count, mut has_more): (Vec<OwnedEntity>, _, _) = if kind
             == Kind::Observation
         {
@@ -300,7 +302,7 @@ impl<'a> Resolver<'a> {
         Ok(members)
     }
 
-    /// Returns one array of the selected properties' values for each datastream of `observations`.
+    /// Returns one array of the selected properties' values for each span of `observations`.
     fn build_data_arrays(&self, observations: &[OwnedEntity], options: &Options) -> Vec<Value> {
         let names = ["id"].iter().chain(Kind::Observation.list_properties());
         let mut components = Vec::from_iter(names.filter(|name| options.is_selected(name)));
@@ -328,7 +330,11 @@ impl<'a> Resolver<'a> {
     }
 
     fn format_self_link(&self, entity: Entity<'_>) -> String {
-        let id = encode_url_text(&entity.format_id(self.catalog).replace('\'', "''"));
+        let id = match entity {
+            Entity::Datastream(datastream) => datastream.format_permanent_id(self.catalog),
+            _ => entity.format_id(self.catalog),
+        };
+        let id = encode_url_text(&id.replace('\'', "''"));
         format!(
             "{}/{}('{id}')",
             self.root_url,
@@ -452,10 +458,10 @@ impl<'a> Resolver<'a> {
     }
 }
 
-/// Returns the datastreams whose Observations belong to `parent`, or all if there is none.
+/// Returns the spans whose Observations belong to `parent`, or all if there is none.
 fn list_datastreams(catalog: &Catalog, parent: Option<Entity<'_>>) -> Vec<Datastream> {
     match parent {
-        Some(Entity::Datastream(datastream)) => vec![datastream],
+        Some(Entity::Datastream(datastream)) => datastream.list_spans(catalog),
         Some(Entity::FeatureOfInterest(site)) => Datastream::list_at_site(catalog, site).collect(),
         _ => Datastream::list_all(catalog, &catalog.sensors).collect(),
     }

@@ -125,11 +125,25 @@ fn conditions_and_datastreams_keep_their_rows_after_a_move_and_a_sale() {
     copies[0].assert_rows(&cluster, &expected[0]);
     copies[1].assert_rows(&cluster, &later_rows);
 
-    assert_eq!(fetch_observations("moved:0"), observations);
+    for (target, status) in [
+        ("Datastreams('moved:0')/Observations", 409),
+        ("Things('ranch')/Datastreams('moved:0')", 409),
+        ("Observations?$filter=Datastream/id eq 'moved:0'", 409),
+        ("Datastreams('sold:0')/Observations", 200),
+    ] {
+        let response = send_request(&cluster, &format!("/sta/v1.1/{target}"));
+        assert_eq!(response.status, status, "{target}");
+    }
+    let fetch_id = |site: &str| {
+        let page =
+            fetch_ok(&cluster, &format!("/sta/v1.1/Things('{site}')/Datastreams")).parse_json();
+        page["value"][0]["@iot.id"].as_str().unwrap().to_owned()
+    };
+    assert_eq!(fetch_observations(&fetch_id("weir")), observations);
     assert_eq!(
         fetch_observations(&format!("moved:0@{moved_ms}")),
         observations
     );
-    let later = fetch_observations(&format!("moved:0@from-{moved_ms}"));
+    let later = fetch_observations(&fetch_id("ranch"));
     assert_eq!(later[0]["phenomenonTime"], later_rows[0]["timestamp"]);
 }

@@ -16,7 +16,7 @@ pub const CURSOR_PREFIX: &str = "~~~~";
 #[derive(Default, Serialize, Deserialize)]
 pub struct Cursor {
     pub from_ms: u64,
-    /// `None` before the first response.
+    /// `None` before the first response of this release, which therefore sends the whole list.
     pub declarations: Option<DeclarationState>,
     /// Of the former names whose rows the client has removed, if there are any.
     pub former_names_digest: Option<[u8; 8]>,
@@ -99,10 +99,6 @@ impl Cursor {
         };
         Ok(Self {
             from_ms,
-            declarations: Some(DeclarationState {
-                process_id: ProcessId::default(),
-                digests: cells.iter().map(|cell| (*cell, [0; 6])).collect(),
-            }),
             cells: cells.into_iter().map(|cell| (cell, unknown)).collect(),
             ..Self::default()
         })
