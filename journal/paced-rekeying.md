@@ -41,4 +41,27 @@ The 15 s now count from the last request without a quorum: a hold that expired d
 
 Two changes of the sensor were not built. Tags with both sets of keys take 128 more bytes for each slot. A sensor that refuses its third message cannot tell whether an ack is possible without it.
 
+## The messages with their ack
+
+With five new members no ack can precede the third message. But a sensor checks an ack with the keys that it holds when the ack arrives, so the ack of an *earlier* challenge is valid once the message is applied.
+The origin therefore collects the shares of all members first, and sends the message and the ack in one reply. No sensor, frame or check changes: a share still means that its member has stored the frame at the stated time.
+
+The table counts the readings that never verify in `jam-during-rekeying-of-five`, on the seeds 557 to 596.
+
+| Option | Readings | Seeds with any | Skipped samples |
+|---|---|---|---|
+| The third message at once | 1,005 | 23 | 2,164 |
+| The messages and the ack without a gap, and the ack again after 100 ms | 159 | 8 | 1,552 |
+| **The messages and the ack 30 ms apart** | 22 | 2 | 1,920 |
+
+**Wrong guess:** that a second copy repairs a reordered ack. A sensor gives up a request whose ack it cannot check, and ignores the copy.
+
+The same reply serves if four members are new and a survivor is cut off. It waits for half of the hold there, because only an ack that precedes the message is harmless to lose.
+No station can end the bug: the radio can deliver the message and lose the ack.
+
+`old-firmware-after-five-lost` went from 24 to 61 lost first readings on 40 seeds. That count depends on the index at which the last message arrives, which is the same for all its sensors.
+Over the seven positions in a window, with ten seeds each, it went from 103 to 91.
+
+## The checkers
+
 The checker had excused every reading from a sensor's first rekey message to its next ack. It now does so only after `n - k` messages, or with a member that forges rows. The second checker still excuses them.

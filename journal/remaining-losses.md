@@ -37,7 +37,7 @@ a prompt one shows own keys at `k + 1` slots, of which one is honest, and so pro
 ## None of these
 
 **`jam-during-key-proof`** was once labelled as beyond the fault budget, by counting a slot whose present keys a sensor lacks as unavailable. That is not the budget that the manual states.
-In `jam-after-five-replacements` no station is faulty: five planned replacements follow each other during a jam, a second jam starts after a sensor's third rekey message, and 11 of its readings never verify.
+In `jam-after-five-replacements` no station is faulty: five planned replacements follow each other during a jam, a second jam starts after a sensor's third rekey message, and 11 of its readings never verified. That now also takes [a lost ack](paced-rekeying.md#the-messages-with-their-ack).
 
 The sensor has missed `f` or more replacements. Until `k + 1` members have answered its challenge, its time may come from retired keys, and
 [tags for `f` new slots would let that time verify](bugs/bug-sensors-16-retired-keys-set-the-clock.md). With `n - k` new keys, until the successors have its key proof, every reading that it could make is one that a thief

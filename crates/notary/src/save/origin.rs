@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use pastnet_evidence::SlotId;
+use pastnet_evidence::{SlotId, SlotSet};
 use pastnet_protocol::{
     Frame, FrameMode, LinkTag, MAX_REPLY_BYTES, MAX_SLOTS, SHARE_BYTES, STATED_TIME_UNIT_MS,
     SensorId, Share, StationId, WindowLayout, encode_ack, encode_gap_report, encode_negative_ack,
@@ -13,7 +13,7 @@ use super::congestion::{CONGESTION_DELAY_MS, CongestionLimit, MAX_CONGESTED_BYTE
 use super::gaps::{GapReporter, find_gap};
 use super::intake::{Intake, may_transmit_downlink};
 use super::outside_relay::FrameUse;
-use super::rekey::RekeyPacing;
+use super::rekey::{Delivery, HeldMessage, RekeyPacing};
 use super::split::{is_split, write_split_frame};
 use super::spooled::{
     OrphanOutcome, classify_rechecked_frame, convert_orphaned_frame, is_misdirected, remove_request,
@@ -59,6 +59,9 @@ const BACKLOG_BATCH_COUNT: u64 = 2;
 const MAX_WINDOW_DIVISOR: u64 = 8;
 /// The batch window in a busy cell, whose sensors expect the round trip of early batches.
 const BUSY_WINDOW_MS: u64 = 30;
+/// The interval between the rekey messages and the ack of one reply. The radio can reorder closer
+/// datagrams, and a sensor gives up a request whose ack it cannot check.
+const REKEY_SPACING_MS: u64 = 30;
 /// Both clocks are rounded down, so a window's timer can expire this long before its end.
 const CLOCK_ROUNDING_MS: u64 = 2;
 
@@ -94,6 +97,11 @@ struct Request {
     route: Route,
     /// Where the sensor must retransmit from if the notaries lack the frame's range.
     gap_index: Option<u32>,
+    /// The slots whose shares the sensor cannot check without further rekey messages.
+    pending_slots: SlotSet,
+    /// How many held rekey messages have been sent, and when the next datagram may follow.
+    sent_message_count: usize,
+    resume_ms: u64,
 }
 
 #[derive(Default)]
@@ -111,6 +119,8 @@ struct Batch {
     layouts: HashMap<SensorId, WindowLayout>,
     /// One per frame that asks for an ack. `None` once it is answered.
     requests: Vec<Option<Request>>,
+    /// The rekey messages that may precede an ack, by the sensor and the key epoch of its request.
+    held_messages: HashMap<(SensorId, u16), Vec<HeldMessage>>,
     /// Each responding slot's share per request.
     responses: Vec<(SlotId, Vec<Option<Share>>)>,
     /// This slot stores a backlog's batch only as the last of a quorum. Otherwise its testimony
@@ -182,10 +192,12 @@ impl Batch {
         for (request_index, (frame, request)) in
             (frames.filter(Frame::requests_ack).zip(&mut self.requests)).enumerate()
         {
-            if !is_time_request(context, &frame) {
+            let Some(Request { pending_slots, .. }) =
+                request.filter(|_| is_time_request(context, &frame))
+            else {
                 continue;
-            }
-            let shares = list_shares(&self.responses, request_index);
+            };
+            let shares = list_shares(&self.responses, request_index, pending_slots);
             if let Some(request) = request.take_if(|_| shares.len() > context.quorum().k.into()) {
                 let mut proof = [0; MAX_REPLY_BYTES];
                 let length = encode_ack(&frame, self.stated_time_ms, &shares, &mut proof);
@@ -195,12 +207,15 @@ impl Batch {
     }
 }
 
-/// Returns the shares in `responses` for the request at `request_index`, with their slots.
+/// Returns the shares in `responses` for the request at `request_index`, with their slots, except those
+/// of `pending_slots`.
 fn list_shares(
     responses: &[(SlotId, Vec<Option<Share>>)],
     request_index: usize,
+    pending_slots: SlotSet,
 ) -> SmallVec<[(u8, Share); MAX_SLOTS]> {
     (responses.iter())
+        .filter(|(slot, _)| !pending_slots.contains(*slot))
         .filter_map(|(slot, shares)| Some((slot.0, shares[request_index]?)))
         .collect()
 }
@@ -309,13 +324,14 @@ impl Origin {
         let route = Route { relay, token };
         // After a recovery most origins are silent, so a sensor would wait long for each further message.
         let is_recovering = context.live_slots.len() < context.quorum().size();
+        let rekeys = &io.saver.rekeys;
+        let delivery = self.rekey_pacing.choose_delivery(context, rekeys, frame);
         let message_count = match is_recovering && !frame.ack_request().needs_fragments {
-            _ if !may_transmit_downlink(frame, relay) => 0,
-            _ if (self.rekey_pacing).hold_message(context, &io.saver.rekeys, frame) => 0,
+            _ if delivery != Delivery::Immediate || !may_transmit_downlink(frame, relay) => 0,
             true => context.membership.slot_count(),
             false => 1,
         };
-        for datagram in io.saver.rekeys.list_messages(frame).take(message_count) {
+        for datagram in rekeys.list_messages(frame).take(message_count) {
             io.reply(PeerMessage::Downlink { token, datagram });
         }
         // Recovery takes only the rate that new frames leave, or each timeout would cause more.
@@ -364,7 +380,17 @@ impl Origin {
                 .min())
             .or(Some(indices.start))
         });
-        self.next.requests.push(Some(Request { route, gap_index }));
+        self.next.requests.push(Some(Request {
+            route,
+            gap_index,
+            pending_slots: rekeys.get_pending_slots(frame.key_epoch()),
+            sent_message_count: 0,
+            resume_ms: 0,
+        }));
+        if delivery == Delivery::WithAck {
+            let key = (frame.sensor(), frame.key_epoch());
+            (self.next.held_messages).insert(key, rekeys.copy_messages(frame));
+        }
         self.add_frame(io, frame);
     }
 
@@ -713,16 +739,39 @@ impl Origin {
         if !has_all_responses && context.now.monotonic_ms < batch.share_deadline_ms {
             return false;
         }
+        let (now_ms, mut is_rekeying) = (context.now.monotonic_ms, false);
         let is_wait_over =
             has_all_responses || context.now.monotonic_ms >= batch.straggler_deadline_ms;
         let frames = iterate_items(&batch.frames).filter_map(|bytes| Frame::parse(bytes).ok());
         for (request_index, (frame, request)) in
             (frames.filter(Frame::requests_ack).zip(&mut batch.requests)).enumerate()
         {
-            let Some(Request { route, gap_index }) = *request else {
+            let Some(waiting) = request else {
                 continue;
             };
-            let mut shares = list_shares(&batch.responses, request_index);
+            let Request {
+                route, gap_index, ..
+            } = *waiting;
+            let list_checkable = |slots| list_shares(&batch.responses, request_index, slots);
+            let mut shares = list_checkable(waiting.pending_slots);
+            if shares.len() < quorum_size
+                && is_wait_over
+                && now_ms >= waiting.resume_ms
+                && let Some(held) = (batch.held_messages).get(&(frame.sensor(), frame.key_epoch()))
+                && let Some(remaining @ [next, ..]) = held.get(waiting.sent_message_count..)
+                && (remaining.iter())
+                    .any(|message| list_checkable(message.pending_slots).len() >= quorum_size)
+            {
+                (self.intake).send_downlink(actions, route, &frame, &next.datagram);
+                waiting.pending_slots = next.pending_slots;
+                waiting.sent_message_count += 1;
+                waiting.resume_ms = now_ms + REKEY_SPACING_MS;
+            }
+            if now_ms < waiting.resume_ms {
+                self.review_ms = self.review_ms.min(waiting.resume_ms);
+                is_rekeying = true;
+                continue;
+            }
             let is_included = |(slot, _): &(u8, Share)| frame.excluded_slots() & (1 << slot) == 0;
             if frame.requests_individual_shares() {
                 if !is_wait_over {
@@ -761,7 +810,7 @@ impl Origin {
             (self.intake).send_reply(actions, route, &frame, is_backlog, reply);
             *request = None;
         }
-        has_all_responses
+        (has_all_responses && !is_rekeying)
             || (batch.spool_answers.is_empty() && batch.requests.iter().all(Option::is_none))
     }
 }

@@ -10,6 +10,25 @@ use crate::context::Context;
 
 /// An origin holds a message back for this long at most, because captured members can withhold the ack.
 const MAX_HOLD_MS: u64 = 15_000;
+/// How long an origin waits for an ack that needs no further message, if the sensor has a quorum of keys.
+const PRECEDING_ACK_TIMEOUT_MS: u64 = MAX_HOLD_MS / 2;
+
+/// When an origin sends the next rekey message in reply to a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Delivery {
+    Immediate,
+    /// Not in reply to this request.
+    Held,
+    /// Immediately before the ack of this request, if that ack needs the message's keys.
+    WithAck,
+}
+
+/// A rekey message that waits for an ack.
+pub struct HeldMessage {
+    pub datagram: Vec<u8>,
+    /// The slots whose keys the sensor still lacks after this message.
+    pub pending_slots: SlotSet,
+}
 
 #[derive(Default)]
 pub struct Rekeys {
@@ -77,6 +96,28 @@ impl Rekeys {
         })
     }
 
+    /// Returns the slots whose keys a sensor lacks in `key_epoch`.
+    pub fn get_pending_slots(&self, key_epoch: u16) -> SlotSet {
+        (self.successions.range(key_epoch..))
+            .map(|(_, (slot, _))| *slot)
+            .collect()
+    }
+
+    /// Returns copies of those of [`Self::list_messages`] that fit in the reply to `frame`.
+    pub fn copy_messages(&self, frame: &Frame<'_>) -> Vec<HeldMessage> {
+        let max_count = match frame.ack_request().needs_fragments {
+            true => 1,
+            false => usize::MAX,
+        };
+        (self.list_messages(frame).zip(frame.key_epoch()..u16::MAX))
+            .take(max_count)
+            .map(|(datagram, key_epoch)| HeldMessage {
+                datagram: datagram.to_vec(),
+                pending_slots: self.get_pending_slots(key_epoch + 1),
+            })
+            .collect()
+    }
+
     /// Returns the slots whose predecessors' witnesses still count at `wall_ms`.
     fn get_inheriting_slots(&self, wall_ms: u64) -> SlotSet {
         (self.successions.values())
@@ -94,7 +135,8 @@ impl Rekeys {
 ///
 /// Firmware from 0.5 on gives a rekeyed slot no tags until an ack has proved its time. After `f` messages
 /// without an ack its readings therefore never verify. Firmware 0.5 takes them at once, and later firmware
-/// if an outage delays the ack. Each request until that ack is a challenge.
+/// if an outage delays the ack. Each request until that ack is a challenge. If its ack needs further keys, the
+/// origin sends their messages immediately before it.
 #[derive(Default)]
 pub struct RekeyPacing {
     /// When this origin first held back each message of [`Rekeys`].
@@ -104,42 +146,54 @@ pub struct RekeyPacing {
 }
 
 impl RekeyPacing {
-    /// Returns true if the next message for the sender of `frame` waits for a quorum or for an ack. None
-    /// does unless inherited secrets prove the readings meanwhile.
-    pub fn hold_message(
+    /// Returns when to send the next message to the sender of `frame`. No message waits for a quorum or
+    /// an ack unless inherited secrets prove the readings meanwhile.
+    pub fn choose_delivery(
         &mut self,
         context: &Context<'_>,
         rekeys: &Rekeys,
         frame: &Frame<'_>,
-    ) -> bool {
+    ) -> Delivery {
         let (quorum, now) = (context.quorum(), context.now);
         let key = (frame.sensor(), frame.key_epoch());
-        let pending = rekeys.successions.range(frame.key_epoch()..);
+        let mut pending = rekeys.successions.range(frame.key_epoch()..);
         if !rekeys.messages.contains_key(&key)
-            || (pending.clone()).any(|(_, (_, until_ms))| now.wall_ms >= *until_ms)
+            || pending.any(|(_, (_, until_ms))| now.wall_ms >= *until_ms)
         {
-            return false;
+            return Delivery::Immediate;
         }
         // With `n - k` new members no ack can precede message `f`. Later firmware, which encrypts, then
         // pauses once it has all messages, and a hold after `f` of them would make it sample without a quorum of tags.
         let inheriting_slots = rekeys.get_inheriting_slots(now.wall_ms);
-        let pending_slots = SlotSet::from_iter(pending.map(|(_, (slot, _))| *slot));
+        let pending_slots = rekeys.get_pending_slots(frame.key_epoch());
         let needs_all_messages = frame.is_encrypted()
             && inheriting_slots.len() + usize::from(quorum.k) >= quorum.slot_count();
         if needs_all_messages && (inheriting_slots - pending_slots).len() >= quorum.f.into() {
-            return false;
+            return Delivery::Immediate;
         }
         if context.live_slots.len() < quorum.size() {
             self.no_quorum_ms = now.monotonic_ms;
-            return true;
+            return Delivery::Held;
         }
-        let awaits_ack = !needs_all_messages
-            && frame.key_epoch() >= u16::from(quorum.f) - 1
-            && frame.header().attempt >= MIN_CHALLENGE
-            && pending_slots.len() < quorum.f.into();
-        awaits_ack && {
-            let held_since_ms = *self.held_since_ms.entry(key).or_insert(now.monotonic_ms);
-            now.monotonic_ms - held_since_ms.max(self.no_quorum_ms) < MAX_HOLD_MS
+        let f = usize::from(quorum.f);
+        let can_ack_precede = !needs_all_messages && pending_slots.len() < f;
+        // An ack that follows needs an origin whose keys the sensor has, and on a small radio only one message.
+        let can_ack_follow = match frame.ack_request().needs_fragments {
+            true => pending_slots.len() <= f,
+            false => pending_slots.len() + f - 1 <= quorum.slot_count(),
+        };
+        if !(can_ack_precede || can_ack_follow)
+            || usize::from(frame.key_epoch()) < f - 1
+            || frame.header().attempt < MIN_CHALLENGE
+        {
+            return Delivery::Immediate;
+        }
+        let held_since_ms = *self.held_since_ms.entry(key).or_insert(now.monotonic_ms);
+        match now.monotonic_ms - held_since_ms.max(self.no_quorum_ms) {
+            MAX_HOLD_MS.. => Delivery::Immediate,
+            // Only an ack that precedes the message is harmless to lose.
+            ..PRECEDING_ACK_TIMEOUT_MS if can_ack_precede => Delivery::Held,
+            _ => Delivery::WithAck,
         }
     }
 }

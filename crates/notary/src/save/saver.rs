@@ -159,8 +159,9 @@ impl Saver {
             let range = (frame.ack_request().range)
                 .map(|range| self.streamed_blocks.find_range(frame, range))
                 .map(|found| found.filter(|found| found.is_provable(store.ledger(), series)));
+            // The ack of a challenge can follow the rekey message that makes this share checkable.
             if gives_share(frame)
-                && self.rekeys.has_own_keys(frame)
+                && (self.rekeys.has_own_keys(frame) || frame.header().attempt >= MIN_CHALLENGE)
                 && range != Some(None)
                 && store.ledger_mut().check_frame_run(frame, wall_ms)
             {

@@ -27,7 +27,7 @@ pub const STATION_COUNT: usize = 7;
 pub const SENSOR_COUNT: usize = 3;
 /// The start of a key period, and of a seal interval.
 const START_MS: u64 = 1_800_000_000_000;
-const STEP_MS: u64 = 100;
+pub const STEP_MS: u64 = 100;
 
 /// Returns false to drop a message, which resets the connection if a request then stays open, given the indices of its sender and its receiver.
 pub type Filter = Box<dyn FnMut(usize, usize, &CellMessage<'_>) -> bool>;

@@ -10,7 +10,7 @@ use pastnet_storage::{FileSystem, MemoryFileSystem, Segment};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::cell::{CELL, SENSOR_COUNT, STATION_COUNT, Station, TestCell};
+use crate::cell::{CELL, SENSOR_COUNT, STATION_COUNT, STEP_MS, Station, TestCell};
 use crate::inheritance::declare_first_members;
 use crate::replacement::put_records;
 use crate::{
@@ -125,6 +125,35 @@ fn readings_between_a_recovery_and_the_start_of_its_successors_are_certified() {
         let sealed_count = (sealed.keys()).filter(|(_, index)| indices.contains(index));
         assert_eq!(sealed_count.count(), 30 * SENSOR_COUNT, "{lost_count} lost");
     }
+}
+
+#[test]
+fn readings_are_certified_if_a_jam_starts_after_the_third_rekey_message() {
+    let mut cell = start_cell();
+    cell.run_for(INTERVAL_MS);
+    (0..5).for_each(|index| cell.stations[index].node = None);
+    recover_cell(&mut cell, 0..5);
+    (STATION_COUNT..cell.stations.len()).for_each(|index| cell.restart(index));
+    let deadline_ms = cell.now_ms + 6 * INTERVAL_MS;
+    while cell.sensors[SENSOR_COUNT - 1].key_epoch() < 3 {
+        assert!(cell.now_ms < deadline_ms);
+        cell.run_for(STEP_MS);
+    }
+    // The ack of that reply follows within one step.
+    cell.run_for(STEP_MS);
+    let mut jammed = cell.sensors.pop().unwrap();
+    let (sensor, first_index) = (jammed.config().sensor, jammed.next_index());
+    for _ in 0..10 {
+        cell.run_for(1000);
+        (jammed.take_reading(cell.now_ms, &[Some(Decimal::new(1, 0))])).unwrap();
+    }
+    cell.sensors.push(jammed);
+    cell.run_for(20 * INTERVAL_MS);
+    let sealed = cell.read_segments(STATION_COUNT, true);
+    let sealed_count = sealed
+        .range((sensor, first_index)..(sensor, first_index + 10))
+        .count();
+    assert_eq!(sealed_count, 10);
 }
 
 #[test]
