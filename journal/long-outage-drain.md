@@ -31,7 +31,7 @@ A message whose own queries cost over twice the budget also got a shortened answ
 
 | Attempt | Result on the same deployment |
 |---|---|
-| Keep querying while the slots report that they are busy, on the guess that their open vouches had reached the quota | The guess was wrong: none of 1,036 logged answers said so. The longest spool lost 1,800 frames a second, one lost none in 200 s, and the pending readings fell by 8 a second. Undone |
+| Keep querying while the slots report that they are busy, on the guess that their open vouches had reached the quota | They were not busy then: none of 1,036 logged answers said so. The longest spool lost 1,800 frames a second, one lost none in 200 s, and the pending readings fell by 8 a second. Undone |
 | A slot queues the queries beyond the budget, and answers them in the following seconds | The longest spool lost 8,300 frames a second, from 61 to 286 s after the restart. The pending readings first rose to 232,115, and then fell by 320 a second |
 
 Each is one run at a load average of 70 to 200. The queue holds 96 messages or 64 KiB for each relay, and leaves the budget as it is. It is not merged yet, because the simulator has not checked it.
@@ -39,5 +39,7 @@ Each is one run at a load average of 70 to 200. The queue holds 96 messages or 6
 ## What remains
 
 - The budget allows about 30 queries, or 10,000 frames, a second. More needs a lookup that does not read all of a sensor's leaves.
-- A relay checks whether a sensor is halted before it checks whether a frame is certified. If the slots do stay busy, the queries stop, and certified frames could then fill its index. This was read in the code, and not reproduced.
+- **The queue does not end all stops.** 326 s after its restart the pending readings jumped to 245,000, and the spools then stood still for about 120 s. That is how long a relay waits for slots that are
+  busy with open vouches, although no log shows their answers. The frames then left through their origins. The first run also slowed down near that number, so this may be its second cause.
+- On that path a relay checks whether a sensor is halted before it checks whether a frame is certified, so certified frames could fill its index. This was read in the code, and not reproduced. The first attempt addressed it.
 - A restart offers the settled frames of partly delivered files again: 2.5 million here.
