@@ -17,6 +17,6 @@ It also removes those that it had stored before the revocation, so the result is
 
 **Tests.** `stations_keep_only_the_void_records_that_the_revocation_lists`, and `tests/known_bugs/verdicts/revoked_key_fills_stations.py`, whose relay needs an earlier release to pass the records on.
 
-**Cost.** Up to 550 KB in a revocation, and so in each exhibit. A record that the key signed during `key revoke` is gone from the stations' `log`. The registry's log file keeps what it had stored.
+**Cost.** Up to 550 KB in a revocation, and so in each exhibit. The registry's log file keeps what it had stored.
 
 **What remains.** The flood before the revocation, and a key with so many void definitions that the list would omit one.

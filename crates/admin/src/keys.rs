@@ -182,6 +182,19 @@ impl Session {
         self.publish_required_changes(|_| false, &[]).map(drop)
     }
 
+    /// Makes the stations discard the void records of the revoked `key` that this session lacks. It must
+    /// have refreshed all scopes after [`Self::revoke_key`]. Needs the root key.
+    pub fn discard_void_records(&self, key: &KeyEntry) -> Result<()> {
+        let mut builder = self.start_change(self.deployment.load_root_key()?)?;
+        builder.discard_void_records(&key.public_key)?;
+        let change = builder.finish();
+        if change.records.is_empty() {
+            return Ok(());
+        }
+        self.commit_change(change)?;
+        self.publish_required_changes(|_| false, &[]).map(drop)
+    }
+
     /// Migrates the sites at which a record of an earlier release is voided, so that its copies end with it
     /// and a void copy leaves its original. Warns of those that stay as they are.
     fn migrate_voided_sites(

@@ -15,17 +15,14 @@ const MAX_KEPT_VOID_RECORDS: usize = 8192;
 
 /// Returns the ascending ids of the records of the operator `key` that the stations keep although they are
 /// not among `retained_ids`. Those include every sensor definition, because its device can have the keys of
-/// its number. Returns `None`, which keeps all records, if such a definition may be unknown or does not fit.
+/// its number. Returns `None`, which keeps all records, if such a definition does not fit.
 fn list_kept_void_records(
     registry: &Registry,
     (key, retained_ids): (&[u8; 32], &BTreeSet<Hash>),
-    unreachable_cells: &[CellId],
 ) -> Option<RecordList> {
     let previous = registry.get_revocation_body(key);
     let previous_list = previous.and_then(|it| it.kept_void_records.as_ref());
-    let may_lack_records =
-        previous.is_some() && previous_list.is_none() && !unreachable_cells.is_empty();
-    if !registry.is_operator_key(key) || may_lack_records {
+    if !registry.is_operator_key(key) {
         return None;
     }
     let void_records = registry.list_records().filter(|record| {
@@ -49,6 +46,31 @@ fn list_kept_void_records(
 }
 
 impl ChangeBuilder {
+    /// Signs the latest revocation of `key` again with a list of the void records to keep, unless it has one.
+    /// The registry must have been fetched after every cell acknowledged that revocation. Needs the root key.
+    pub fn discard_void_records(&mut self, key: &[u8; 32]) -> Result<()> {
+        let registry = self.get_registry();
+        let (Some(record), Some(body)) = (
+            registry.get_revocation(key),
+            registry.get_revocation_body(key),
+        ) else {
+            return Ok(());
+        };
+        if body.kept_void_records.is_some() || !body.exempt_cells.is_empty() {
+            return Ok(());
+        }
+        let retained_ids = BTreeSet::from_iter(registry.list_retained_ids(key).copied());
+        let Some(list) = list_kept_void_records(registry, (key, &retained_ids)) else {
+            return Ok(());
+        };
+        let revocation = Revocation {
+            kept_void_records: Some(list),
+            ..body.clone()
+        };
+        self.now_ms = self.now_ms.max(record.get_issued_at_ms() + 1);
+        self.add_records(vec![RecordBody::Revocation(revocation)])
+    }
+
     /// Revokes an operator, reader or transport key. Its known records for which
     /// `is_retained` returns true stay effective. Needs the root key.
     pub fn revoke_key(
@@ -76,7 +98,10 @@ impl ChangeBuilder {
         let unknown_ids =
             (registry.list_retained_ids(&key)).filter(|id| registry.get_record(id).is_none());
         let ids = BTreeSet::from_iter(known.map(Record::id).chain(unknown_ids.copied()));
-        let kept_void_records = list_kept_void_records(registry, (&key, &ids), unreachable_cells);
+        // Only `discard_void_records` starts a list, because the key can still get records acknowledged.
+        let kept_void_records = (registry.get_revocation_body(&key))
+            .filter(|previous| previous.kept_void_records.is_some())
+            .and_then(|_| list_kept_void_records(registry, (&key, &ids)));
         let mut retained_records: Vec<Hash> = ids.into_iter().collect();
         let previous = registry.get_revocation_body(&key);
         let mut exempt_cells = unreachable_cells.to_vec();

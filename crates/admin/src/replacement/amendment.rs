@@ -8,7 +8,7 @@ use pastnet_deployment::{SigningHistory, Succession};
 use pastnet_evidence::{Hash, Record, RecordBody, Registry, Scope, Station};
 use pastnet_protocol::{CellId, StationId};
 
-use super::erasure::commit_erased_disks;
+use super::erasure::publish_erased_disks;
 use super::procedure::find_successor_name;
 use super::{NewStation, OperatorEnvironment};
 use crate::Session;
@@ -28,11 +28,10 @@ impl Session {
         let Some((cell, recovery)) = find_recovery(&registry, &lost_ids) else {
             return Ok(None);
         };
-        if self.are_disks_destroyed {
-            self.try_refresh_all_cells();
-            commit_erased_disks(self, &lost)?;
-        }
         self.block_on(OperatorEnvironment::publish_changes(self, &[cell]))?;
+        if self.are_disks_destroyed {
+            self.block_on(publish_erased_disks(self, &lost))?;
+        }
         if let Some(archive) = archive {
             // Another machine's amendment must not be overridden by one that lists less.
             self.refresh_all_cells(&[cell])?;

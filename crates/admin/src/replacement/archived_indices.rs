@@ -55,6 +55,10 @@ fn list_hidden_sensors(registry: &Registry, cell: CellId, seal: &DamagedSeal) ->
         .collect()
 }
 
+fn is_damage_recorded(registry: &Registry, cell: CellId, seal: &DamagedSeal) -> bool {
+    (registry.list_closed_indices(cell)).any(|it| it.damaged_seal.as_ref() == Some(seal))
+}
+
 impl Session {
     /// Ends the wait of a recovered `cell` for the seal `id`, which cannot be restored, with the indices of its
     /// intact leaves. Returns a message about the sensors that still wait. Needs the root key if the cell waits.
@@ -72,7 +76,7 @@ impl Session {
         let (spans, seal) = list_sealed_spans(&registry, (cell, id), &bytes)
             .context("its header is damaged, or its signatures are invalid")?;
         let names = list_hidden_sensors(&registry, cell, &seal);
-        if !(registry.list_closed_indices(cell)).any(|it| it.damaged_seal.as_ref() == Some(&seal)) {
+        if !is_damage_recorded(&registry, cell, &seal) {
             let mut builder = self.start_change(self.deployment.load_root_key()?)?;
             builder.close_damaged_seal(cell, seal, spans)?;
             self.commit_change(builder.finish())?;
@@ -100,15 +104,22 @@ impl Session {
         ids.retain(|id| id.is_signed && id.first_ms < recovery_ms);
         ids.sort_by_key(|id| id.last_ms);
         let (mut spans, mut read_count) = (Vec::new(), 0);
+        let (mut damaged_seals, mut damaged_until_ms) = (Vec::new(), 0);
         while read_count < MAX_READ_SEALS
             && let Some(id) = ids.pop()
         {
             let bytes = (self.runtime.block_on(archive.read_segment(cell, &id)))
                 .context("cannot read an archived seal")?;
-            // No station accepts an invalid seal, and `restore` reports it.
-            if let Some((sealed, _)) = list_sealed_spans(registry, (cell, &id), &bytes) {
-                spans.extend(sealed);
-                (spans, read_count) = (IndexSpan::merge_spans(spans, 0), read_count + 1);
+            // A seal that cannot be read completely counts as unread, so the members wait for its indices.
+            match list_sealed_spans(registry, (cell, &id), &bytes) {
+                Some((sealed, seal)) if seal.lost_sensors.is_empty() => {
+                    spans.extend(sealed);
+                    (spans, read_count) = (IndexSpan::merge_spans(spans, 0), read_count + 1);
+                }
+                intact_part => {
+                    damaged_until_ms = id.last_ms.max(damaged_until_ms);
+                    damaged_seals.extend(intact_part);
+                }
             }
         }
         let checkpoints = (self.runtime).block_on(archive.list_checkpoints(cell, 0..u64::MAX))?;
@@ -145,7 +156,13 @@ impl Session {
             );
             spans = IndexSpan::merge_spans(spans, 0);
         }
-        let unread_until_ms = ids.last().map_or(0, |id| id.last_ms);
-        builder.close_indices((cell, None), &spans, unread_until_ms)
+        let unread_until_ms = ids.last().map_or(0, |id| id.last_ms).max(damaged_until_ms);
+        builder.close_indices((cell, None), &spans, unread_until_ms)?;
+        for (spans, seal) in damaged_seals {
+            if !is_damage_recorded(builder.get_registry(), cell, &seal) {
+                builder.close_damaged_seal(cell, seal, spans)?;
+            }
+        }
+        Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! Makes a retired station erase its slot secrets, and records the disks that are erased. Its successor
 //! vouches with those secrets only while the cell's other disks cannot forge.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 
 use anyhow::Result;
@@ -34,19 +35,42 @@ pub(crate) async fn deliver_retirement(
     }
 }
 
-/// Commits the statement that the disks of those `retired` stations are erased for which `environment` says so.
-pub(super) fn commit_erased_disks(
+/// Returns the cells whose records do not yet state that the disk of the retired `station` is erased, if
+/// `environment` says that it is.
+pub(super) fn list_unrecorded_erasure_cells(
+    environment: &impl OperatorEnvironment,
+    station: &Station,
+) -> Vec<CellId> {
+    let registry = environment.get_registry();
+    let mut cells = registry.list_cells();
+    cells.retain(|cell| {
+        (registry.get_tenure(*cell, station.id)).is_some_and(|tenure| !tenure.is_disk_erased)
+            && environment.is_disk_erased(station)
+    });
+    cells
+}
+
+/// Publishes the statement that the disks of those `retired` stations are erased for which `environment` says so.
+pub(super) async fn publish_erased_disks(
     environment: &impl OperatorEnvironment,
     retired: &[Station],
 ) -> Result<()> {
+    let cells = (retired.iter()).flat_map(|it| list_unrecorded_erasure_cells(environment, it));
+    let cells = Vec::from_iter(BTreeSet::from_iter(cells));
+    if cells.is_empty() {
+        return Ok(());
+    }
+    // The statement signs the retirement again, which must not override another machine's amendment.
+    environment.refresh_registry(&cells).await?;
     let erased = retired.iter().filter(|it| environment.is_disk_erased(it));
     let mut builder = environment.start_change()?;
     builder.record_erased_disks(&Vec::from_iter(erased.map(|station| station.id)))?;
     let change = builder.finish();
-    match change.records.is_empty() {
-        true => Ok(()),
-        false => environment.commit_change(change),
+    if change.records.is_empty() {
+        return Ok(());
     }
+    environment.commit_change(change)?;
+    environment.publish_changes(&cells).await
 }
 
 /// Warns for each of `cells` whose successors do not use a secret that they have inherited.

@@ -17,7 +17,7 @@ use rand::CryptoRng;
 
 use super::OperatorEnvironment;
 use super::collection::{collect_final_lists, fetch_survivor_list};
-use super::erasure::{commit_erased_disks, deliver_retirement, warn_about_unerased_disks};
+use super::erasure::{deliver_retirement, publish_erased_disks, warn_about_unerased_disks};
 use super::lease::ReplacementLease;
 use super::readiness::{
     fetch_slot_statuses, list_unrevoked_members, require_old_seals, wait_until_replaceable,
@@ -88,8 +88,8 @@ impl<E: OperatorEnvironment, R: CryptoRng> Procedure<'_, E, R> {
         let is_revoked = registry.is_station_revoked(retired.id);
         if is_revoked && list_station_cells(&registry, retired.id).is_empty() {
             self.publish_missing_rekeys(retired.id).await?;
-            commit_erased_disks(environment, std::slice::from_ref(&retired))?;
             (environment.publish_changes(&list_tenure_cells(&registry, retired.id))).await?;
+            publish_erased_disks(environment, std::slice::from_ref(&retired)).await?;
             return find_successor_name(&registry, &retired);
         }
         let mut succession = create_succession(&registry, &retired, new_station, 0);

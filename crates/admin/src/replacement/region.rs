@@ -15,6 +15,7 @@ use pastnet_evidence::read::Request;
 use pastnet_evidence::{Registry, Station};
 use pastnet_protocol::{CellId, StationId};
 
+use super::erasure::list_unrecorded_erasure_cells;
 use super::procedure::find_successor_name;
 use super::readiness::wait_until_replaceable;
 use super::send_short_request;
@@ -34,7 +35,7 @@ pub enum Loss<'a> {
 
 /// One replacement, or the recovery of one cell.
 pub struct RegionStep {
-    /// `None` for a relay, and for a replacement that only awaits its publication.
+    /// `None` for a relay, and for a replacement that only awaits its publication or the statement about its disk.
     pub cell: Option<CellId>,
     pub is_recovery: bool,
     /// Each with the name of the relay whose host runs it, if there is one.
@@ -88,7 +89,13 @@ fn create_step(cell: Option<CellId>, is_recovery: bool, lost: &[&Station]) -> Re
 }
 
 /// Returns the steps for `lost`, whose successors are in place. Cells that lack more members come first.
-fn list_steps(registry: &Registry, lost: &[&Station], has_queued_changes: bool) -> Vec<RegionStep> {
+/// A retired station gets a step if `has_queued_changes`, or if `has_unrecorded_erasure` returns true.
+fn list_steps(
+    registry: &Registry,
+    lost: &[&Station],
+    has_queued_changes: bool,
+    has_unrecorded_erasure: impl Fn(&Station) -> bool,
+) -> Vec<RegionStep> {
     let mut members = BTreeMap::<CellId, Vec<&Station>>::new();
     let mut recovered = BTreeMap::<(CellId, u64), Vec<&Station>>::new();
     let (mut steps, mut relay_steps) = (Vec::new(), Vec::new());
@@ -98,7 +105,11 @@ fn list_steps(registry: &Registry, lost: &[&Station], has_queued_changes: bool) 
             None if !registry.is_station_revoked(station.id) => {
                 relay_steps.push(create_step(None, false, &[station]))
             }
-            None if !has_queued_changes => {}
+            None if !has_queued_changes => {
+                if has_unrecorded_erasure(station) {
+                    steps.push(create_step(None, false, &[station]));
+                }
+            }
             None => match find_recovery(registry, station.id) {
                 Some(recovery) => recovered.entry(recovery).or_default().push(station),
                 None => steps.push(create_step(None, false, &[station])),
@@ -159,7 +170,9 @@ impl Session {
         let (registry, answering) = (self.get_registry(), self.list_answering_stations());
         let (lost, silent_successors) = select_lost_stations(&registry, loss, &answering, reason)?;
         let has_queued_changes = !self.deployment.list_unpublished_changes()?.is_empty();
-        let mut steps = list_steps(&registry, &lost, has_queued_changes);
+        let mut steps = list_steps(&registry, &lost, has_queued_changes, |station| {
+            self.are_disks_destroyed && !list_unrecorded_erasure_cells(self, station).is_empty()
+        });
         if steps.is_empty() {
             require_running_successors(&registry, &silent_successors, &answering)?;
         }

@@ -62,11 +62,12 @@ impl Registry {
         max_delay_ms.min(self.parameters.witness_retention_ms)
     }
 
-    /// Returns whether `f` slots of `cell` have a retired holder whose disk is not erased. With `k` captured
-    /// members, those disks can forge a reading or the ack that sets a sensor's clock.
+    /// Returns whether `f` slots of `cell` have a retired holder that is declared, or whose disk is not erased. With
+    /// `k` captured members, those disks can forge a reading or the ack that sets a sensor's clock.
     pub fn can_retired_disks_forge(&self, cell: CellId) -> bool {
-        let tenures = self.list_tenures(cell).iter();
-        let exposed = tenures.filter(|it| it.until_ms.is_some() && !it.is_disk_erased);
+        let retired = (self.list_tenures(cell).iter()).filter(|it| it.until_ms.is_some());
+        let exposed = retired
+            .filter(|it| !it.is_disk_erased || self.get_capture_period(it.station).is_some());
         SlotSet::from_iter(exposed.map(|it| it.slot)).len() >= self.parameters.quorum.f.into()
     }
 

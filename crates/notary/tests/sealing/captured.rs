@@ -163,6 +163,7 @@ fn stations_keep_only_the_void_records_that_the_revocation_lists() {
     cell.provisioned.registry.insert_all(known.clone()).unwrap();
     let mut builder = crate::start_change(&cell);
     (builder.revoke_key(key.get_public_key(), |it| *it != listed, "stolen")).unwrap();
+    builder.discard_void_records(&key.get_public_key()).unwrap();
     let revocation = builder.finish().records;
     // Station 0 passes on the three records before it hears of the revocation.
     let records = [known, vec![unknown.clone()]].concat();

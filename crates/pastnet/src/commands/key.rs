@@ -149,7 +149,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             println!("Revoked the key {name}.");
             (session.refresh_all_scopes())
                 .context("cannot check what the key has signed meanwhile; see `pastnet log`")?;
+            let discard_result = session.discard_void_records(&key);
             report_unlisted_records(&registry, &session.get_registry(), &key.public_key)?;
+            discard_result
+                .context("the stations still store the key's void records; repeat the command")?;
         }
         Action::List => {
             session.refresh_all_cells(&[])?;
