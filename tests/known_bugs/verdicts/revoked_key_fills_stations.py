@@ -4,22 +4,17 @@ A captured relay has ten records of 3 MB in its `keys/registry`, and passes them
 because a later one discards them itself. With `control` it has none.
 """
 
-import os
 import time
 from pathlib import Path
 
 from clusters import start_two_sensor_cluster
-from harness import IS_CONTROL, check_condition, require_condition, run_main
+from harness import IS_CONTROL, check_condition, get_release_0_6_binary, run_main
 from records import issue_key, sign_record
 
 MAX_GROWTH_BYTES = 10_000_000
 
 
 def main():
-    relay_binary = require_condition(
-        os.environ.get("PASTNET_0_6_BINARY"),
-        "PASTNET_0_6_BINARY is unset; `.ci/build-release 8b6516f6` prints its value",
-    )
     cluster = start_two_sensor_cluster()
     cluster.confirms_time = False
     cluster.run_command("add", "--stations", 1, "--relay-only")
@@ -38,7 +33,7 @@ def main():
             registry.write(
                 sign_record(cluster, stolen_key, "declaration", header, ["x" * 3_000_000])[1]
             )
-    cluster.start_command("station", "--id", "station-7", binary=relay_binary)
+    cluster.start_command("station", "--id", "station-7", binary=get_release_0_6_binary())
     time.sleep(45)
     growth_bytes = get_log_bytes() - initial_bytes
     check_condition(
