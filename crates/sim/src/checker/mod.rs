@@ -103,8 +103,7 @@ impl Checker {
             } => {
                 let log = self.get_log(sensor)?;
                 if let Some(offset) = log.find_taken(*index) {
-                    let taken = &mut log.taken[offset];
-                    taken.heard_ms = taken.run_heard_ms.min(*at_ms);
+                    log.taken[offset].record_heard(*at_ms);
                 }
             }
             Event::RunHeard {
@@ -113,7 +112,7 @@ impl Checker {
                 at_ms,
             } => (self.get_log(sensor)?.taken.iter_mut().rev())
                 .take_while(|taken| taken.key.index >= *index)
-                .for_each(|taken| taken.run_heard_ms = taken.run_heard_ms.min(*at_ms)),
+                .for_each(|taken| taken.record_heard(*at_ms)),
             Event::HeardByCustodian { sensor, index, .. } => {
                 self.get_log(sensor)?.record_custodian(*index)
             }

@@ -55,8 +55,8 @@ pub(super) struct TakenReading {
     pub taken_ms: u64,
     /// No station can have received it earlier.
     pub heard_ms: u64,
-    /// When a station first got a run that may hold it, or `u64::MAX`.
-    pub run_heard_ms: u64,
+    /// Whether `heard_ms` is when a station first got its block, or a run that may hold it.
+    pub was_heard: bool,
     /// When the sensor first asked for the ack.
     pub requested_ms: u64,
     pub acked_ms: Option<u64>,
@@ -79,6 +79,14 @@ pub(super) struct TakenReading {
     pub has_verdict: bool,
     /// Whether the latest such verdict is `tainted`, which a withdrawal ends.
     pub is_tainted: bool,
+}
+
+impl TakenReading {
+    pub fn record_heard(&mut self, at_ms: u64) {
+        if !std::mem::replace(&mut self.was_heard, true) {
+            self.heard_ms = at_ms;
+        }
+    }
 }
 
 pub(super) struct VerifiedReading {
@@ -209,7 +217,7 @@ impl SensorLog {
             key,
             taken_ms: reading.at_ms,
             heard_ms: reading.at_ms,
-            run_heard_ms: u64::MAX,
+            was_heard: false,
             requested_ms: reading.at_ms,
             acked_ms: None,
             certified_ms: u64::MAX,

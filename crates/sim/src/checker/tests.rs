@@ -442,11 +442,18 @@ fn received_at_must_not_precede_the_first_frame_that_a_station_heard() {
             index: 5,
             at_ms,
         };
-        assert_rules(
-            vec![heard],
-            [create_answer(130, Verdict::Verified, &[])],
-            expected,
-        );
+        let run_heard = Event::RunHeard {
+            sensor: SENSOR.to_owned(),
+            index: 4,
+            at_ms,
+        };
+        for event in [heard, run_heard] {
+            assert_rules(
+                vec![event],
+                [create_answer(130, Verdict::Verified, &[])],
+                expected,
+            );
+        }
     }
 }
 
