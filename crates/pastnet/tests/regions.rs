@@ -184,7 +184,10 @@ fn recovery_that_awaits_its_successors_fails_no_other_step() {
         let listener = backhaul.try_clone().unwrap();
         std::thread::spawn(move || listener.incoming().for_each(drop));
     }
-    let table = format!("id,host,radio-address\n{}", String::from_iter(rows));
+    let table = format!(
+        "id,host,radio-address,metrics-address\n{}",
+        String::from_iter(rows)
+    );
     std::fs::write(cluster.get_path("spares.csv"), table).unwrap();
 
     let options = "replace-region --spares-file spares.csv --reason Fire --archive none --timeout 1s --yes --lost";
@@ -212,7 +215,8 @@ fn successors_for_other_hosts_are_exported_and_started_while_the_command_waits()
     let listeners = [(); 3].map(|()| TcpListener::bind("0.0.0.0:0").unwrap());
     let rows = lost.iter().zip(&listeners).map(|(it, listener)| {
         let port = listener.local_addr().unwrap().port();
-        format!("new-{},localhost:{port},{}\n", it.name, it.radio_address)
+        let (name, radio, metrics) = (&it.name, it.radio_address, it.metrics_address);
+        format!("new-{name},localhost:{port},{radio},{metrics}\n")
     });
     let table = format!("id,host,radio-address\n{}", String::from_iter(rows));
     std::fs::write(cluster.get_path("spares.csv"), table).unwrap();

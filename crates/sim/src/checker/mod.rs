@@ -102,8 +102,9 @@ impl Checker {
                 at_ms,
             } => {
                 let log = self.get_log(sensor)?;
-                if let Some(offset) = log.find_taken(*index) {
-                    log.taken[offset].record_heard(*at_ms);
+                match log.find_taken(*index) {
+                    Some(offset) => log.taken[offset].record_heard(*at_ms),
+                    None => _ = log.heard_forged_indices.insert(*index),
                 }
             }
             Event::RunHeard {

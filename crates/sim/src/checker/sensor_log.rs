@@ -1,6 +1,6 @@
 //! The ground truth about one sensor, and the verdicts reported for it so far.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use anyhow::{Context, Result};
@@ -130,6 +130,8 @@ pub(super) struct SensorLog {
     pub taken: Vec<TakenReading>,
     /// The time of each forged reading's first transmission.
     pub forged: BTreeMap<ReadingKey, u64>,
+    /// The indices of a thief's heard blocks. Each index has one such event, so the genuine block gets none.
+    pub heard_forged_indices: BTreeSet<u32>,
     /// Ascending by index.
     pub verified: Vec<VerifiedReading>,
     pub verdicts: VerdictHistory,
@@ -179,6 +181,7 @@ impl SensorLog {
                 .min(setup.max_delivery_delay_ms.unwrap_or(u64::MAX)),
             taken: Vec::new(),
             forged: BTreeMap::new(),
+            heard_forged_indices: BTreeSet::new(),
             verified: Vec::new(),
             verdicts: VerdictHistory::default(),
             unsettled: BTreeMap::new(),
@@ -217,7 +220,7 @@ impl SensorLog {
             key,
             taken_ms: reading.at_ms,
             heard_ms: reading.at_ms,
-            was_heard: false,
+            was_heard: self.heard_forged_indices.remove(&key.index),
             requested_ms: reading.at_ms,
             acked_ms: None,
             certified_ms: u64::MAX,
