@@ -439,8 +439,8 @@ impl Notary {
         }
         (self.load).run_maintenance(context, &mut self.actions, shed_permille);
         self.saver.run_maintenance();
-        self.stretches.run_maintenance();
         let io = &mut SlotIo::new(context, &mut self.store, &mut self.actions);
+        self.stretches.run_maintenance(io);
         if !context.is_disk_exhausted() {
             self.sync
                 .run_maintenance(io, self.testifier.has_backlog(context))?;

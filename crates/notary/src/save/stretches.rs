@@ -1,6 +1,6 @@
 //! A slot's side of a bulk drain: takes stretches, and answers which readings have certificates.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
 
 use pastnet_evidence::is_certified;
@@ -9,6 +9,7 @@ use pastnet_protocol::{ReadingRef, SensorId, StationId, ValueKey};
 
 use super::outside_relay::{PlainSensors, is_member};
 use crate::context::{Actions, SlotIo};
+use crate::disk_space::DiskState;
 use crate::ledger::{Series, StretchOutcome};
 use crate::message::PeerMessage;
 use crate::store::Store;
@@ -31,6 +32,16 @@ const LOOKUP_BUDGET_BYTES: usize = 4 << 20;
 const LOOKUP_BYTES_PER_WORK: usize = 16;
 /// How long an answer waits for others to share its commit.
 const COMMIT_DELAY_MS: u64 = 250;
+/// A relay's further queries are dropped while this many messages, or bytes, wait for its work budget.
+const MAX_QUEUED_MESSAGES: usize = 96;
+const MAX_QUEUED_BYTES: usize = 64 << 10;
+
+/// A [`PeerMessage::CoverageQueries`], with the answers to its first queries.
+struct QueryMessage {
+    token: u16,
+    queries: Vec<u8>,
+    coverages: Vec<Coverage>,
+}
 
 /// The relay that has first asked about `indices` of a sensor.
 struct Claim {
@@ -45,17 +56,22 @@ pub struct StretchReceiver {
     claims: HashMap<u32, Claim>,
     /// The work of each relay in the present second.
     work: HashMap<StationId, u64>,
+    /// The messages that wait for work budget. A dropped one would stop its relay until the answer's timeout.
+    queued: BTreeMap<StationId, VecDeque<QueryMessage>>,
     /// Encoded answers that wait for the commit.
     held: Vec<(StationId, Vec<u8>)>,
 }
 
 impl StretchReceiver {
     /// Runs once a second. A relay's excess counts against the following seconds.
-    pub fn run_maintenance(&mut self) {
+    pub fn run_maintenance(&mut self, io: &mut SlotIo<'_>) {
         self.work.retain(|_, work| {
             *work = work.saturating_sub(MAX_WORK_PER_SECOND);
             *work > 0
         });
+        for relay in Vec::from_iter(self.queued.keys().copied()) {
+            self.answer_queued_messages(io, relay);
+        }
     }
 
     /// Vouches for the valid ones of the stretches in `list`. Returns true if that added a vouch.
@@ -121,22 +137,57 @@ impl StretchReceiver {
         has_vouched
     }
 
-    /// Answers the encoded `queries` after the next commit. The relay repeats those that get no answer.
+    /// Answers the encoded `queries` after the next commit, or later if `relay` has used its work budget. The
+    /// relay repeats those that get no answer.
     pub fn handle_queries(
         &mut self,
         io: &mut SlotIo<'_>,
         (relay, token): (StationId, u16),
         queries: &[u8],
     ) {
-        let work = self.work.entry(relay).or_default();
-        if !io.context.is_ready() || *work >= MAX_WORK_PER_SECOND {
+        let queue = self.queued.entry(relay).or_default();
+        let queued_bytes: usize = queue.iter().map(|message| message.queries.len()).sum();
+        if queue.len() < MAX_QUEUED_MESSAGES && queued_bytes < MAX_QUEUED_BYTES {
+            queue.push_back(QueryMessage {
+                token,
+                queries: queries.to_vec(),
+                coverages: Vec::new(),
+            });
+        }
+        self.answer_queued_messages(io, relay);
+    }
+
+    fn answer_queued_messages(&mut self, io: &mut SlotIo<'_>, relay: StationId) {
+        let mut queue = self.queued.remove(&relay).unwrap_or_default();
+        if !io.context.is_ready() || io.context.disk_state != DiskState::Available {
             return;
         }
+        while let Some(message) = queue.front_mut() {
+            if !self.answer_message(io, relay, message) {
+                self.queued.insert(relay, queue);
+                return;
+            }
+            queue.pop_front();
+        }
+    }
+
+    /// Continues `message`. Returns false if the work budget of `relay` ends before its last query.
+    fn answer_message(
+        &mut self,
+        io: &mut SlotIo<'_>,
+        relay: StationId,
+        message: &mut QueryMessage,
+    ) -> bool {
+        let work = self.work.entry(relay).or_default();
+        if *work >= MAX_WORK_PER_SECOND {
+            return false;
+        }
         *work += MESSAGE_WORK;
-        let mut coverages = Vec::new();
-        for query in decode_list::<CoverageQuery>(queries).unwrap_or_default() {
-            if *work >= 2 * MAX_WORK_PER_SECOND {
-                break;
+        let (token, coverages) = (message.token, &mut message.coverages);
+        let queries = decode_list::<CoverageQuery>(&message.queries).unwrap_or_default();
+        for (query_count, query) in queries.into_iter().skip(coverages.len()).enumerate() {
+            if query_count > 0 && *work >= MAX_WORK_PER_SECOND {
+                return false;
             }
             *work += QUERY_WORK;
             let series = (io.store.ledger().list_series()).get(query.sensor_number as usize);
@@ -161,10 +212,11 @@ impl StretchReceiver {
         let message = PeerMessage::Coverage {
             token,
             is_busy: io.store.ledger().is_busy_with_backlog(),
-            coverages: &encode_list(&coverages),
+            coverages: &encode_list(coverages),
         };
         self.held.push((relay, message.encode()));
         io.actions.schedule_commit(COMMIT_DELAY_MS);
+        true
     }
 
     /// Sends the answers. The log must be committed.

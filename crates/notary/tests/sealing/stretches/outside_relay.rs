@@ -2,7 +2,7 @@
 
 use pastnet_evidence::hash_leaf;
 use pastnet_notary::message::compress_backlog;
-use pastnet_notary::packed::push_item;
+use pastnet_notary::packed::{decompress, push_item};
 use pastnet_protocol::Frame;
 
 use super::*;
@@ -234,6 +234,38 @@ fn only_a_member_gets_the_digest_of_a_reading() {
             assert_eq!(answers[0].ends_with(&digest[..8]), is_searchable);
         }
     }
+}
+
+#[test]
+fn queries_beyond_the_work_budget_of_one_second_get_whole_answers_later() {
+    type Coverage = (u8, Vec<(u32, u32)>, [u8; 8]);
+    let (mut outage, relay, member) = start_outage(10, false);
+    outage.cell.stations[relay].node = None;
+    outage.cell.undelivered_messages.clear();
+    let query = (0_u32, None::<u16>, vec![(0_u32, 1_u32)], 0_u64, 0_u64);
+    let expected_counts = [(1, 10_000), (2, 1)];
+    for (token, query_count) in expected_counts {
+        let message = PeerMessage::CoverageQueries {
+            cell: CELL,
+            token,
+            queries: &compress(&encode_value(&vec![&query; query_count])),
+        };
+        let (station, message) = (StationId(relay as u16), &message.encode());
+        (outage.cell).handle_input(member, Input::Peer { station, message });
+    }
+    outage.cell.run_for(5000);
+    let counts = outage.cell.undelivered_messages.iter().filter_map(|bytes| {
+        let PeerMessage::Coverage {
+            token, coverages, ..
+        } = PeerMessage::decode(bytes)?
+        else {
+            return None;
+        };
+        let coverages: Vec<Coverage> =
+            decode_value(&decompress(coverages, 1 << 20).unwrap()).unwrap();
+        Some((token, coverages.len()))
+    });
+    assert_eq!(Vec::from_iter(counts), expected_counts);
 }
 
 #[test]
