@@ -34,7 +34,7 @@ A message whose own queries cost over twice the budget also got a shortened answ
 | Keep querying while the slots report that they are busy, on the guess that their open vouches had reached the quota | They were not busy then: none of 1,036 logged answers said so. The longest spool lost 1,800 frames a second, one lost none in 200 s, and the pending readings fell by 8 a second. Undone |
 | A slot queues the queries beyond the budget, and answers them in the following seconds | The longest spool lost 8,300 frames a second, from 61 to 286 s after the restart. The pending readings first rose to 232,115, and then fell by 320 a second |
 
-Each is one run at a load average of 70 to 200. The queue holds 96 messages or 64 KiB for each relay, and leaves the budget as it is. It is not merged yet, because the simulator has not checked it.
+Each is one run at a load average of 70 to 200. The queue holds 96 messages or 64 KiB for each relay, and leaves the budget as it is.
 
 ## What remains
 
