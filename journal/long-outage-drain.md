@@ -36,6 +36,8 @@ A message whose own queries cost over twice the budget also got a shortened answ
 
 Each is one run at a load average of 70 to 200. The queue holds 96 messages or 64 KiB for each relay, and leaves the budget as it is.
 
+The run with the queue was stopped after 14 minutes, with 8.9 million frames spooled and 163,000 readings pending, so no verdicts were counted.
+
 ## What remains
 
 - The budget allows about 30 queries, or 10,000 frames, a second. More needs a lookup that does not read all of a sensor's leaves.

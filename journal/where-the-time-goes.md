@@ -102,3 +102,38 @@ No reading was lost, and 52 samples were skipped.
 But a spool can leave only by its own relay's uplink, a reading is seen only after five members have sent their testimony, and the follower's bytes are not counted. So it is a lower bound that no protocol reaches on a cell of mostly narrow links.
 
 The fourth run also repeats the fourfold load, as `fourfold-basin.toml` on twelve 4-core hosts: does the new shedding leave a cell at 0%, fail a read or lose a reading?
+
+## The main job at `61cc3b1c`, with [backlogs in runs](backlog-drain.md) and [queued overload](overload-queues.md)
+
+One run, on the same kinds of machine and with the same cells and faults.
+
+| | One reading, in normal service | The backlog of the 300 s outage |
+|---|---|---|
+| Time | Median 16.0 s, p99 28.9 s; 100.000% within 60 s | **94.5 s**, from 275, and from 156 at `c2791433`. The floor of 60 s is missed |
+| Time over limit | 1.5; 1.3 | 11; 18 for the median cell |
+| Half; 90%; the last of the cells | Their p99: 28.5; 29.2; 35.4 s | All saved: 56; 73; 88 s. All seen: 62; 80; 94.5 s |
+| The same of the stations | | Spool 99% empty: 100 s; 116 s; never |
+| The mean station, up to the 90% | Computing 1.3%, fsync 1.0%, sending to peers 16.8% and to readers 2.8%, waiting 78.1% | Computing 3.3%, fsync 7.2%, sending to peers 55.6% and to readers 8.5%, waiting 28.4% |
+| Why the last were last | Each of the last four has a dead or slow member | **Slower links:** each of the last four has four or five narrow ones, and its busiest is full. The injector's cell is now fourth, at 83 s |
+
+All 3,544,746 readings verified, and 8 samples were skipped. The tail is 15 s. **What stands in the way** is still bytes on narrow links: the station at the 90th percentile sends to peers 90% of the time,
+and the mean one 56%, because every member sends about as much.
+
+Two figures got worse, and neither is traced. The run took 0.7% fewer readings, probably because paced requests for the time delay the sensors' common start. The readings seen within two sample periods fell from 879,000 to 395,000.
+
+`scenarios/basin-field.toml`, on twelve 4-core hosts, showed 99.9995% of 937,657 readings within 60 s, with a p99 of 31.4 s.
+
+### Four times the load
+
+`fourfold-basin.toml`, one run on twelve 4-core hosts. All 4,587,278 readings verified, and no promise was violated; 0.6.0 lost 2 and had 7,532 violations of liveness.
+
+| | |
+|---|---|
+| Seen within 60 s | 95.7%, from 81.1% |
+| The cells' p99: half; 90%; the last | 53; 77; 266 s |
+| The mean station | Computing 3.3%, fsync 2.9%, sending to peers 48.6% and to readers 6.8%, waiting 39.1% |
+| Why the last were last | Each of the last four has a dead or injecting member, and its busiest uplink is full |
+| Reads | 7,314 of 9.1 million answers were incomplete. A point query took 23 s at the median, and 74 s at the p99 |
+| Skipped samples | 2,983 |
+
+So the floor of no failed read is missed. Reading, not saving, is what is late: the radio and the save take 2.1 s at the median, and the testimony and the read add 21 s.

@@ -211,12 +211,14 @@ fn successors_for_other_hosts_are_exported_and_started_while_the_command_waits()
     let registry = cluster.open_deployment().load_registry().unwrap();
     let lost = Vec::from_iter(registry.list_stations().take(3));
     lost.iter().for_each(|it| cluster.kill_station(&it.name));
-    // A host name makes each spare a bundle. Its port stays reserved until it starts.
-    let listeners = [(); 3].map(|()| TcpListener::bind("0.0.0.0:0").unwrap());
+    // A host name makes each spare a bundle. Its ports stay reserved until it starts.
+    let listeners = [(); 3].map(|()| [(); 2].map(|()| TcpListener::bind("0.0.0.0:0").unwrap()));
     let rows = lost.iter().zip(&listeners).map(|(it, listener)| {
-        let port = listener.local_addr().unwrap().port();
-        let (name, radio, metrics) = (&it.name, it.radio_address, it.metrics_address);
-        format!("new-{name},localhost:{port},{radio},{metrics}\n")
+        let [port, metrics_port] = listener
+            .each_ref()
+            .map(|it| it.local_addr().unwrap().port());
+        let (name, radio) = (&it.name, it.radio_address);
+        format!("new-{name},localhost:{port},{radio},127.0.0.1:{metrics_port}\n")
     });
     let table = format!("id,host,radio-address\n{}", String::from_iter(rows));
     std::fs::write(cluster.get_path("spares.csv"), table).unwrap();
