@@ -119,7 +119,8 @@ One run, on the same kinds of machine and with the same cells and faults.
 All 3,544,746 readings verified, and 8 samples were skipped. The tail is 15 s. **What stands in the way** is still bytes on narrow links: the station at the 90th percentile sends to peers 90% of the time,
 and the mean one 56%, because every member sends about as much.
 
-Two figures got worse, and neither is traced. The run took 0.7% fewer readings, probably because paced requests for the time delay the sensors' common start. The readings seen within two sample periods fell from 879,000 to 395,000.
+Two figures got worse, and neither is traced. The run took 0.7% fewer readings, and those seen within two sample periods fell from 879,000 to 395,000.
+Three simulated cells with that load and outage show neither: both builds take 254,300 readings, and see 74,100 and 76,100 that soon.
 
 `scenarios/basin-field.toml`, on twelve 4-core hosts, showed 99.9995% of 937,657 readings within 60 s, with a p99 of 31.4 s.
 

@@ -184,10 +184,7 @@ fn recovery_that_awaits_its_successors_fails_no_other_step() {
         let listener = backhaul.try_clone().unwrap();
         std::thread::spawn(move || listener.incoming().for_each(drop));
     }
-    let table = format!(
-        "id,host,radio-address,metrics-address\n{}",
-        String::from_iter(rows)
-    );
+    let table = format!("id,host,radio-address\n{}", String::from_iter(rows));
     std::fs::write(cluster.get_path("spares.csv"), table).unwrap();
 
     let options = "replace-region --spares-file spares.csv --reason Fire --archive none --timeout 1s --yes --lost";
@@ -220,7 +217,10 @@ fn successors_for_other_hosts_are_exported_and_started_while_the_command_waits()
         let (name, radio) = (&it.name, it.radio_address);
         format!("new-{name},localhost:{port},{radio},127.0.0.1:{metrics_port}\n")
     });
-    let table = format!("id,host,radio-address\n{}", String::from_iter(rows));
+    let table = format!(
+        "id,host,radio-address,metrics-address\n{}",
+        String::from_iter(rows)
+    );
     std::fs::write(cluster.get_path("spares.csv"), table).unwrap();
     let options = "replace-region --spares-file spares.csv --reason Fire --archive none --timeout 3m --yes --lost";
     let names = lost.iter().map(|it| it.name.as_str());
