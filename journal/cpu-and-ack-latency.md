@@ -1,6 +1,6 @@
 # The ack latency and the CPU time that release 0.6.0 lost
 
-All figures are from a shared machine with 32 cores and a load average of 45 to 100, on five of its cores, with the stations' files in memory. It has no hardware counters.
+Except for [the last comparison](#on-an-idle-machine), all figures are from a shared machine with 32 cores and a load average of 45 to 100, on five of its cores, with the stations' files in memory. It has no hardware counters.
 Every run verified every reading.
 
 ## The ack p99
@@ -49,7 +49,7 @@ A gain in brackets is the fall of the touched functions alone.
 |---|---|---|
 | The version's flag in the series (2.7%); no lookup of the period for a prompt request (1.1%); fresh saves count towards the allocator's switch | 7.7% | Yes |
 | Prefetches in bursts of eight sensors, with the change log (2.0%) | 1.2% | Yes |
-| Decryption in lanes (2.3%); frames by reference in the save; short copies without a call | 1.6%, and 4% with 100 readings per frame | Yes |
+| Decryption in lanes (2.3%); frames by reference in the save; short copies without a call | 1.6%, and 4% with 100 readings per frame | Yes, except the decryption in lanes |
 | One clock read per peer and round (0.5%); the forecast's counter prefetched (0.6%); a busy cell vouches for short frames every 256 KiB (1%); tables that do not double for their last eighth; one pass for expiry and its check; no copy of a batch for the log | 4.3% | Yes |
 | No stalled reload of a testimony's times (0.7%) | 0.8% | Yes |
 | Varints decoded as one word | None resolved | Yes |
@@ -66,12 +66,33 @@ The kept changes multiply to 15% less CPU time, where 24% were needed. Whole run
 | 1b512ff6 | 33.8; 35.3; 47.3 | 92; 88; 107 |
 | With all changes | 42.7; 51.6; 42.8 | 104; 112; 108 |
 
-The decryption in lanes is in these figures, but not yet in the code.
+**The figures "with all changes", the 15% and the profile below include a patch for decryption in lanes that was not landed.** Those from the idle machine do not.
 
 **The floor, the rate of 0.5.0, is missed:** by 23% in these medians, and by 15% with large frames. In four pairs that ran at the same time the ratio was 0.89, 0.91, 0.92 and 1.04.
 
 **Wrong guesses.** A prefetch that misses the TLB stalls the core, so bursts were expected to remove the 4% spent at one such instruction. They removed a twentieth of it.
 Longer batches were expected to amortize cold caches, but the sensors' four frames in flight fix the size of a cohort, so they only lower the rate.
+
+## On an idle machine
+
+The two `bench` commands of `benchmarks/release.sh` ran alternately with 0.6.0 (8b6516f6) and 0c7bdfc0, on 32 cores, without a warm-up. These are all runs, in order. Each verified every reading.
+
+| Workload | Figure | 0.6.0 | 0c7bdfc0 |
+|---|---|---|---|
+| The basin's load | Ack p99, ms | 5,783; 5,807; 5,791 | 1,134; 1,127; 1,134 |
+| | Ack p99.9, ms | 6,063; 6,075; 6,063 | 5,635; 5,635; 5,651 |
+| | Verification p99, s | 35.6; 35.4; 35.1 | 35.8; 36.3; 35.5 |
+| | Readings per CPU-second | 3,304; 3,273; 3,234 | 3,309; 3,392; 3,507 |
+| | Station cores | 0.84; 0.83; 0.91 | 0.85; 0.89; 0.84 |
+| | Backhaul bytes per reading | 234; 233; 234 | 250; 250; 250 |
+| | fsyncs/s per station | 2.3; 2.3; 2.4 | 2.4; 2.3; 2.3 |
+| Saturated | Readings per CPU-second | 38,982; 40,975; 38,476 | 40,834; 45,183; 47,019 |
+| | Readings/s | 95,508; 140,611; 136,712 | 122,841; 140,579; 136,627 |
+| | Ack p99, ms | 321; 223; 219 | 350; 190; 201 |
+| | Backhaul bytes per reading | 221; 216; 220 | 218; 218; 215 |
+| | A station's peak memory, MB | 128; 127; 136 | 113; 114; 111 |
+
+The ack p99 meets its floor of 1.2 s. The median of the saturated readings per CPU-second is 16% above that of 0.6.0, although the ranges overlap. The readings per second did not rise.
 
 ## What stands in the way
 
