@@ -94,6 +94,18 @@ The two `bench` commands of `benchmarks/release.sh` ran alternately with 0.6.0 (
 
 The ack p99 meets its floor of 1.2 s. The median of the saturated readings per CPU-second is 16% above that of 0.6.0, although the ranges overlap. The readings per second did not rise.
 
+The saturated command then ran alternately with 0.5.0 (14f16f8d), on another such machine. These too are all runs, and each verified every reading.
+
+| Figure | 0.5.0 | 0c7bdfc0 |
+|---|---|---|
+| Readings per CPU-second | 51,393; 52,780; 51,192 | 42,512; 43,985; 49,945 |
+| Readings/s | 150,158; 156,799; 155,833 | 76,480; 135,598; 140,891 |
+| Ack p99, ms | 175; 177; 194 | 552; 252; 204 |
+| Backhaul bytes per reading | 321; 324; 322 | 227; 219; 220 |
+| A station's peak memory, MB | 123; 137; 125 | 123; 113; 115 |
+
+**The floor, 0.5.0's readings per CPU-second, is missed by 14%** in the medians, and no run reached it. The cause of the run with 76,480 readings/s, like that of 0.6.0's with 95,508, is unknown.
+
 ## What stands in the way
 
 | Part of a reading's 22 µs, one per frame | Work | µs |
