@@ -102,5 +102,7 @@ def test_a_flipped_bit_in_a_page_is_an_error(directory: Path, engine: str, tmp_p
         # The page's checksum takes the last four bytes.
         content[column.data_page_offset + column.total_compressed_size - 6] ^= 4
         path.write_bytes(content)
-    with pytest.raises(Exception, match=r"(?i)zstd|checksum|corrupt|FAILED_READ_FILE"):
+    # The bit can change a length in the page, and Zstandard then fails before the checksum.
+    pattern = r"(?i)zstd|checksum|corrupt|FAILED_READ_FILE|buffer is too small|size is incorrect"
+    with pytest.raises(Exception, match=pattern):
         ENGINES[engine](str(location), None, ALL_READINGS)
